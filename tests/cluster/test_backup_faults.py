@@ -24,6 +24,7 @@ from tests.casework.test_webhooks import receiver
 from tests.cluster.test_backup import publish, restored, versions_of
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, chatter, sighting
+from tests.support.traces import files_with
 
 
 def test_an_update_mends_a_damaged_object_keeps_the_messages_and_never_makes_the_folder_worse(tmp_path):
@@ -255,3 +256,28 @@ def test_an_update_refuses_the_backup_of_a_cluster_that_was_founded_at_the_same_
         with rig(1, clock=START) as cluster:
             said = shoal("backup", "--cluster", cluster.directory, "--out", tmp_path / "b", "--update", status=status)
     assert "another cluster" in said.stderr
+
+
+def test_without_messages_people_keep_their_names_also_through_an_erasure_and_a_further_backup(tmp_path):
+    """One alias is older than any message that the next range looks back at, and the others are in that range."""
+    renames = ("ann", START + 1), ("bob", END + 1801), ("zebulon", END + 1802)
+    with rig(3, clock=START) as old:
+        for user, ts in renames:
+            old.close_through(int(ts) // 150 * 150)
+            old.save([{"ts": ts, "user": f"new-{user}", "same_as": user}, sighting(user, ts, user, "a secret")])
+        old.close_through(END + 1950)
+        old.latest(lambda result: result["to"] == END + 1800)
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+    assert files_with(tmp_path / "backup", "a secret") == []
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 4) as new:
+        shoal("erase", "new-zebulon", "--cluster", new.directory)
+        assert files_with(new.directory, "zebulon") == []
+        shoal("backup", "--out", tmp_path / "second", "--cluster", new.directory)
+    with restored(tmp_path / "second", tmp_path / "newer") as new:
+        new.save(sighting(name, END + 2400, name) for name in ("ann", "new-ann", "bob", "new-bob"))
+        new.close_through(END + 2700)
+        result = new.latest(lambda result: result["to"] == END + 2700)
+        assert (result["messages"], result["users"], result["coverage"]["alias_gaps"]) == (4, 2, [])
+        assert {each["state"] for each in result["coverage"]["windows"] if each["start"] == END + 1800} == {"down"}
+        shoal("verify", "--cluster", new.directory)
+        wait_for(lambda: new.status()["healthy"], "every copy")

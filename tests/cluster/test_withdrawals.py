@@ -73,7 +73,7 @@ def test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures(tmp_path):
 def test_the_old_ledger_and_a_later_backup_are_records_too_and_another_clusters_are_none(tmp_path):
     def found(backup, *since):
         taken = BackupFolder(tmp_path / backup).read()
-        latest = caught_up(taken, surviving(taken, tmp_path / backup, [tmp_path / each for each in since]))
+        latest = caught_up(taken, surviving(taken, tmp_path / backup, [tmp_path / each for each in since]).known)
         return [each.name for each in latest.revoked], [each.number for each in latest.erasures]
 
     def withdraw(cluster, token):
@@ -114,7 +114,7 @@ def test_certificates_that_were_issued_after_the_backup_are_revoked(tmp_path):
     (added := tmp_path / "site" / "hosts" / "added").mkdir()
     Authority.load(tmp_path / "site").issue(added, "127.0.0.4")
     backup = replace(folder.read(), origin=(tmp_path / "site").as_uri())
-    entries = caught_up(backup, surviving(backup, folder.path, [])).backup.snapshot.entries
+    entries = caught_up(backup, surviving(backup, folder.path, []).known).backup.snapshot.entries
     assert (
         first
         < issued_in(tmp_path / "site")
@@ -126,7 +126,7 @@ def test_an_erasure_is_found_whatever_its_number(tmp_path):
     """Two clusters have come from one backup, and each has an erasure of its own with the same number."""
 
     def found(backup, *since):
-        latest = caught_up(backup, surviving(backup, tmp_path / "later", since))
+        latest = caught_up(backup, surviving(backup, tmp_path / "later", since).known)
         return [(each.number, each.founder) for each in latest.erasures]
 
     with rig(1, clock=START) as old:
@@ -160,8 +160,8 @@ def test_a_later_backup_knows_of_an_erasure_that_the_ledger_has_forgotten(tmp_pa
     first = (tmp_path / "first").rename(tmp_path / "moved")
     shutil.rmtree(first / "objects" / WITHDRAWN)
     taken = BackupFolder(first).read()
-    assert len(caught_up(taken, surviving(taken, first, [tmp_path / "later"])).erasures) == 1
-    assert not caught_up(backup, surviving(backup, tmp_path / "later", [])).erasures
+    assert len(caught_up(taken, surviving(taken, first, [tmp_path / "later"]).known).erasures) == 1
+    assert not caught_up(backup, surviving(backup, tmp_path / "later", []).known).erasures
 
 
 def test_a_backup_has_no_count_of_the_old_disks_lives_and_outlasts_any_number_of_revocations(tmp_path):
@@ -175,3 +175,27 @@ def test_a_backup_has_no_count_of_the_old_disks_lives_and_outlasts_any_number_of
     backup.snapshot.entries[TABLE] = msgspec.json.encode(replace(table, tokens=(*table.tokens, *more)))
     known = Withdrawals.in_ledger(backup.snapshot.entries)
     assert caught_up(backup, replace(known, revoked=frozenset(known.tokens))).has_new_admin
+
+
+def test_a_restore_says_so_if_it_cannot_know_what_was_withdrawn_over_http(tmp_path):
+    """Once the old cluster is lost, a backup is the same whether or not somebody was erased after it."""
+
+    def restore(name):
+        return shoal("restore", backup, "--dir", tmp_path / name).stderr
+
+    def held():
+        return {path: path.read_bytes() for path in backup.rglob("*") if path.is_file()}
+
+    backup = tmp_path / "backup"
+    with rig(1, clock=START) as old:
+        publish(old, START)
+        shoal("backup", "--out", backup, "--cluster", old.directory)
+        untouched = held()
+        old.request("POST", "/v1/erasures", json={"name": "bot0x3"})
+        assert held() == untouched
+        said = restore("informed")
+        assert "1 erasure from after the backup" in said and "warning" not in said
+    said = restore("blind")
+    assert "0 erasures" in said and "it is not known what was revoked or erased over HTTP after 2026-01-01" in said
+    with local.running(tmp_path / "blind", None, {}) as cluster:
+        assert b"bot0x3" in Rig(cluster).request("GET", "/v1/results/1")

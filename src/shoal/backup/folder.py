@@ -42,6 +42,7 @@ class Backup(msgspec.Struct, kw_only=True):
     snapshot: Snapshot
     lacking: list[str]
     origin: str = ""
+    has_aliases: bool = False  # for one without messages, whose seals then point at nothing else
 
     @property
     def page(self) -> Page:

@@ -9,6 +9,7 @@ import os
 import sqlite3
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import unquote_to_bytes, urlsplit
 
 import msgspec
@@ -111,41 +112,49 @@ def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
     return replace(withdrawals, certificates=withdrawals.certificates.union(issued_in(directory)))
 
 
-def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Withdrawals:
+class Surviving(NamedTuple):
+    """Unless the old cluster's own ledger `was_read`, whatever no command has recorded is not `known`."""
+
+    known: Withdrawals
+    was_read: bool
+
+
+def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
     """From the backup's folder, the one that it was taken from, and the `named` ones, which must be of its cluster."""
     own = Withdrawals.in_ledger(backup.snapshot.entries)
-    found = _kept_in(folder / OBJECTS)
+    found = [Surviving(each, False) for each in _kept_in(folder / OBJECTS)]
     for each in named:
         found += (some := _found_in(each))
-        if not any(map(own.is_of_cluster, some)):
+        if not any(own.is_of_cluster(known) for known, _ in some):
             raise CommandError(f"{each} has no record of this backup's cluster; name its folder, or a later backup")
     if backup.origin:
         found += _found_in(path_of(backup.origin))
-    return own.with_all(found)
+    was_read = any(each.was_read and own.is_of_cluster(each.known) for each in found)
+    return Surviving(own.with_all(each.known for each in found), was_read)
 
 
-def _found_in(folder: Path) -> list[Withdrawals]:
+def _found_in(folder: Path) -> list[Surviving]:
     """Its records, and whatever else is there: a backup, a ledger's file, hosts' folders, or a cluster that answers."""
 
     async def ask() -> Withdrawals:
         async with asyncio.timeout(PATIENCE_S), Cluster.open(folder) as cluster:
             return await _of_cluster(cluster)
 
-    found = list[Withdrawals]()
+    found, ledgers = list[Withdrawals](), list[Withdrawals]()
     try:
         found += _kept_in(folder) + _kept_in(folder / OBJECTS)
         if (folder / FILE_NAME).exists():
             found.append(Withdrawals.in_ledger(BackupFolder(folder).read().snapshot.entries))
         elif (file := LocalFolder(folder).ledger_file).exists():
-            found.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS)))
+            ledgers.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS)))
         elif (folder / manifest.FILE_NAME).exists():
             tokens = manifest.read_manifest(folder).tokens
             found.append(_with_issued(Withdrawals(tokens={sha256_of(tokens[role]): role for role in tokens}), folder))
             with contextlib.suppress(CommandError, TimeoutError):
-                found.append(asyncio.run(ask()))
+                ledgers.append(asyncio.run(ask()))
     except (CommandError, OSError, sqlite3.Error, msgspec.DecodeError, KeyError) as error:
         note(f"Not all that {folder} knows of revocations and erasures could be read: {error}")
-    return found
+    return [*(Surviving(each, False) for each in found), *(Surviving(each, True) for each in ledgers)]
 
 
 def path_of(uri: str) -> Path:

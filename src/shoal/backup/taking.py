@@ -6,6 +6,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TypeVar, get_args
 
+import msgspec
+from msgspec.structs import replace
+
 from shoal import __version__
 from shoal.access.table import Role
 from shoal.backup.folder import Backup, BackupFolder
@@ -22,11 +25,13 @@ from shoal.runtime.terminal import counted, moment, note, progress
 from shoal.windows.calendar import KEY, Page, decode_page
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.seals import Seal
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 
 T = TypeVar("T")
 
+ALIASES_LEVEL = 5  # release 0.4.0 would restore such windows without opening their slots
 CALLS_AT_ONCE = 8
 MOST_SNAPSHOTS = 3
 MOST_STEPS = 30  # ten erasures in a row
@@ -52,6 +57,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
     backup = Backup(
         release=__version__,
         has_messages=with_messages,
+        has_aliases=decode_page(snapshot.entries[KEY]).level >= ALIASES_LEVEL,
         is_on_etcd=bool(status.ledger_members),
         secrets=_secrets(directory),
         files=_files(directory, earlier),
@@ -117,12 +123,28 @@ async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
 
     async def add(lane: int) -> None:
         part = await cluster.get("/v1/backup/seals", Snapshot, {"lane": lane, "closed": page.closed})
+        part = part if with_messages else _only_aliases(part)
         whole.entries |= part.entries
         whole.holdings += part.holdings
         whole.floor = max(whole.floor, part.floor)
 
-    await _a_few_at_once(add, range(page.settings.lanes if with_messages else 0))
+    await _a_few_at_once(add, range(page.settings.lanes if with_messages or page.level >= ALIASES_LEVEL else 0))
     return whole
+
+
+def _only_aliases(lane: Snapshot) -> Snapshot:
+    """A lane's windows as if they had no message. Without their aliases, a restore would split whoever was renamed."""
+
+    def emptied(value: bytes) -> bytes:
+        seal = msgspec.json.decode(value, type=Seal)
+        aliases = seal.aliases if seal.holders or seal.digest != LOST else LOST  # it could not be sealed
+        return msgspec.json.encode(replace(seal, records=0, aliases=aliases, late=(), late_alias=None, parts=()))
+
+    entries = {key: emptied(value) for key, value in lane.entries.items()}
+    holdings = [
+        replace(each, copies=msgspec.json.decode(entries[each.key], type=Seal).copies) for each in lane.holdings
+    ]
+    return replace(lane, entries=entries, holdings=holdings)
 
 
 async def _copy_objects(cluster: Cluster, snapshot: Snapshot, folder: BackupFolder, copied: set[Copy]) -> list[str]:

@@ -67,7 +67,8 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
     spans = [(result.since, look_ahead(result.end, result.read_through, settings)), *elsewhere]
     before = {slot for span in spans for slot in settings.slots(*span) if slot < slots.start}
     seals = [seal for seal in seals if (seal.lane, seal.start) not in unread]
-    holders = {(seal.lane, seal.start): seal.holders for seal in seals}  # the version's own may have left since
+    holding = (seal for seal in seals if seal.parts or not seal.only_late)
+    holders = {(seal.lane, seal.start): seal.holders for seal in holding}  # the version's own may have left since
     if any(each.digest and each.records and (each.lane, each.start) not in holders for each in windows):
         raise _expired(result)  # as after a restore without messages
     only_late = {(seal.lane, seal.start) for seal in seals if seal.only_late}

@@ -95,7 +95,7 @@ class Rewriter:
         return [
             (seal.lane, seal.slot * settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
             for seal in await self._seals.scan(call.lane, retained)
-            if seal.erasure == erasure.number
+            if seal.erasure == erasure.number and seal.slot >= page.lost_before  # a restore has emptied earlier ones
         ]
 
     async def _rewrite_seal(self, seal: Seal, erased: Erased, with_messages: bool) -> None:
@@ -191,7 +191,7 @@ def _resealed(seal: Seal, changed: dict[str, contents.Thinned]) -> Seal:
     aliases = seal.aliases and digest_now(seal.aliases)
     return replace(
         seal,
-        records=seal.records - sum(lost.values()),
+        records=max(seal.records - sum(lost.values()), 0),  # a restore without messages counts no alias
         digest=digest_of(changed[seal.digest].blob) if seal.digest in changed else seal.digest,
         aliases=aliases,
         late=() if seal.parts and not parts else seal.late,

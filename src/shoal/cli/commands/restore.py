@@ -42,7 +42,8 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
     if (arguments.nodes and hosts) or (not hosts and (arguments.etcd or arguments.data)):
         raise CommandError("give --nodes for a cluster on this machine, or hosts with any --etcd and --data; not both")
     restored = f"Restored the cluster as of {moment(backup.snapshot.now)}"
-    latest = caught_up(backup, surviving(backup, folder.path, arguments.since))
+    known, was_read = surviving(backup, folder.path, arguments.since)
+    latest = caught_up(backup, known)
     if hosts:
         require_hosts(hosts)
         members = [*map(parse_host, arguments.etcd)]
@@ -57,14 +58,24 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         note("Release 0.4.0 can start it too, until you run `shoal upgrade --finish`.")
     elif backup.page.level < NEWEST_LEVEL:
         note("Only this release can start it. To go back, restore with the old one, and erase those people again.")
-    _say_what_came_along(latest, arguments.dir)
+    _say_what_came_along(latest, was_read, arguments.dir)
+    if not (backup.has_messages or backup.has_aliases):
+        note("This backup has no aliases, so whoever was renamed before it counts as a new person.")
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
     return 0
 
 
-def _say_what_came_along(latest: CaughtUp, directory: Path) -> None:
+def _say_what_came_along(latest: CaughtUp, was_read: bool, directory: Path) -> None:
     since = f"{counted(len(latest.revoked), 'revoked token')} and {counted(len(latest.erasures), 'erasure')}"
-    note(f"Found {since} from after the backup, which still hold. Any others are on no record here; make them again.")
+    note(f"Found {since} from after the backup, which still hold.")
+    if was_read:
+        note("The old cluster's ledger was read. It forgets an erasure after twice --retain, so check any older ones.")
+    else:
+        note(
+            "warning: the old cluster's ledger could not be read, so it is not known what was revoked or erased "
+            f"over HTTP after {moment(latest.backup.snapshot.now)}. Unless a later command recorded them, those tokens "
+            "work again and those people are back: revoke and erase them again, or give the old folder as --since."
+        )
     if latest.has_new_admin:
         note(f"The backup's admin token has been revoked, so {directory} has a new one.")
