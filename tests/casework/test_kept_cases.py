@@ -225,3 +225,18 @@ async def test_a_case_that_has_made_way_is_not_made_again_but_one_that_failed_is
     for ruling in rulings:
         await Remaking()._complete(Verdicts("id", rulings), ruling)
     assert made == [22] * is_retained
+
+
+def test_every_form_of_a_report_says_when_only_the_busiest_rooms_could_be_searched():
+    def says_so():
+        forms = (shoal("export", "--format", kind, *asked).stdout for kind in ("json", "csv", "graphml"))
+        flags = ['busiest_rooms_only":true' in each.replace('""', '"') for each in forms]
+        return {*flags, "only each group's busiest rooms" in shoal("groups", *asked).stdout}
+
+    with rig(1, clock=float(START), retain_s=3600) as cluster:
+        asked = "--version", 1, "--in-room", "#nowhere", "--cluster", cluster.directory
+        id = group_of(publish(cluster, START, bots(1)), BOT)["id"]
+        assert says_so() == {False}
+        publish(cluster, START + 7200, [])
+        wait_for(lambda: cluster.call("GET", f"/v1/evidence?group={id}&version=1").status == 410, "expiry")
+        assert says_so() == {True}

@@ -28,6 +28,7 @@ ALLOWLIST = "allowlist"
 VERDICTS, BASES = "verdict/", "basis/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
+LAPSED = "It has passed to somebody else, and the cluster has no room to remember when."
 MOST_RULINGS = 20  # each is under 13 kB, so a group's entry is under 260 kB
 
 Finding = Literal["coordinated", "benign", "watch"]
@@ -422,6 +423,19 @@ class Decisions:
             old, revision = await self._allowlist()
             if (new := change(old)) == old or await self._ledger.swap(ALLOWLIST, revision, msgspec.json.encode(new)):
                 return new
+
+    async def lapse(self, freed_at: Mapping[str, float]) -> None:
+        """Takes these names off the allowlist, where they were listed for a holder from before those times."""
+
+        def change(_: str, value: bytes) -> bytes:
+            old = msgspec.json.decode(value, type=Allowlist)
+            last_meant = {user: each.meant_at for each in old.entries for user in each.users}
+            if not (gone := {name for name, ts in freed_at.items() if last_meant.get(name, ts) < ts}):
+                return value
+            removal = Allowance(sorted(gone), LAPSED, "shoal", int(self._wall()))
+            return msgspec.json.encode(Allowlist(_without(old.entries, gone), removed=_newest([*old.removed, removal])))
+
+        await rewrite_entries(self._ledger, ALLOWLIST, change)
 
     async def erase(self, erased: Erased) -> None:
         """Takes people off the allowlist, and their names out of what analysts wrote."""

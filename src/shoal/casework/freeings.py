@@ -1,16 +1,22 @@
 """Notes the freeings that must outlast their aliases, after each period's result."""
 
 import asyncio
+import logging
 from functools import partial
+from itertools import compress
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
+from shoal.casework.case_store import CaseStore
 from shoal.casework.decisions import Decisions
 from shoal.casework.names import Names
+from shoal.casework.remembered import RememberedNames, among
 from shoal.identity.names import founding_name
 from shoal.ledger.interface import Ledger
-from shoal.records.record import stable_hash
-from shoal.refresh.archive.freed import FREED, Freed, read_freed
+from shoal.records.record import stable_hash, stable_hashes
+from shoal.refresh.archive.freed import FREED, Freed, Freeings, read_freed
 from shoal.refresh.archive.versions import Archive
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import first_done, keep_trying
@@ -19,13 +25,16 @@ from shoal.windows.calendar import Calendar
 LANE = 4  # its crew's first member does this; other duties have the lanes before it
 LONGEST_PAUSE_S = 60.0
 
+log = logging.getLogger(__name__)
+
 
 class FreeingsKeeper:
     def __init__(
-        self, calendar: Calendar, ledger: Ledger, archive: Archive, names: Names, decisions: Decisions
+        self, calendar: Calendar, ledger: Ledger, archive: Archive, names: Names, decisions: Decisions, cases: CaseStore
     ) -> None:
         self._calendar, self._ledger, self._archive = calendar, ledger, archive
         self._names, self._decisions, self._through = names, decisions, 0
+        self._remembered, self._belated = RememberedNames(archive, cases), set[str]()
 
     async def keep_up(self, name: str) -> None:
         while True:
@@ -39,19 +48,30 @@ class FreeingsKeeper:
         if crews[LANE % len(crews)][0] != me or head.done <= self._through:
             return
         (old, revision), page = await read_freed(self._ledger), self._calendar.page
-        memory, listed = await self._archive.memory(head), (await self._decisions.allowlist()).users
-        names = await asyncio.to_thread(lambda: _by_hash(listed.union(*(each.members for each in memory.groups))))
-        freed = {name: times for name, times in old.names.items() if name in names or memory.unread}
-        changes = await self._names.changes_of_hands({*names.values()}, max(old.through, self._through))
+        since, listed = max(old.through, self._through), (await self._decisions.allowlist()).users
+        stored, memory = await self._remembered.read(head, since), await self._archive.memory(head)
+        self._belated |= stored.belated
+        known = listed.union(*(each.members for each in memory.groups))
+        wanted = await asyncio.to_thread(lambda: np.union1d(stored.every, stable_hashes(map(founding_name, known))))
+        is_wanted = np.isin(np.array(list(old.names), np.uint64), wanted) | bool(memory.unread or not stored.is_whole)
+        freed = dict(compress(old.names.items(), is_wanted))
+        changed = await self._names.aliased_since(since, partial(among, hashes=wanted)) if len(wanted) else set()
         retained = max(self._calendar.page.alias_floor, page.lost_before) * page.settings.window_s
-        for name, times in changes.items():
+        for name, times in (await self._names.changes_of_hands(changed | self._belated)).items():
             expired = [ts for ts in freed.get(stable_hash(name), ()) if ts < retained]
             freed[stable_hash(name)] = sorted({*expired, *times})
-        new = Freed.fitting(freed, head.done)
-        if new.names != old.names and not await self._ledger.swap(FREED, revision, msgspec.json.encode(new)):
+        needed = {stable_hash(name) for name in listed}, set(stored.ruled_on.tolist())
+        new = await asyncio.to_thread(old.replaced_by, freed, head.done, needed)
+        await self._report_dropped({name: times for name, times in freed.items() if times}, new, listed)
+        if replace(new, through=old.through) != old and not await self._ledger.swap(
+            FREED, revision, msgspec.json.encode(new)
+        ):
             raise RetryLater("another node has noted some")
-        self._through = head.done
+        self._through, self._belated = head.done, set()
 
-
-def _by_hash(members: set[str]) -> dict[int, str]:
-    return {stable_hash(name): name for name in map(founding_name, members)}
+    async def _report_dropped(self, freed: Freeings, kept: Freed, listed: set[str]) -> None:
+        """Without its freeing, a listed name would go on to hide its next holder."""
+        if dropped := freed.keys() - kept.names.keys():
+            log.warning("There is no room to note when %d names were freed, so the oldest are forgotten.", len(dropped))
+            lapsed = {name: freed[hashed][-1] for name in listed if (hashed := stable_hash(name)) in dropped}
+            await self._decisions.lapse(lapsed)

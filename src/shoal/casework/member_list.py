@@ -87,7 +87,7 @@ class Lineup:
 
     def names_of(self, person: ShownPerson) -> set[str]:
         """The members who are this person. A name that they took later may have been somebody else's in this range."""
-        labels = [each for each in person.labels if each.end <= self._end]
+        labels = {founding_name(each.name): each for each in person.labels if each.end <= self._end}.values()
         return {name for each in labels or [replace(person.labels[0], other_names=())] if (name := self._named(each))}
 
     def _named(self, label: Label) -> str | None:

@@ -4,13 +4,13 @@ import asyncio
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
+from shoal.casework.excerpts import Excerpt, Excerpts, ReadEveryAlias, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
@@ -24,6 +24,8 @@ from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import Stretch
 from shoal.windows.seal.open_windows import OpenSlots
+
+LANES_AT_ONCE = 8
 
 
 class Person(NamedTuple):
@@ -164,14 +166,23 @@ class Names:
 
         return await asyncio.to_thread(work_out)
 
-    async def changes_of_hands(self, names: set[str], since: int) -> dict[str, list[float]]:
-        """The retained ones, for each of the names that has an alias in a closed window from `since` on."""
-        page = await self._calendar.refresh()
+    async def aliased_since(self, since: int, wanted: Callable[[Iterable[str]], set[str]]) -> set[str]:
+        """Those that are `wanted` of the names that have an alias in a closed window from `since` on."""
+        page, room = await self._calendar.refresh(), asyncio.Semaphore(LANES_AT_ONCE)
         earlier = list(page.opened_in(0, page.settings.slot(since)))
         closed = replace(all_retained(page), open=OpenSlots.as_of(page, ()))
-        excerpts = await self._read(names, closed, unread=earlier)
-        saved = await self._saved(changed := {alias.user for excerpt in excerpts for alias in excerpt.aliases})
-        return await asyncio.to_thread(lambda: {name: saved.changes_of_hands(name) for name in changed})
+
+        async def in_lane(lane: int) -> set[str]:
+            async with room:
+                excerpt = await self._excerpts.ask_crew(ReadEveryAlias(lane, closed, earlier, [], False))
+            return wanted(alias.user for alias in excerpt.aliases)
+
+        return set[str]().union(*await together(map(in_lane, range(page.settings.lanes))))
+
+    async def changes_of_hands(self, names: set[str]) -> dict[str, list[float]]:
+        """The retained ones, for each of the names."""
+        saved = await self._saved(names)
+        return await asyncio.to_thread(lambda: {name: saved.changes_of_hands(name) for name in names})
 
     async def _saved(self, names: Set[str]) -> _Saved:
         scope = all_retained(page := await self._calendar.refresh())
@@ -196,9 +207,7 @@ class Names:
         messages = await self._messages(names, scope)
         return await asyncio.to_thread(Spoken.of, scope.since, ((each.user, each.ts) for each in messages))
 
-    async def _read(
-        self, names: set[str], scope: Scope, *, with_messages: bool = False, unread: Sequence[int] = ()
-    ) -> list[Excerpt]:
+    async def _read(self, names: set[str], scope: Scope, *, with_messages: bool = False) -> list[Excerpt]:
         by_lane = self._calendar.settings.names_by_lane(names, self._calendar.page.alias_floor)
-        calls = (ReadNames(lane, scope, [*unread], some, with_messages) for lane, some in by_lane.items())
+        calls = (ReadNames(lane, scope, [], some, with_messages) for lane, some in by_lane.items())
         return await together(map(self._excerpts.ask_crew, calls))

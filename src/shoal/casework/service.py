@@ -51,8 +51,10 @@ class Casework:
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
-        self._freeings = FreeingsKeeper(keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
+        self._freeings = FreeingsKeeper(
+            keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions, store
+        )
         self._case_search = CaseSearch(store)
         self.member_lists = member_lists = MemberLists(keeper.calendar, self.decisions, refresher.archive, store, wall)
         known = keeper.calendar, self.decisions, self.history, refresher.archive

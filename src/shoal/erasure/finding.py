@@ -89,11 +89,13 @@ class Finder:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
         freeings = mentions.freeings(retained_since(self._calendar)[1])
-        head, noted = self._archive.head, await self._archive.freeings()
-        search = _Search(Survey(self._calendar, self._casework.excerpts, head, freeings, noted), mentions)
+        head, noted = self._archive.head, await self._archive.freed()
+        search = _Search(Survey(self._calendar, self._casework.excerpts, head, freeings, noted.names), mentions)
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
+            raise InDoubt(f"nothing was erased: {doubt}")
+        if asked.at is None and (doubt := await asyncio.to_thread(people.doubt_of_forgotten, who, noted)):
             raise InDoubt(f"nothing was erased: {doubt}")
         if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since

@@ -14,6 +14,7 @@ from shoal.erasure.holders import Identity, NameHolders
 from shoal.erasure.mentions import Mention, Mentions, Place
 from shoal.identity.names import held_until
 from shoal.records.record import stable_hash
+from shoal.refresh.archive.freed import Freed
 from shoal.windows.erasures import FAR, Erasure, Run, Stretch, is_stand_in
 
 JUST_BEFORE_S = 0.001
@@ -157,6 +158,18 @@ class People:
                     f"time to erase only whoever had the name then, and erase {member.label} too if they are"
                 )
         return None
+
+    def doubt_of_forgotten(self, who: Identity, freed: Freed) -> str | None:
+        """The same, if the ledger may have had no room for a freeing between an older result and their messages."""
+        ends = (each.place.end for each in self.mentions_of(who) if each.member.label == who.name)
+        old = [end for end in ends if end < self._aliases_since and freed.may_lack(who.name, end)]
+        if not (old and (said := self.holders.said_by(who))):
+            return None
+        return (
+            f"the cluster has had no room to note every freed name, so {who.name} in older results may be somebody "
+            f"else; give the time {max(each.ts for each in said)!r} to erase both, or {max(old) - JUST_BEFORE_S:.3f} "
+            "to erase only the older"
+        )
 
     def erasure_of(self, who: Identity, typed: str, number: int, now: float, listed: Mapping[str, float]) -> Erasure:
         """`listed` has the allowlist's names that may mean accounts, each with the time at which it was listed."""

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
-from shoal.refresh.archive.freed import Freeings, read_freed
+from shoal.refresh.archive.freed import Freed, Freeings, read_freed
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
@@ -175,8 +175,11 @@ class Archive:
             groups = await asyncio.to_thread(lambda: [known_without(each, erasing) for each in groups])
         return replace(memory, groups=groups, unread=unread, freeings=freeings)
 
+    async def freed(self) -> Freed:
+        return (await read_freed(self._ledger))[0]
+
     async def freeings(self) -> Freeings:
-        return (await read_freed(self._ledger))[0].names
+        return (await self.freed()).names
 
     async def memory_around(self, memory: Memory, head: Head, end: int) -> Memory:
         """For the range that ends then. A memory keeps only each group's latest appearances, so unless that is the

@@ -1,0 +1,100 @@
+"""The names that retained versions, kept cases and verdicts' member lists have. All of those outlast the aliases."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.casework.case_store import CasePointer, CaseStore
+from shoal.identity.names import founding_name
+from shoal.records.record import stable_hashes
+from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
+from shoal.runtime.tasks import or_none
+from shoal.windows.store.lost import LOST
+
+Hashes = NDArray[np.uint64]
+
+
+class Remembered(NamedTuple):
+    """`every` has the hashes of all the names, and `ruled_on` of those in member lists. Both are sorted.
+
+    `belated` are the names that have just become known from an earlier range, as by a reissue. Unless it `is_whole`,
+    some object could not be read.
+    """
+
+    every: Hashes
+    ruled_on: Hashes
+    belated: set[str]
+    is_whole: bool
+
+
+class _Source(NamedTuple):
+    digest: str
+    end: int
+    is_member_list: bool
+    read: Callable[[], Awaitable[set[str]]]
+
+
+def among(names: Iterable[str], hashes: Hashes) -> set[str]:
+    """Those of the names whose hashes are in the sorted array."""
+    if not (len(hashes) and (some := list(names))):
+        return set()
+    wanted = stable_hashes(some)
+    is_there = hashes[np.searchsorted(hashes, wanted) % len(hashes)] == wanted
+    return {some[place] for place in np.flatnonzero(is_there).tolist()}
+
+
+def _united(arrays: Iterable[Hashes]) -> Hashes:
+    return np.unique(np.concatenate([np.empty(0, np.uint64), *arrays]))
+
+
+def _founders_in(result: Result) -> set[str]:
+    members = (name for group in result.groups for name in group.members)
+    return set(map(founding_name, (*members, *(each.user for each in result.capped.loudest))))
+
+
+class RememberedNames:
+    """Each object is read once, and its names are kept as hashes for as long as the ledger lists its digest."""
+
+    def __init__(self, archive: Archive, cases: CaseStore) -> None:
+        self._archive, self._cases = archive, cases
+        self._hashes: dict[str, Hashes] | None = None
+
+    async def read(self, head: Head, belated_before: int) -> Remembered:
+        """At the first call nothing is belated, since another node or process has looked after what is there."""
+        sources, known, belated = await self._sources(head), self._hashes or {}, set[str]()
+        before, hashes = await asyncio.to_thread(_united, known.values()), dict[str, Hashes]()
+        for source in sources:
+            if source.digest in known:
+                hashes[source.digest] = known[source.digest]
+            elif (names := await or_none(source.read())) is not None:
+                hashes[source.digest] = await asyncio.to_thread(stable_hashes, names)
+                if self._hashes is not None and source.end <= belated_before:
+                    belated |= names - among(names, before)
+        self._hashes = hashes
+        lists = [hashes[each.digest] for each in sources if each.is_member_list and each.digest in hashes]
+        every, ruled_on = [await asyncio.to_thread(_united, some) for some in (hashes.values(), lists)]
+        return Remembered(every, ruled_on, belated, all(each.digest in hashes for each in sources))
+
+    async def _sources(self, head: Head) -> list[_Source]:
+        versions = await self._archive.pointers(range(head.oldest, head.version + 1))
+        sources = [_Source(each.digest, each.end, False, partial(self._in_version, each)) for each in versions]
+        for each, kept in await self._cases.with_member_lists():
+            sources.append(_Source(each.digest, kept.end, bool(each.member_list), partial(self._in_kept, each)))
+        return [each for each in sources if each.digest != LOST]
+
+    async def _in_version(self, pointer: Pointer) -> set[str]:
+        published = await self._archive.load(pointer.copies[0], pointer.holders)
+        return await asyncio.to_thread(lambda: _founders_in(msgspec.json.decode(published.result, type=Result)))
+
+    async def _in_kept(self, pointer: CasePointer) -> set[str]:
+        if pointer.member_list:
+            return (await self._cases.read_member_list(pointer)).names
+        report = (await self._cases.read(pointer)).report
+        return _founders_in(report) | {founding_name(name) for each in report.hidden or () for name in each.members}
