@@ -190,36 +190,49 @@ def test_a_later_request_under_a_late_rename_is_refused(after_late_renames):
     assert after_late_renames[0].keys().isdisjoint(["a", "b", "later", "later still"])
 
 
-@pytest.mark.xfail(strict=True, reason="it was acknowledged as a stranger's, and no relay's alias may destroy that")
-def test_a_message_that_overtook_a_late_rename_goes_by_itself(after_late_renames):
-    assert "early" not in after_late_renames[0]
+@pytest.mark.parametrize("is_hers", [True, False])
+def test_a_line_that_may_have_overtaken_a_late_rename_is_kept_and_status_asks_to_erase_it_if_it_did(is_hers):
+    """When it comes, it is the same line whether it is a stranger's or the erased person's."""
+
+    def asked():
+        return [each["text"] for each in cluster.status()["troubles"] if each["cause"] == "erasure_incomplete"]
+
+    with rig(3, clock=START, lanes=3) as cluster:
+        cluster.save([sighting("first", START + 1, "zebulon")])
+        cluster.close_through(START + 600)
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        assert (
+            cluster.save([sighting("early", START + 290, "quill"), sighting("new", START + 700, "quill")])["saved"] == 2
+        )
+        cluster.save(rename(START + (100 if is_hers else 400), "zebulon", "quill"))
+        cluster.close_through(END)
+        users = {each["id"]: each["user"] for each in cluster.messages(START, END)}
+        assert users == {"early": "(erased 1)" if is_hers else "quill", "new": "(erased 1)"}
+        if is_hers:
+            (text,) = wait_for(asked, "status to ask")
+            assert text.startswith("1 message is left") and 'shoal erase "(erased 1)"' in text
+            shoal("erase", "(erased 1)", "--cluster", cluster.directory)
+            assert cluster.messages(START, END) == []
+        wait_for(lambda: not asked(), "status to ask for nothing")
 
 
 def test_erasing_them_again_takes_what_has_come_under_a_late_rename(after_late_renames):
     assert after_late_renames[2] == {"bob's", "stranger's", "before", "cy's"}
 
 
-@pytest.fixture(scope="module")
-def rejections_of_a_next_holders_line():
-    """Before and after the alias comes that passes on a name which a late rename gave to an erased person."""
+@pytest.mark.parametrize("is_hers", [True, False])
+def test_a_line_that_may_be_the_erased_persons_is_refused_until_an_alias_gives_the_name_to_another(is_hers):
+    """When it comes, it is the same line whether it is hers or overtook the alias of the name's next holder."""
     with rig(1, clock=START) as cluster:
         cluster.save([sighting("first", START + 1, "zebulon")])
         cluster.close_through(START + 600)
         shoal("erase", "zebulon", "--cluster", cluster.directory)
         cluster.save(rename(START + 100, "zebulon", "quill"))
-        lines = [sighting("cy's", START + 510, "quill"), sighting("bob's", START + 510, "bob")]
-        before = cluster.save(lines)["rejected"]
-        cluster.save([{"ts": START + 500, "user": "quill", "same_as": "cy"}])
-        return before, cluster.save(lines)["rejected"]
-
-
-@pytest.mark.xfail(strict=True, reason="until the alias has come, it is just like a line of the erased person")
-def test_a_next_holders_line_that_overtakes_their_alias_is_saved(rejections_of_a_next_holders_line):
-    assert not rejections_of_a_next_holders_line[0]
-
-
-def test_a_next_holders_line_that_overtook_their_alias_can_be_sent_again(rejections_of_a_next_holders_line):
-    assert not rejections_of_a_next_holders_line[1]
+        lines = [sighting("line", START + 510, "quill"), sighting("bob's", START + 510, "bob")]
+        (refusal,) = cluster.save(lines)["rejected"]
+        assert refusal["line"] == 1 and "if it is another's, send their alias first" in refusal["reason"]
+        cluster.save([{"ts": START + (520 if is_hers else 500), "user": "quill", "same_as": "cy"}])
+        assert cluster.save(lines)["rejected"] == ([refusal] if is_hers else [])
 
 
 def test_a_slow_copy_of_a_known_rename_refuses_no_line_of_the_names_earlier_holder():
@@ -272,15 +285,23 @@ def test_a_rename_from_a_name_that_a_late_rename_freed_is_a_strangers(is_one_req
         assert files_with(cluster.directory, "zebulon") == []
 
 
-@pytest.mark.xfail(strict=True, reason="an erasure says once and for all when a name was theirs")
 def test_a_name_that_only_a_late_rename_frees_is_free_for_its_next_holder():
-    with rig(1, clock=START) as cluster:
+    """One node hears of that only after the line is saved, and the erased person then takes the name back."""
+    with rig(3, clock=START, lanes=3) as cluster:
         cluster.save([sighting("hers", START + 10, "zebulon")])
         cluster.close_through(START + 600)
         shoal("erase", "zebulon", "--cluster", cluster.directory)
         cluster.save(rename(START + 100, "zebulon", "guest"))
-        said = [sighting("newcomer's", START + 200, "zebulon"), sighting("bob's", START + 200, "bob")]
-        assert not cluster.save(said)["rejected"]
+        cluster.kill("n2")
+        said = [sighting("newcomer's", START + 200, "zebulon"), sighting("hers", START + 10, "zebulon")]
+        assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]
+        cluster.local.start("n2")
+        cluster.save(rename(START + 300, "guest", "zebulon"))
+        said = [sighting("bob's", START + 400, "bob"), sighting("hers again", START + 400, "zebulon")]
+        assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]
+        cluster.kill("n0")
+        cluster.close_through(END)
+        assert {each["id"] for each in cluster.messages(START, END, node="n2")} == {"newcomer's", "bob's"}
 
 
 def test_a_late_rename_from_a_shared_first_name_refuses_only_their_messages():
@@ -366,6 +387,43 @@ def test_an_earlier_holder_stays_in_older_results_although_the_freeing_has_expir
         assert files_with(cluster.directory, "guest") == []
         publish(cluster, START + 9000, [])
         until_noted(cluster)
+
+
+@pytest.mark.parametrize("is_in_a_reissue", [False, True])
+def test_an_earlier_holder_stays_in_a_result_although_no_remembered_group_has_them(is_in_a_reissue):
+    """A group remembers the members of its last 32 ranges. A reissue may name somebody after their name was freed."""
+    with rig(1, clock=START, lanes=3, retain_s=7200) as cluster:
+        first, freeing = acting(START, user="guest"), {"user": "guest", "same_as": "guest"}
+        publish(cluster, START, [each for each in first if not (is_in_a_reissue and each["user"] == "guest")])
+        last = START + 900 * (1 if is_in_a_reissue else 34)
+        for start in range(END, last, 900):
+            publish(cluster, start, bots(1, start))
+        publish(cluster, last, [freeing | {"ts": last + 1}])
+        if is_in_a_reissue:
+            publish(cluster, last + 900, first)
+            wait_for(lambda: cluster.call("GET", "/v1/results/4").status == 200, "the reissue")
+            publish(cluster, last + 1800, [])
+        until_noted(cluster, "guest")
+        much_later(cluster, later := last + 18_000, "guest")
+        shoal("erase", "guest", "--at", later + 1000, "--cluster", cluster.directory)
+        (match,) = cluster.call("GET", "/v1/lookup?user=guest").json()["matches"]
+        assert match["result"]["from"] == START
+
+
+def test_a_freeing_that_there_is_no_room_for_ends_a_listing_and_is_a_doubt_for_an_erasure(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.archive.freed as f; f.MOST_BYTES = 50")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with rig(1, clock=START, lanes=3, retain_s=1800) as cluster:
+        cluster.request("PATCH", "/v1/allowlist", json={"add": ["news", "quiz", "weather"], "reason": "ours"})
+        publish(cluster, START, acting(START, user="guest"))
+        freed = enumerate(("news", "quiz", "guest"))
+        publish(cluster, END, [{"ts": END + 1 + n, "user": name, "same_as": name} for n, name in freed])
+        until_noted(cluster, "quiz")
+        allowlist = cluster.call("GET", "/v1/allowlist").json()
+        assert [each["users"] for each in allowlist["entries"]] == [["quiz", "weather"]]
+        assert [(each["users"], each["by"]) for each in allowlist["removed"]] == [(["news"], "shoal")]
+        much_later(cluster, START + 7200, "guest")
+        assert "no room to note" in shoal("erase", "guest", "--cluster", cluster.directory, status=1).stderr
 
 
 def test_no_time_is_listed_for_a_nick_if_it_would_mean_the_account_of_that_name():

@@ -1,16 +1,20 @@
 """Notes which of an erased person's own names a late rename has freed, since that half of it cannot be saved.
 
 The next holder's rename from such a name would otherwise be taken for the erased person's, with all that follows it.
+Once a message of the next holder comes, the erasure gives the name up.
 """
 
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 
 from shoal.identity.clocks import AGREE_S
 from shoal.ledger.interface import Ledger
+from shoal.records.parse import Parsed
 from shoal.records.record import Alias, stable_hash
-from shoal.windows.erasures import Erasure
+from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import LATE_RENAMES_LEVEL, Erasure
 
 _decode_times = msgspec.json.Decoder(dict[int, float]).decode
 
@@ -32,6 +36,23 @@ async def next_holders_aliases(ledger: Ledger, erasure: Erasure, aliases: Mappin
         if freed == old or await ledger.swap(key, entry.revision if entry else 0, msgspec.json.encode(freed)):
             return places
     return set()
+
+
+async def free_for_next_holders(calendar: Calendar, ledger: Ledger, erasure: Erasure, parsed: Parsed) -> None:
+    """Narrows the erasure where it would refuse a message from after such a freeing.
+
+    That cannot be undone, since the message is then acknowledged. So it waits for one: the name may yet be taken back.
+    """
+    if calendar.page.level < LATE_RENAMES_LEVEL:
+        return
+    is_own = np.isin(parsed.name_hash, np.array(list(erasure.own), np.uint64))
+    places = np.flatnonzero(is_own & parsed.is_message & (parsed.ts < erasure.until))
+    said = zip(parsed.name_hash[places].tolist(), parsed.ts[places].tolist(), strict=True)
+    refused = [(name, ts) for name, ts in said if erasure.held(name, ts)]
+    if refused and (entry := await ledger.get(late_freeings_key(erasure.number))):
+        free_from = {name: ts + AGREE_S for name, ts in _decode_times(entry.value).items()}
+        if left := {name: free_from[name] for name, ts in refused if name in free_from and ts >= free_from[name]}:
+            await calendar.narrow_erasure(erasure.number, left)
 
 
 def _followed(

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from shoal.erasure.holders import NameHolders
-from shoal.erasure.late_freeings import next_holders_aliases
+from shoal.erasure.late_freeings import free_for_next_holders, next_holders_aliases
 from shoal.erasure.survey import Survey
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
@@ -35,6 +35,11 @@ def late_names_key(number: int) -> str:
     return f"{LATE_NAMES}{number:08}"
 
 
+async def read_late_names(ledger: Ledger) -> set[int]:
+    entries = await ledger.scan(LATE_NAMES, LATE_NAMES + "~")
+    return set[int]().union(*(_decode_names(entry.value) for entry in entries.values()))
+
+
 class LateNames:
     def __init__(self, calendar: Calendar, ledger: Ledger, new_survey: Callable[[], Survey]) -> None:
         self._calendar, self._ledger, self._new_survey = calendar, ledger, new_survey
@@ -51,6 +56,7 @@ class LateNames:
         by_place, others = aliases_in(parsed.blob, parsed.rows), set[int]()
         for erasure in erased.each:
             others |= await next_holders_aliases(self._ledger, erasure, by_place)
+            await free_for_next_holders(self._calendar, self._ledger, erasure, parsed)
         aliases = [each for place, each in by_place.items() if place not in others]
         names = np.array(list(await self._listed(erased, aliases)), np.uint64)
         is_old = parsed.ts < max(each.until for each in erased.each)

@@ -14,17 +14,19 @@ from shoal.erasure.contents import predates
 from shoal.erasure.finding import Finder, InDoubt, Request, Subject
 from shoal.erasure.following import ErasureFollower
 from shoal.erasure.late_names import LateNames
+from shoal.erasure.leftovers import LeftoverSearch
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import POLL_S, Steps
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
-from shoal.runtime.tasks import Once, or_none, spawn
+from shoal.runtime.tasks import Once, keep_trying, or_none, spawn
 from shoal.windows.erasures import STEPS, Erased, due_step, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
 ANSWER_WITHIN_S = 120.0
+LONGEST_PAUSE_S = 60.0
 MOST_ENTRY_BYTES = MOST_BYTES * 2 // 3  # it is written with the calendar
 
 
@@ -64,6 +66,7 @@ class Eraser:
         self._refresher, self._casework = refresher, casework
         self._finder = Finder(calendar, casework, refresher.archive)
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
+        self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
         self._beginning = Once[Request, Subject | CannotErase]()
         self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
         self.follower = ErasureFollower(
@@ -74,11 +77,21 @@ class Eraser:
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._take_steps(), self.follower.run()]
+        return [self._take_steps(), self.follower.run(), self._look_for_leftovers()]
 
     async def _take_steps(self) -> None:
         self.follower.due_step = step = await due_step(self._keeper.ledger)
         await self._steps.run(step)
+
+    async def _look_for_leftovers(self) -> None:
+        async def look() -> None:
+            if self._steps.is_ours and not self._calendar.page.is_erasing:
+                await self._leftovers.look()
+
+        while True:
+            seen = self._calendar.changed.count
+            await keep_trying(look, "look for what an erasure has missed", LONGEST_PAUSE_S)
+            await self._calendar.changed.after(seen)
 
     async def erase(self, name: str, at: float | None, on_begun: Callable[[int], Awaitable[None]]) -> ErasedPerson:
         """Raises RetryLater if it takes long. It goes on all the same, and asking again waits for it."""
@@ -166,7 +179,8 @@ class Eraser:
                     await self._store.remove(copy.digest)
 
     async def _clear_disk(self, erased: Erased) -> None:
-        await self._store.rewrite_batches(erased.from_batch)
+        # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
+        await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
         await self._keeper.repair.drop_replaced()
         self._casework.forget(self._store.copies())

@@ -52,12 +52,17 @@ class Steps:
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
         self._settled_step, self._is_purged = 0, False
 
+    @property
+    def is_ours(self) -> bool:
+        crews = self._calendar.placement().crews
+        return crews[LANE % len(crews)][0] == self._name
+
     async def run(self, due_step: int) -> None:
         """A restore leaves the entries of the erasures up to `due_step`, which are begun in turn."""
         while True:
-            seen, crews = self._calendar.changed.count, self._calendar.placement().crews
+            seen = self._calendar.changed.count
             try:
-                if crews[LANE % len(crews)][0] == self._name:
+                if self.is_ours:
                     if self._calendar.page.is_erasing:
                         await self._take_step()
                     else:

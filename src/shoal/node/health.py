@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from shoal.erasure.leftovers import Leftover
 from shoal.node.listeners import deaf
 from shoal.node.relays import SILENCE_S
 from shoal.node.status import FailedRange, NodeStatus, Trouble
@@ -34,6 +35,7 @@ class Signs(NamedTuple):
     unclosed_since: int | None = None
     silent_since: int | None = None
     failed: Sequence[FailedRange] = ()
+    leftovers: Sequence[Leftover] = ()
     members_down: Sequence[str] = ()
     stopped_relays: Sequence[str] = ()
     far_clocks: Sequence[FarClock] = ()
@@ -141,6 +143,10 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
     if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
+    if left := signs.leftovers:
+        messages = _count(sum(each.messages for each in left), "message", "messages")
+        remedy = _some([f'`shoal erase "{each.stand_in}"`' for each in left])
+        yield Trouble("erasure_incomplete", f"{messages} left of erased people, as late renames show (run {remedy})")
 
 
 def summary(

@@ -27,6 +27,7 @@ Cause = Literal[
     "windows_missing",
     "copies_short",
     "webhooks_failing",
+    "erasure_incomplete",
 ]
 
 

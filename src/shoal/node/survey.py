@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal import __version__
+from shoal.erasure.leftovers import read_leftovers
 from shoal.ledger.interface import Ledger
 from shoal.node.comparisons import Marks
 from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since, zones_caution
@@ -174,6 +175,7 @@ async def survey(parts: Parts) -> Surveyed:
         stopped_relays=lately_stopped(silent_relays, now),
         far_clocks=[each for each in head.outvoted_far if each.seen_at >= head.done - 2 * page.timing.horizon_s],
         failed=failed,
+        leftovers=await read_leftovers(keeper.ledger, keeper.calendar),
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
         ledger_full=ledger_full,

@@ -96,6 +96,7 @@ class Page(msgspec.Struct, frozen=True, kw_only=True):
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     unkept: Outage | None = None  # published time that such a backup lacked; a new range shows it as an outage
     erasure_step: int = 0  # see erasures.py
+    erasure_edits: int = 0  # how often an erasure's entry has been narrowed
     rebuilds: dict[str, int] = {}  # see save/lineage.py
     had_one_clock: bool = False  # at the last outage
     absences: dict[str, Absence] = {}  # see save/absences.py
@@ -357,6 +358,7 @@ class Calendar:
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
         self.erased, self._last_erasure = Erased(), 0  # whose records could still be sent again
+        self._erasure_edits = 0
         self._openings = Once[tuple[int, ...], None]()
 
     async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
@@ -499,6 +501,31 @@ class Calendar:
                 return True
         return False
 
+    async def narrow_erasure(self, number: int, left: dict[int, float]) -> None:
+        """Gives up some of an ended erasure's own names from these times on. Whoever sees a later page knows of it."""
+        while (page := await self.refresh()).erasure_step >= STEPS * number:
+            old = next((each for each in self.erased.each if each.number == number), None)
+            if old is None or all(old.left.get(name, math.inf) <= ts for name, ts in left.items()):
+                return
+            new = replace(old, left=old.left | {name: min(ts, old.left.get(name, ts)) for name, ts in left.items()})
+            if await self._swap(replace(page, erasure_edits=page.erasure_edits + 1), {new.key: new.encoded}):
+                return
+
+    async def _follow_erasures(self, page: Page) -> None:
+        if (last := number_at(page.erasure_step)) > self._last_erasure:
+            found = await self._erasures(self._last_erasure + 1, last)
+            self.erased = Erased([*self.erased.each, *(each for each in found if each.number > self._last_erasure)])
+            self._last_erasure = max(self._last_erasure, last)
+        if page.erasure_edits > self._erasure_edits:
+            edited = {each.number: each for each in await self._erasures(0, last)}
+            if page.erasure_edits > self._erasure_edits:  # or a newer page has been followed meanwhile
+                self.erased = Erased(edited.get(each.number, each) for each in self.erased.each)
+                self._erasure_edits = page.erasure_edits
+
+    async def _erasures(self, first: int, last: int) -> list[Erasure]:
+        found = await self._ledger.scan(erasure_key(first), erasure_key(last + 1))
+        return [msgspec.json.decode(each.value, type=Erasure) for each in found.values()]
+
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
         value = encode_page(page)
         if revision := await self._ledger.swap(KEY, self._revision, value, also):
@@ -516,14 +543,10 @@ class Calendar:
             if roster is None:
                 raise RetryLater(f"the ledger has no roster {number}")
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
-        if (last := number_at(page.erasure_step)) > self._last_erasure:
-            found = await self._ledger.scan(erasure_key(self._last_erasure + 1), erasure_key(last + 1))
-            erasures = [msgspec.json.decode(each.value, type=Erasure) for each in found.values()]
-            self.erased = Erased([*self.erased.each, *(each for each in erasures if each.number > self._last_erasure)])
-            self._last_erasure = max(self._last_erasure, last)
+        await self._follow_erasures(page)
         if entry.revision > self._revision:
             self.page, self._revision = page, entry.revision
-            if not page.is_erasing and self._last_erasure == last:
+            if not page.is_erasing and self._last_erasure == number_at(page.erasure_step):
                 self.erased = self.erased.after(page.alias_floor * page.settings.window_s)
             oldest = page.oldest_roster
             self._rosters = {number: roster for number, roster in self._rosters.items() if number >= oldest}

@@ -35,6 +35,7 @@ from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 DUE = "due"  # the step that ends the erasures which a restore has brought along; nothing is shown before it
+LATE_RENAMES_LEVEL = 5  # a node of 0.4.0 reads an entry only once, and would drop the records that it has come to spare
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
 MASK = "[erased]"

@@ -1,7 +1,7 @@
 """A crew member's side of a window: it appends until the slot closes, then says what it has."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 
 import msgspec
@@ -105,11 +105,15 @@ class CrewMember:
             lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
         )
         await self._absences.end_own()
+        if (batch := self._calendar.erased.from_batch(call.batch)) is not call.batch:
+            await self._calendar.refresh()  # the sender may know that the erasure was narrowed, or not know of it yet
+            await self._absences.end_own()
+            batch = self._calendar.erased.from_batch(call.batch)
         page = self._calendar.page
         if slot <= page.closed or call.window in self._lost:
             return None
         is_barred = self._is_barred(call.window, page)
-        await self._append(call.window, call.batch)  # queued with no wait since the check: before any later read
+        await self._disk.append(call.window, batch)  # queued with no wait since the check: before any later read
         self.on_append()
         if self._name in page.absences:
             raise RetryLater(f"{self._name} is marked away")
@@ -134,9 +138,11 @@ class CrewMember:
         if not event.is_set():
             raise RetryLater(f"{self._name} has not yet compared its disk with the ledger")
 
-    def _append(self, window: Window, batch: bytes) -> Awaitable[None]:
-        """Its sender may not have heard of an erasure yet."""
-        return self._disk.append(window, self._calendar.erased.from_batch(batch))
+    async def _append_copies(self, window: Window, batches: Collection[bytes]) -> None:
+        """Without erased people's records, as the newest page has them."""
+        if any(self._calendar.erased.from_batch(batch) is not batch for batch in batches):
+            await self._calendar.refresh()
+        await together(self._disk.append(window, self._calendar.erased.from_batch(batch)) for batch in batches)
 
     async def fence(self, call: Fence) -> Testimony:
         await self._calendar.require(lambda page: call.window.slot <= page.closed, "the slot is not closed")
@@ -297,7 +303,7 @@ class CrewMember:
             lacking = {key: batch for batch in testimony.batches if (key := digest_of(batch)) not in known}
             known.update(lacking)
             if name != self._name:
-                await together(self._append(window, batch) for batch in lacking.values())
+                await self._append_copies(window, lacking.values())
             if testimony.more is None:
                 return testimony
             after = testimony.more

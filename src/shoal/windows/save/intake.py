@@ -34,7 +34,7 @@ RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
 RECENT_SAVES = 15
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
-ERASED = "this user has been erased, and the record is from before then"
+ERASED = "this user has been erased, and the record is from before then; if it is another's, send their alias first"
 
 
 class Intake:
