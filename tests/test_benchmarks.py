@@ -35,6 +35,7 @@ TINY = {
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
+    "sightings": "--users 100",
     "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",

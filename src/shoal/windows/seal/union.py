@@ -16,6 +16,7 @@ import zstandard
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.records.sightings import united
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.windows.rows import by_slot
@@ -77,7 +78,7 @@ class Union:
     def _sort(self, records: bytes) -> None:
         for slot, blob in by_slot(records, self._settings.window_s).items():
             if slot >= self._window.slot:
-                self._own.add(blob)
+                self._own.add(united(blob, self._settings.window_s))  # now, so that little is left for the close
             else:
                 self._held[slot].append(blob)
                 self._late_bytes[slot] += len(blob)
