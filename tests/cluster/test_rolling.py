@@ -6,10 +6,14 @@ import signal
 import subprocess
 import threading
 import time
+from collections import Counter
+from contextlib import ExitStack, suppress
 
+import psutil
 import pytest
 
 from shoal.windows.levels import NEWEST_LEVEL
+from tests.cluster.test_upgrade import answer, holds
 from tests.support.cluster import SHOAL, call, json_lines, rig, shoal, shoal_json, up, wait_for
 from tests.support.release import (
     NEXT_RELEASE,
@@ -69,62 +73,89 @@ def releases(tmp_path_factory):
     return {level: release_environment(tmp_path_factory.mktemp("release"), each) for level, each in commits.items()}
 
 
+class Periods:
+    """Publishes one period after another through a cluster's first node, and checks all of them each time."""
+
+    def __init__(self):
+        self.number, self.counts = 0, Counter()
+
+    def run(self, manifest):
+        """With a late record for the first, and one that is left for the next release to seal."""
+
+        def ask(method, path, body=None):
+            return answer(manifest, method, path, body).json()
+
+        def newest_counts():
+            versions = ask("GET", "/v1/results")["versions"][::-1]
+            results = (ask("GET", f"/v1/results/{each['version']}") for each in versions)
+            return {result["to"]: result["messages"] for result in results}
+
+        start, end = START + 900 * self.number, END + 900 * self.number
+        records = [*chatter(200, start, end), *bots(2, start), sighting(f"late{self.number}", START + 5)]
+        ask("POST", "/v1/records", json_lines(records).encode())
+        ask("POST", "/v1/clock", {"now": end + 2})
+        self.counts[end] += len(records) - 1
+        self.counts[END] += 1
+        wait_for(lambda: newest_counts() == self.counts, "every message to be in a version")
+        ask("POST", "/v1/records", json_lines([sighting(f"open{self.number}", end + 1)]).encode())
+        self.counts[end + 900] = 1
+        report = ask("GET", "/v1/report")
+        assert member_lists(report) == [bot_names(0), bot_names(1)]
+        group = next(each["id"] for each in report["groups"] if each["members"] == bot_names(0))
+        verdicts = ask("PUT", f"/v1/verdicts/{group}", {"verdict": "coordinated", "reason": str(self.number)})
+        self.number += 1
+        assert len(verdicts["rulings"]) == self.number
+
+
+def test_nodes_of_release_0_4_are_upgraded_one_at_a_time_and_can_go_back(tmp_path, releases):
+    folder, periods = tmp_path / "site", Periods()
+    with up(folder, "--nodes", 3, "--clock", START, env=releases[4]) as (_, manifest), ExitStack() as stack:
+        processes = [psutil.Process(node["pid"]) for node in manifest["nodes"]]
+        periods.run(manifest)
+        for number, environment in [(0, None), (1, None), (0, releases[4]), (2, None), (0, None)]:
+            processes[number].terminate()
+            processes[number].wait()
+            processes[number] = psutil.Popen([*SHOAL, *manifest["nodes"][number]["argv"][-3:]], env=environment)
+            stack.enter_context(processes[number])
+            stack.callback(stop, processes[number])
+            wait_for(lambda: shoal_json("status", "--cluster", folder)["healthy"], "the node to catch up")
+            periods.run(manifest)
+        assert shoal_json("upgrade", "--finish", "--cluster", folder)["level"] == NEWEST_LEVEL
+        periods.run(manifest)
+        assert shoal_json("verify", "--cluster", folder)["ok"]
+
+
+def stop(process):
+    with suppress(psutil.NoSuchProcess):
+        process.kill()
+
+
 @pytest.mark.parametrize(("level", "flags"), [(2, []), (3, ["--etcd"])], ids=["0.2-sqlite", "0.3-etcd"])
 def test_an_old_cluster_is_migrated_once_it_has_stopped_and_can_go_back_to_0_4_until_the_upgrade_is_finished(
     tmp_path, releases, level, flags
 ):
-    folder, counts = tmp_path / "site", {}
-
-    def ask(method, path, body=None):
-        def look():
-            answer = call(manifest["nodes"][0]["url"], method, path, token=manifest["token"], body=body)
-            assert answer.status in (200, 404, 409, 503), answer.body
-            return answer.status == 200 and answer
-
-        return wait_for(look, path).json()
-
-    def run_period(number):
-        """With a late record for the first, and one that is left for the next release to seal."""
-        start, end = START + 900 * number, END + 900 * number
-        records = [*chatter(200, start, end), *bots(2, start), sighting(f"late{number}", START + 5)]
-        ask("POST", "/v1/records", json_lines(records).encode())
-        ask("POST", "/v1/clock", {"now": end + 2})
-        counts[end] = counts.get(end, 0) + len(records) - 1
-        counts[END] += 1
-        wait_for(lambda: newest_counts() == counts, "every message to be in a version")
-        ask("POST", "/v1/records", json_lines([sighting(f"open{number}", end + 1)]).encode())
-        counts[end + 900] = 1
-        report = ask("GET", "/v1/report")
-        assert member_lists(report) == [bot_names(0), bot_names(1)]
-        group = next(each["id"] for each in report["groups"] if each["members"] == bot_names(0))
-        verdicts = ask("PUT", f"/v1/verdicts/{group}", {"verdict": "coordinated", "reason": str(number)})
-        assert len(verdicts["rulings"]) == number + 1
-
-    def newest_counts():
-        results = (ask("GET", f"/v1/results/{each['version']}") for each in ask("GET", "/v1/results")["versions"][::-1])
-        return {result["to"]: result["messages"] for result in results}
-
+    folder, periods = tmp_path / "site", Periods()
     with up(folder, "--nodes", 3, "--clock", START, *flags, env=releases[level]) as (_, manifest):
-        run_period(0)
+        periods.run(manifest)
         last = manifest["nodes"][2]
         os.kill(last["pid"], signal.SIGKILL)
         with subprocess.Popen([*SHOAL, *last["argv"][-3:]], stderr=subprocess.PIPE, text=True) as newer:
             try:
                 assert "runs release 0.3.0 or earlier" in newer.stderr.readline()
                 assert "0.3.0 or earlier" in call(last["url"], "GET", "/healthz").json()["error"]
-                run_period(1)
+                periods.run(manifest)
             finally:
                 newer.terminate()
     with up(folder) as (_, manifest):
-        run_period(2)
-        assert (ask("GET", "/v1/upgrade")["state"], ask("GET", "/v1/upgrade")["level"]) == ("unfinished", 4)
+        periods.run(manifest)
+        assert holds(answer(manifest, "GET", "/v1/upgrade").json(), {"state": "unfinished", "level": 4})
     assert "release" in shoal("up", "--dir", folder, env=releases[level], status=1).stderr
     with up(folder, env=releases[4]) as (_, manifest):
-        run_period(3)
+        periods.run(manifest)
     with up(folder) as (_, manifest):
         assert shoal_json("upgrade", "--finish", "--cluster", folder)["state"] == "finished"
-        run_period(4)
+        periods.run(manifest)
         assert shoal_json("verify", "--cluster", folder)["ok"]
     assert "at format level 5" in shoal("up", "--dir", folder, env=releases[4], status=1).stderr
     with up(folder) as (_, manifest):
-        run_period(5)
+        periods.run(manifest)

@@ -11,8 +11,7 @@ from shoal.windows.levels import NEWEST_LEVEL
 from tests.promises import single_faults
 from tests.promises.access import TRUSTED_FOR_S
 from tests.promises.history import now
-from tests.promises.machines import PATIENCE_S
-from tests.support.release import NEXT_RELEASE
+from tests.promises.machines import PATIENCE_S, released_source
 
 FOUNDERS, NEWCOMERS = 4, 3
 
@@ -38,18 +37,20 @@ async def growth(stage):
 
 
 async def rolling_upgrade(stage):
-    """Half of the nodes move to the next release and back, one at a time. Then all move, and it is finished."""
-    present = {node.name: node.argv for node in stage.nodes}
-    following = {name: [*NEXT_RELEASE, *argv[-3:]] for name, argv in present.items()}
+    """Half of the nodes move from the last release to this one and back, in turn. Then all move, and it is finished."""
+    stage.client.write("upgraded", at=0)  # the last release is held to every check of counting
+    this = {node.name: node.argv for node in stage.nodes}
+    last = {name: ["env", f"PYTHONPATH={released_source(stage.site)}", *argv] for name, argv in this.items()}
     half = stage.nodes[: len(stage.nodes) // 2]
-    for nodes, argvs in ((half, following), (half, present), (stage.nodes, following)):
+    for nodes, argvs in ((half, this), (half, last), (stage.nodes, this)):
         for node in nodes:
             node.kill()
             node.argv = argvs[node.name]
             node.start()
-            stage.note(f"restarted {node.name} on the {'next' if argvs is following else 'present'} release")
+            stage.note(f"restarted {node.name} on {'this' if argvs is this else 'the last'} release")
             await stage.healthy()
-    assert (await stage.change("POST", "/v1/upgrade"))["level"] == NEWEST_LEVEL + 1
+    assert (await stage.change("POST", "/v1/upgrade"))["level"] == NEWEST_LEVEL
+    stage.recorder.traffic.as_released = False
     await stage.carries_on()
 
 

@@ -207,6 +207,11 @@ def released_site(folder, etcd, nodes, commit=RELEASE_0_1):
     return local_site(folder, etcd, nodes, environment=release_environment(folder / "release", commit))
 
 
+def released_source(site):
+    """Where `released_site` has unpacked its release."""
+    return site.directory.parent / "release" / "src"
+
+
 def limit_memory():
     """Nodes that start from now on read a limit as they would in a container. Needs a private mount namespace."""
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cgroups.MOUNT], check=True)

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+from shoal import __version__
 from tests.promises.counting import describe
 from tests.promises.history import missing_windows
 
@@ -170,7 +171,7 @@ def groups_match_the_central_run(history, oracle):
             and abs(result["fit"] - central["fit"]) <= 1e-4 * central["fit"]
             and report["agreement"]["worst_f1"] >= 0.99
         )
-        had_another_detector = bool(history.of("upgraded")) and "release" not in result
+        had_another_detector = bool(history.of("upgraded")) and result.get("release") != __version__
         counts = (result["messages"], result["users"])
         if counts != (central["messages"], central["users"]) or not (groups_agree or had_another_detector):
             yield f"version {audit['version']} has {counts}, {len(result['groups'])}, {result['fit']}, against {report}"

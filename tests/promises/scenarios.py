@@ -19,7 +19,7 @@ from tests.promises import (
 from tests.promises.hosts import loopback_site
 from tests.promises.machines import NODES, limit_memory, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
-from tests.support.release import RELEASE_0_1, RELEASE_0_2
+from tests.support.release import RELEASE_0_1, RELEASE_0_2, RELEASE_0_4
 
 SQLITE, ETCD = ("sqlite",), ("etcd",)
 BOTH = SQLITE + ETCD
@@ -108,7 +108,13 @@ SCENARIOS = {
     "shorter-period": Scenario(upkeep.shorter_period, soak_only=BOTH),
     "backup": Scenario(upkeep.backup, soak_only=ETCD),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
-    "rolling-upgrade": Scenario(changes.rolling_upgrade, nodes=12, soak_only=BOTH),
+    "rolling-upgrade": Scenario(
+        changes.rolling_upgrade,
+        site=partial(released_site, commit=RELEASE_0_4),
+        nodes=12,
+        soak_only=BOTH,
+        starts_on=RELEASE_0_4,
+    ),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),
     "far-region": Scenario(
         single_faults.disk_lost_then_owner_killed,
