@@ -74,7 +74,13 @@ def _ordeal(*faults, nodes=7, site=_for_ordeals, soak_only=BOTH):
     return Scenario(play, one_at_a_time=False, site=site, ledgers=ETCD, nodes=nodes, soak_only=soak_only)
 
 
+def _rolling_upgrade(nodes, soak_only):
+    site = partial(released_site, commit=RELEASE_0_4)
+    return Scenario(changes.rolling_upgrade, site=site, nodes=nodes, soak_only=soak_only, starts_on=RELEASE_0_4)
+
+
 SCENARIOS = {
+    "small-rolling-upgrade": _rolling_upgrade(NODES, soak_only=ETCD),
     "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
     "every-ordeal-with-hubs": _ordeal(
@@ -108,13 +114,7 @@ SCENARIOS = {
     "shorter-period": Scenario(upkeep.shorter_period, soak_only=BOTH),
     "backup": Scenario(upkeep.backup, soak_only=ETCD),
     "growth": Scenario(changes.growth, site=_with_a_lane_a_node, nodes=changes.FOUNDERS, soak_only=SQLITE),
-    "rolling-upgrade": Scenario(
-        changes.rolling_upgrade,
-        site=partial(released_site, commit=RELEASE_0_4),
-        nodes=12,
-        soak_only=BOTH,
-        starts_on=RELEASE_0_4,
-    ),
+    "rolling-upgrade": _rolling_upgrade(12, soak_only=BOTH),
     "webhook": Scenario(changes.webhook_through_restarts, soak_only=BOTH),
     "far-region": Scenario(
         single_faults.disk_lost_then_owner_killed,
