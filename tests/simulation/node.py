@@ -69,8 +69,21 @@ class Node(Process):
         self.handlers = keeper.handlers | results.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        duties = [*keeper.duties(), *results.duties()]
+        duties = [*keeper.duties(), *results.duties(), self._stand_still_when_given_up()]
         await first_done(keeper.until_retired(), together(duties))
+
+    async def _stand_still_when_given_up(self):
+        def wake():
+            if self.machine.hung:
+                self.world.loop.after(0.1, wake)
+            else:
+                self.resume()
+
+        while True:
+            await self.keeper.view.until_given_up()
+            self.paused = True
+            self.world.loop.after(0.1, wake)
+            await asyncio.sleep(1)
 
     def _ended(self, life):
         if self.alive:

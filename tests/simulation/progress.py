@@ -8,6 +8,7 @@ import itertools
 from random import Random
 
 from shoal.refresh.archive.versions import MEMORY_PATIENCE_S
+from shoal.runtime.tasks import first_value
 from shoal.windows.settings import LEAST_LANES, Settings
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
@@ -39,12 +40,19 @@ class Relays:
 
     async def send(self, node, patience_s=30.0):
         lines = [self._clients.line(self._world.wall()) for _ in range(LINES)]
-        return await self._clients.send(node, lines, patience_s)
+        return await first_value(self._clients.send(node, lines, patience_s), self._until_silent(node))
+
+    async def _until_silent(self, node):
+        """As Shoal's own senders do, it leaves a node that does not even answer for its health."""
+        while not node.paused:
+            await asyncio.sleep(1)
+        await asyncio.sleep(1)
+        return False
 
     async def run(self):
         async def relay():
             while True:
-                nodes = [node for node in self._world.ready() if not node.keeper.view.is_aside]
+                nodes = [node for node in self._world.ready() if not (node.paused or node.keeper.view.is_aside)]
                 if nodes and await self.send(self._world.random.choice(nodes)):
                     self.acknowledged_at.append(self._world.loop.now)
                 await asyncio.sleep(self._world.random.uniform(0.5, 1.25))

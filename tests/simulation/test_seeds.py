@@ -1,12 +1,22 @@
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from shoal.runtime import grid
-from tests.simulation.scenario import FIRST_LARGE_SEED, FIRST_RETUNED_SEED, play, world_for
+from tests.simulation import progress
+from tests.simulation.scenario import (
+    FIRST_LARGE_SEED,
+    FIRST_PROGRESS_SEED,
+    FIRST_RETUNED_SEED,
+    UPHEAVAL_SEEDS,
+    play,
+    world_for,
+)
+from tests.simulation.upheavals import UPHEAVALS
 
 SEEDS_A_TEST = 20
 LARGE_SEEDS_A_TEST = 4
@@ -46,6 +56,26 @@ def test_the_promises_hold_while_the_settings_change(first):
         world.run(play)
         changes += world.promises.history.changes_of_settings
     assert changes > 12
+
+
+@pytest.mark.parametrize("first", range(UPHEAVAL_SEEDS.start, UPHEAVAL_SEEDS.start + 20, 10))
+def test_the_promises_hold_when_upheavals_meet_other_faults(first):
+    struck = 0
+    for seed in range(first, first + 10):
+        print("seed", seed)
+        world = world_for(seed)
+        world.run(play)
+        struck += sum("it strikes" in event for event in world.story)
+    assert struck > 3
+
+
+@pytest.mark.parametrize("nodes", [6, 18])
+@pytest.mark.parametrize("upheaval", UPHEAVALS, ids=lambda each: each.__name__)
+def test_most_nodes_go_on_through_an_upheaval(upheaval, nodes):
+    """To search further: python -m tests.simulation --seeds 2000000-2000999"""
+    world = progress.world_for(FIRST_PROGRESS_SEED + UPHEAVALS.index(upheaval), nodes)
+    world.run(partial(progress.play, upheavals=[upheaval]))
+    assert world.promises.history.results
 
 
 def test_a_failed_reissue_of_a_range_that_has_not_changed_is_forgotten():

@@ -11,11 +11,12 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import IO
 
 PROBE_EVERY_S = 5.0
 HUNG_AFTER_S = 20  # for one byte. It is counted in this node's own ticks, so a pause does not use it up
+WAKE_EVERY_S = 0.1
 PROBES_IN_A_ROW = 3  # one slow sync may have met a pause, or another program's large write
 
 log = logging.getLogger(__name__)
@@ -41,6 +42,16 @@ class DiskWatch:
                 log.error("The disk has not answered for %d s, so this node stands still until it does.", HUNG_AFTER_S)
                 probe.join()
                 log.warning("The disk answers again.")
+
+    @staticmethod
+    async def stand_still_when(given_up: Callable[[], Awaitable[None]], stalled_s: Callable[[], float]) -> None:
+        """While records flow, a roll call finds a hung disk sooner than the probe does."""
+        while True:
+            await given_up()
+            log.error("The disk hangs, and the others go on without this node, so it stands still meanwhile.")
+            while stalled_s() > WAKE_EVERY_S:
+                time.sleep(WAKE_EVERY_S)
+            log.warning("The disk answers again.")
 
     def _sync_a_byte(self) -> None:
         """An error is an answer too."""

@@ -191,6 +191,7 @@ async def _live(
         links.watch(),
         ledger.keep_renewing(),
         disk_watch.run(),
+        disk_watch.stand_still_when(keeper.view.until_given_up, store.stalled_s),
         relays.keep_saving(),
         refresher.watermarks.keep(Path(config.dir, "watermarks.json"), lambda: refresher.archive.head.done),
         metrics.time_refreshes(parts),

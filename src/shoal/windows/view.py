@@ -105,10 +105,13 @@ class View:
         away = self._calendar.page.away
         return self._name in away and any(name not in away for name in self._silent_since)
 
-    def why_away(self) -> str:
-        if self._disk.stalled_s() > SUSPECT_AFTER_S:
-            return "waiting for a hung disk"
-        return "cut off from some of the others" if self.is_aside else "returning"
+    async def until_given_up(self) -> None:
+        """Until the others go on without this node while its disk hangs. Whoever still waits for it waits in vain."""
+        while True:
+            await self._calendar.until(lambda page: self._name in page.away)
+            if self._disk.stalled_s() > SUSPECT_AFTER_S:
+                return
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def run(self) -> None:
         if entry := await keep_trying(partial(self._ledger.get, ROLL), "read the last roll call"):
