@@ -22,12 +22,15 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Hubs: a few calls a convoy, however wide the grid](hubs.md)
 - [Records as blobs](blobs.md)
 - [A restart, then another failure](catching-up.md)
+- [Sealing from a crew's last survivor](last-survivor.md)
+- [Only an admin gives up uncounted messages](giving-up-ranges.md)
 - [A backlog must not cost more memory than the chat that it holds](backlogs.md)
 - [Reading a request's body, and filling a disk](request-bodies.md)
 - [The ledger: one clerk for SQLite, and etcd members that distrust their disks](ledger.md)
 - [Reading hundreds of lanes from a distant ledger](ledger-batches.md)
 - [Settings that change while the cluster runs](changing-settings.md)
 - [Backups while running, and upgrades with a way back](backup-and-upgrade.md)
+- [One migration, and rolling upgrades only from the last release](one-migration.md)
 - [Two additions were written below format level 4](additions-below-level-4.md)
 
 ## Counting

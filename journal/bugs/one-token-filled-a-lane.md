@@ -12,7 +12,7 @@ that floods leaves an eighth to the rest, and nothing changes until a lane is fu
 An owner whose own disk has 4 MiB more of a window than it has taken reads those batches, and charges the records of the window's own slot.
 A copy of such a record is saved again and never refused, since the record may be on only that disk, or may have been acknowledged.
 
-**What stays.** Relays that share a token share its part. Copies in different seconds still take a row each, because which of them counts
+**What stays.** The reserve was later shared by relay too, and all of a token's relays may take three quarters of it. With no such bound, inventing relays would have emptied it. Copies in different seconds still take a row each, because which of them counts
 is known only once the clocks have been judged. So twenty relays that all stamp a message in different seconds need twenty times the room.
 That room [was later halved](copies-filled-the-quota.md#copies-in-other-seconds).
 

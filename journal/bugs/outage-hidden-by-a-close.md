@@ -11,7 +11,7 @@ writes. If it needs the heartbeat, it reads it just before the close, so the clo
 
 `test_an_outage_that_ends_just_after_a_slot_was_due_to_close_is_listed` shows it.
 
-## A close that lands late still hides a short outage
+## A close that landed late hid a short outage
 
 **Found by** the record tester, a model. With windows of 2 s and live traffic, etcd was paused for 12 s, and no outage was listed in 3 of 3 pauses. Pauses of 25 s were listed.
 
@@ -19,7 +19,9 @@ writes. If it needs the heartbeat, it reads it just before the close, so the clo
 landed when it ended. The gap between heartbeats was 14 s, but the last closed slot had ended under 8 s before, and that counts as a sign of life.
 By that reasoning an outage of up to about 20 s can be hidden. The limit was not measured.
 
-**Not fixed.** It was found in the last half hour, and no fix was built. Judging the gap by the heartbeat alone would list outages on a starved cluster,
-whose closes go on while its heartbeat waits. Closing only as of the last sign of life would delay every close that has no traffic. The second is the one to try.
+**Fix.** A node closes a slot only once the ledger has answered it, or it has saved a batch, after that slot's end. So a close proves no more than was true when
+it was sent. The read that warms up the link before a close already serves, so with a grace of a quarter of a second or more this costs no time. Judging the gap by the
+heartbeat alone would have listed outages on a starved cluster, whose closes go on while its heartbeat waits.
 
-**Test.** `test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end` in `tests/windows/test_closing.py` is expected to fail.
+**Test.** `test_an_outage_is_listed_although_a_close_that_was_sent_during_it_lands_at_its_end` in `tests/windows/test_closing.py` pauses the simulator's ledger for 12 s. It showed
+the fault only once the writes landed newest first, and then in 8 of 8 cases.

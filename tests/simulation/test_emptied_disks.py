@@ -343,6 +343,28 @@ def test_a_status_notices_an_object_that_has_just_rotted():
     perform(script)
 
 
+def test_rot_that_no_read_has_met_yet_is_newer_than_the_oldest_read():
+    async def script(stage):
+        def oldest_read_s():
+            return stage.a.node.keeper.objects.oldest_read_s
+
+        assert await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(100)
+        stage.blame(stage.a, spoiled=True)
+        copy, blob = stage.a.platter.objects[digest := stage.history.seals[WINDOW].digest]
+        stage.a.platter.objects[digest], rotten_s = (copy, blob[:-1]), 0
+        while stage.a.platter.objects.get(digest) == (copy, blob[:-1]):
+            assert rotten_s <= oldest_read_s() < 60
+            await asyncio.sleep(1)
+            rotten_s += 1
+        assert rotten_s > 1
+        await asyncio.sleep(5)
+        assert oldest_read_s() < 10
+
+    perform(script)
+
+
 @pytest.mark.parametrize("level", [3, 4])
 def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what_they_confirmed(level):
     states = []

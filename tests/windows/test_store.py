@@ -363,14 +363,3 @@ async def test_looking_at_the_times_of_many_objects_makes_no_path_for_each(tmp_p
     await store.look_again()
     assert store.unreadable() == {"001f"}
     assert len(joined) < 10
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reading every object could show it")
-async def test_an_object_that_rots_with_no_write_counts_for_nothing(tmp_path, restart):
-    await (store := restart()).put(COPY, b"kept")
-    (path,) = (tmp_path / "objects").iterdir()
-    before = path.stat()
-    path.write_bytes(b"rot!")
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-    await store.look_again()
-    assert store.unreadable() == {COPY.digest}

@@ -44,6 +44,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     `level` is the newest format level that its release can write.
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
     `catching_up` says what the node is still doing before its disk counts as a copy.
+    `oldest_read_s` bounds how long ago it last checked each stored object. A disk may have rotted unseen since.
     `stuck_lanes` are those whose records it has had to refuse in the last seconds, for want of a crew that could save.
     `slow` says why the node is set aside: it keeps its copies, but has no seat or turn until it recovers.
     `untimely_relays` counts each relay's lines that were refused for their time, until five minutes pass with none.
@@ -62,6 +63,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     slow: str | None = None
     copies_short: int = 0
     catching_up: str | None = None
+    oldest_read_s: int | None = None
     backlog: int = 0
     saved: int = 0
     late: int = 0

@@ -69,6 +69,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
         slow=parts.self_check.reason if parts.self_check.is_set_aside else None,
         copies_short=lack.copies,
         catching_up=lack.doing,
+        oldest_read_s=keeper.objects.oldest_read_s,
         backlog=keeper.backlog,
         saved=gauges.saved,
         late=gauges.late,

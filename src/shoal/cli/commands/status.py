@@ -59,6 +59,7 @@ def describe(status: Status) -> str:
             f"the next refresh is at {moment(status.next_refresh)}",
             *(f"{'':10}{line}" for line in outage_lines(status.outages[-MOST_OUTAGES:])),
             *_records(status.nodes),
+            *_disks(status.nodes),
             f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
             f"over {settings.horizon_s} s, data kept {settings.retain_s} s{pending}",
             "",
@@ -74,6 +75,12 @@ def _records(nodes: list[NodeStatus]) -> Iterator[str]:
     yield f"Records   {saved:,} saved, {late:,} of them late; {reasons.total():,} rejected"
     for reason, count in reasons.most_common(MOST_REASONS):
         yield harmless(f"{'':10}{count:,}: {reason}")
+
+
+def _disks(nodes: list[NodeStatus]) -> Iterator[str]:
+    if ages := [(node.oldest_read_s, node.name) for node in nodes if node.oldest_read_s is not None]:
+        age_s, name = max(ages)
+        yield harmless(f"Disks     the stored object that was checked longest ago was read {age_s:,} s ago, on {name}")
 
 
 def _row(node: NodeStatus) -> list[str | int | float]:

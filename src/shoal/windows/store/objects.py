@@ -47,6 +47,7 @@ class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self.found_damage = Signal()
+        self._all_read_since: float | None = None  # the loop's time
         self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
 
     async def _put(self, call: Put) -> bool:
@@ -68,6 +69,16 @@ class Objects:
 
     def has(self, digest: str) -> bool:
         return digest in self._disk.copies() and digest not in self._disk.unreadable()
+
+    def note_all_read(self, since: float) -> None:
+        """Every object has been read or written since that time of the loop."""
+        self._all_read_since = max(self._all_read_since or since, since)
+
+    @property
+    def oldest_read_s(self) -> int | None:
+        """How long ago, at most, an object here was last read. Rot since then may not have been noticed."""
+        since = self._all_read_since
+        return None if since is None else int(asyncio.get_running_loop().time() - since)
 
     async def read(self, digest: str) -> bytes:
         """This node's copy. A damaged one is removed, so that repair fetches another."""

@@ -82,8 +82,10 @@ class Repair:
         """
         while True:
             self.has_read_all.clear()
+            began = asyncio.get_running_loop().time()
             for digest in list(self._disk.copies()):
                 await or_none(self._objects.read(digest))
+            self._objects.note_all_read(began)
             self.has_read_all.set()
             await self._objects.found_damage.after(self._objects.found_damage.count)
 
@@ -149,6 +151,8 @@ class Repair:
         budget = SCRUB_BYTES_A_PASS
         while self._unchecked and budget > 0:
             budget -= max(len(await or_none(self._objects.read(self._unchecked.pop())) or b""), LEAST_SCRUB_BYTES)
+            if not self._unchecked:
+                self._objects.note_all_read(self._audited_at)
 
     async def drop_replaced(self) -> None:
         """After an erasure, drops what the next pass would, and the parts that were stored ahead for open windows."""

@@ -24,8 +24,9 @@ class Rereading:
             self._next_at = began + min(loop.time() - began, LONGEST_S) / SHARE
 
     async def _read_each(self) -> None:
-        listed = self._disk.copies()
+        listed, began = self._disk.copies(), asyncio.get_running_loop().time()
         self._queue = dict.fromkeys(digest for digest in (*self._queue, *listed) if digest in listed)
         for digest in list(self._queue):
             self._queue[digest] = self._queue.pop(digest)
             await asyncio.shield(or_none(self._objects.read(digest)))  # or a large one would never be checked
+        self._objects.note_all_read(began)
