@@ -36,6 +36,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No node has heard relay {{ $labels.relay }} for {{ $value | humanizeDuration }}."
+      - alert: ShoalRelaysBehind
+        expr: max(shoal_relays{delivery="behind"}) > 0
+        for: 35m
+        labels: {severity: warning}
+        annotations:
+          summary: "Three results in a row may lack records. {{ $value }} relays are behind, and shoal groups names them."
       - alert: ShoalRelayClockWrong
         expr: sum by (relay) (shoal_relay_untimely_lines) >= 10
         labels: {severity: warning}

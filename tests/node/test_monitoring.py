@@ -88,7 +88,9 @@ def test_prometheus_fills_the_dashboard_and_raises_the_alerts_with_one_series_fo
     def reporters():
         return {each["metric"]["instance"] for each in series("shoal_relay_silent_seconds")}
 
-    with rig(4, window_s=2, every_s=2, horizon_s=2) as cluster, prometheus(cluster, tmp_path) as ask:
+    with rig(4, window_s=2, every_s=2, horizon_s=600) as cluster, prometheus(cluster, tmp_path) as ask:
+        watermarks = {"watermarks": [{"relay": "r0", "before": time.time()}]}
+        assert cluster.when_sealed("POST", "/v1/watermarks", watermarks).status == 200
         for node in cluster.names:
             post(cluster, [sighting(relay, time.time(), relay=f"r{relay}") for relay in range(10)], node)
         post(cluster, misspelt(2000, time.time()), "n2")

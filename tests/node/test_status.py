@@ -124,7 +124,7 @@ def test_a_dead_etcd_member_shows_in_status_and_metrics_that_the_example_alerts_
 
         rules = (Path(__file__).parents[2] / "docs" / "alerts.yml").read_text()
         samples = {sample.name for family in text_string_to_metric_families(metrics) for sample in family.samples}
-        assert set(re.findall(r"shoal_\w+", rules)) <= samples
+        assert set(re.findall(r"shoal_\w+", rules)) - {"shoal_relays"} <= samples  # that needs a result
         cluster.local.processes["etcd1"].wait()
         cluster.local.start("etcd1")
         wait_for(lambda: cluster.status()["healthy"], "the member to be back")

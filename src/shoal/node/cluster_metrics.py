@@ -35,7 +35,7 @@ async def cluster_figures(parts: Parts) -> list[Metric]:
     if not _is_reporter(parts):
         return []
     surveyed, report = await asyncio.gather(or_none(survey(parts)), or_none(_latest_report(parts)))
-    return [*(_of_status(surveyed) if surveyed else ()), *(_of_groups(report) if report else ())]
+    return [*(_of_status(surveyed) if surveyed else ()), *(_of_report(report) if report else ())]
 
 
 async def _latest_report(parts: Parts) -> Report | None:
@@ -57,7 +57,7 @@ def _of_status(surveyed: Surveyed) -> Iterator[Metric]:
     yield labelled("sender_rejected_lines", "Lines lately rejected from a sender that loses many", "sender", rejected)
 
 
-def _of_groups(report: Report) -> Iterator[Metric]:
+def _of_report(report: Report) -> Iterator[Metric]:
     groups, members = Counter({"none": 0}), Counter({"none": 0})
     for group in report.groups:
         ruling = (report.verdicts or {}).get(group.id)
@@ -65,4 +65,11 @@ def _of_groups(report: Report) -> Iterator[Metric]:
         members[verdict] += len(group.members)
     yield labelled("groups", "Groups in the latest result", "verdict", groups)
     yield labelled("group_members", "Members of the groups in the latest result", "verdict", members)
+    states = Counter(each.state for each in report.coverage.delivery)
+    delivered = {state: states[state] for state in ("complete", "behind", "unknown")}
+    yield labelled("relays", "Relays by how far the latest result had them delivered", "delivery", delivered)
+    lacking_s = {each.relay: each.lacking_s for each in report.coverage.relays_that_are("behind")}
+    yield labelled(
+        "relay_behind_seconds", "Of the latest result's range, in which it may lack the relay", "relay", lacking_s
+    )
     yield GaugeMetricFamily("shoal_result_messages", "Messages that the latest result counts", report.messages)
