@@ -80,11 +80,12 @@ def stopped_site(folder, nodes, settings=SETTINGS, zones=0, members=1):
 def loopback_site(folder, etcd, nodes, settings=SETTINGS, zones=0, members=1, small_disks=None):
     """`small_disks` has the megabytes of a file system of its own, for each node number that gets one."""
     assert etcd, "hosts share no SQLite file"
-    with stopped_site(folder, nodes, settings, zones, members) as site:
+    with contextlib.ExitStack() as mounts, stopped_site(folder, nodes, settings, zones, members) as site:
         for number, megabytes in (small_disks or {}).items():
             site.nodes[number].disk.mkdir(parents=True)
             mount = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", site.nodes[number].disk]
             subprocess.run(mount, check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", site.nodes[number].disk], check=True)
         for node in site.nodes:
             node.start()
         yield site

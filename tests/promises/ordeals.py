@@ -57,6 +57,7 @@ def few_cannot_be_called(site):
 def split_with_a_bridge(site):
     """One node reaches both sides."""
     few, (bridge, *most) = _sides(site)
+    assert len(most) > len(few), "either side may go on"
     with cut((few, most), (most, few)):
         yield [bridge, *most]
 

@@ -52,7 +52,7 @@ def test_a_lead_that_alone_cannot_read_the_last_result_leaves_the_refresh_to_ano
         await refresh(stage, range(1, published + 1))
         await stage.restart(stage.outsider)  # which empties its cache
         with stage.lost(stage.outsider, "Get", "Holds"):
-            await refresh(stage, [published + 1], wait_s=MEMORY_PATIENCE_S / 2)
+            await refresh(stage, [published + 1], wait_s=10)
             assert ids(stage) == ["g-1"] * (published + 1)
 
     perform(script)

@@ -28,7 +28,7 @@ from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Holds, Objects
 
 MOST_CACHED = 8
-MEMORY_PATIENCE_S = 20.0
+MEMORY_PATIENCE_S = 8.0  # outlasts a restart; a result that lacks its holders for longer is late by this much
 MEMORY_RETRY_S = 0.5
 FEW_VERSIONS = 8
 MOST_TRIED_BY_QUERY = 4
