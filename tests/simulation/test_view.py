@@ -1,0 +1,140 @@
+"""Roll calls, and where records go after one. Windows last 150 s, so no fault is outwaited."""
+
+import asyncio
+import contextlib
+from itertools import pairwise, product
+
+from msgspec.structs import replace
+
+from shoal.windows.calendar import decode_page
+from shoal.windows.settings import MOST_SKIPPED, Settings
+from shoal.windows.view import ROLL, ROLL_GAP_S
+from tests.simulation.progress import LONGEST_SILENCE_S, PROMPT_S, Relays
+from tests.simulation.weather import Storm, in_force
+from tests.simulation.world import World
+
+
+def perform(script, nodes, window_s=150):
+    """Runs `script(world, machines, relays)` while relays send."""
+
+    async def play(world):
+        await asyncio.sleep(31)  # past every allowance for starting up
+        world.promises.faulty.update(machine.name for machine in world.listed())
+        sending = asyncio.create_task((relays := Relays(world)).run())
+        await asyncio.sleep(3)
+        await script(world, world.listed(), relays)
+        sending.cancel()
+
+    World(0, Settings(lanes=nodes, window_s=window_s, every_s=window_s, horizon_s=window_s), nodes).run(play)
+
+
+def writes_of(world, key):
+    """The time and value of each later write."""
+    writes = []
+    world.book.observers.append(lambda written, value: written == key and writes.append((world.loop.now, value)))
+    return writes
+
+
+def away(world):
+    return [machine for machine in world.listed() if machine.name in world.promises.history.page.away]
+
+
+def split(world, one, other):
+    return in_force(world.weather.cuts, {*product(one, other), *product(other, one)})
+
+
+def test_a_lost_rack_is_marked_in_one_write_and_its_crews_are_not_tried_again():
+    async def script(world, machines, relays):
+        rolls, pages, began = writes_of(world, ROLL), writes_of(world, "calendar"), world.loop.now
+        for machine in machines[8:22]:
+            world.stop(machine)
+        await asyncio.sleep(40)
+        assert away(world) == machines[8:22] and len(rolls) == 1
+        assert len({decode_page(value).away for _, value in pages}) == 1
+        assert relays.silence_s(began) < LONGEST_SILENCE_S
+        assert await relays.send(machines[0].node, patience_s=0.25), "a try that failed would take longer"
+
+    perform(script, nodes=30)
+
+
+def test_records_move_on_however_many_crews_are_lost_in_one_window():
+    async def script(world, machines, relays):
+        began, first = world.loop.now, world.promises.history.page.last_used
+        for lost in range(1, 12, 2):
+            world.stop(machines[lost])
+            world.stop(machines[lost + 1])
+            await asyncio.sleep(12)
+        assert world.promises.history.page.last_used > first + MOST_SKIPPED
+        assert relays.silence_s(began) < LONGEST_SILENCE_S
+
+    perform(script, nodes=16)
+
+
+def test_a_lasting_split_changes_the_view_once_and_is_asked_about_less_and_less():
+    async def script(world, machines, _):
+        rolls, pages = writes_of(world, ROLL), writes_of(world, "calendar")
+        with split(world, machines[:4], machines[4:]):
+            await asyncio.sleep(100)
+            assert [machine for machine in machines if machine.node.keeper.view.is_aside] == machines[:4]
+            assert len({decode_page(value).away for _, value in pages}) == 1 and len(pages) < 6
+            gaps_s = [later - at for (at, _), (later, _) in pairwise(rolls)]
+            assert min(gaps_s) >= ROLL_GAP_S and gaps_s[-1] > 10
+        await asyncio.sleep(15)
+        assert not away(world)
+        rolls.clear()
+        await asyncio.sleep(20)
+        assert not rolls
+
+    perform(script, nodes=12)
+
+
+def test_the_smaller_side_takes_over_once_the_larger_has_died():
+    async def script(world, machines, relays):
+        with split(world, machines[:3], machines[3:]):
+            await asyncio.sleep(30)
+            for machine in machines[3:]:
+                world.stop(machine)
+            await asyncio.sleep(25)
+            assert away(world) == machines[3:] and await relays.send(machines[0].node, PROMPT_S)
+
+    perform(script, nodes=7)
+
+
+def test_neighbours_that_have_lost_only_the_ledger_are_left_out():
+    async def script(world, machines, relays):
+        with contextlib.ExitStack() as cuts:
+            for machine in machines[1:3]:
+                cuts.enter_context(in_force(world.weather.ledger, Storm(machine, loss=1.0)))
+            await asyncio.sleep(40)
+            assert away(world) == machines[1:3] and await relays.send(machines[0].node, PROMPT_S)
+        await asyncio.sleep(15)
+        assert not away(world)
+
+    perform(script, nodes=6, window_s=10)
+
+
+def test_two_full_disks_of_a_crew_make_no_window_missing():
+    async def script(world, machines, relays):
+        began, history = world.loop.now, world.promises.history
+        machines[1].full = machines[2].full = 1
+        await asyncio.sleep(30)
+        assert history.page.full == ("n1", "n2") and not away(world)
+        assert relays.silence_s(began) < LONGEST_SILENCE_S
+        assert len(history.newest) >= 6 and not any(result.coverage.missing for result in history.newest.values())
+        machines[1].full = machines[2].full = 0
+        await asyncio.sleep(15)
+        assert not history.page.full
+
+    perform(script, nodes=6, window_s=10)
+
+
+def test_no_disk_is_listed_as_full_while_the_last_release_may_rewrite_the_calendar():
+    async def script(world, machines, _):
+        node = machines[0].node
+        await world.ask(node, lambda: node.calendar.update(lambda page: replace(page, level=4)))
+        machines[1].full = 1
+        world.stop(machines[4])
+        await asyncio.sleep(15)
+        assert away(world) == [machines[4]] and not world.promises.history.page.full
+
+    perform(script, nodes=6)
