@@ -60,6 +60,7 @@ class History:
         self.blobs = {}  # by digest
         self.results, self.newest = {}, {}  # by version, and by the range's end
         self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
+        self.confirmable = defaultdict(set)  # the same for a (window, record), less those who were absent then
         self.acknowledged = defaultdict(set)  # the records of each window
         self.receipted = set()  # the records that a client was told are saved
         self.open_queries = self.changes_of_settings = 0

@@ -63,6 +63,8 @@ class Promises:
     def batch_synced(self, machine, window, batch):
         for record in self._batches[window].records_in(unlisted(batch), self._settings.window_s):
             self.history.synced[window, record].add(machine.name)
+            if machine.name not in self.history.page.absences:  # an absent node stores a batch, and confirms nothing
+                self.history.confirmable[window, record].add(machine.name)
 
     def call_answered(self, call, unsaved):
         if isinstance(call, Save):
@@ -76,7 +78,7 @@ class Promises:
         """A copy of a record that an earlier window has sealed is acknowledged as that window's."""
         for earlier in [each for each in self.history.seals if each.lane == window.lane and each.slot < window.slot]:
             sealed = [each for each in records if each in self.history.contents(earlier)]
-            if sealed := [each for each in sealed if len(self.history.synced[window, each]) < 2]:
+            if sealed := [each for each in sealed if len(self.history.confirmable[window, each]) < 2]:
                 self.history.acknowledged[earlier].update(sealed)
                 records = [each for each in records if each not in sealed]
         self.history.acknowledged[window].update(records)
