@@ -67,7 +67,6 @@ No roll is called while the view is right. In a lasting split there is one every
 
 ## What stays
 
-- If all three holders of the last version are lost together, the lead still waits 20 s for its group ids.
 - Records that move on are late. If that takes them past the period's end, they are counted by a reissue and not by the first result.
 - A replay that has opened more than three slots ahead with a dead crew still waits for one of that crew.
 - Nodes that lose only the ledger are left out after two rolls. That takes longer than 10 s.

@@ -7,7 +7,6 @@ import asyncio
 import itertools
 from random import Random
 
-from shoal.refresh.archive.versions import MEMORY_PATIENCE_S
 from shoal.runtime.tasks import first_value
 from shoal.windows.settings import LEAST_LANES, Settings
 from tests.simulation.clients import Clients
@@ -64,17 +63,10 @@ class Relays:
         return max(later - at for at, later in itertools.pairwise(times))
 
 
-def _lacks_last_version(history):
-    last = history.pointers.get(history.head.version)
-    return last is not None and set(last.holders) <= set(history.page.away)
-
-
 async def _require_results(world, since):
     settings, history = world.settings, world.promises.history
     for end in settings.ends(int(since), 1 << 62):
         await asyncio.sleep(end + settings.grace_s + LONGEST_LAG_S - world.wall())
-        if end not in history.newest and _lacks_last_version(history):
-            await asyncio.sleep(MEMORY_PATIENCE_S)  # a lead waits so long for the last version's group ids
         if end not in history.newest:
             world.fail(UNPUBLISHED, f"the one that ended at {end - world.wall() + world.loop.now:.0f}")
 
