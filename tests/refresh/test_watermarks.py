@@ -7,8 +7,10 @@ from shoal.records.parse import parse
 from shoal.records.question import Question
 from shoal.refresh import watermarks
 from shoal.refresh.lead.failures import uncounted
-from shoal.refresh.watermarks import ReadWatermarks, WatermarkBoard
+from shoal.refresh.watermarks import WatermarkBoard
 from shoal.refresh.work.plan import Job
+from shoal.runtime.grid import Grid
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Settings
 from tests.support.cluster import json_lines
 from tests.support.scripted import END, START, sighting
@@ -17,20 +19,25 @@ SETTINGS = Settings(lanes=1)
 
 
 class Nodes:
-    """`frozen` is in the crew, and never answers."""
+    """On a grid of three rows. `frozen` is in the crew and never answers, and the lead's first way round is `dead`."""
 
     def __init__(self):
-        crews = [("frozen", "keeper")]
-        calendar = SimpleNamespace(settings=SETTINGS, placement=lambda: SimpleNamespace(crews=crews))
-        self.keeper, self.entry, self.lead = (WatermarkBoard(calendar, self) for _ in range(3))
+        names = ["keeper", "corner", "frozen", "dead", "lead", "spare", "other", "entry", "last"]
+        seats = {name: seat for seat, name in enumerate(names)}
+        layout = SimpleNamespace(crews=[("frozen", "keeper")], names=names, seats=seats, grid=Grid(9, 3))
+        calendar = SimpleNamespace(settings=SETTINGS, placement=lambda: layout)
+        self._boards = {name: WatermarkBoard(name, calendar, self) for name in names}
+        self.entry, self.lead = self._boards["entry"], self._boards["lead"]
         self.was_read = asyncio.Event()
 
     async def call(self, name, call):
         if name == "frozen":
             await asyncio.Event().wait()
-        if isinstance(call, ReadWatermarks):
+        if name == "dead":
+            raise RetryLater("it is down")
+        if name == "keeper" and call.known is None:
             self.was_read.set()
-        return await self.keeper.handlers[type(call)](call)
+        return await self._boards[name].handlers[type(call)](call)
 
     async def states(self, kind, read_through, meanwhile=None):
         async def run_job(job):

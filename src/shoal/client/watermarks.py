@@ -44,7 +44,7 @@ class Voucher:
     async def keep_saying(self, current: Callable[[], Sequence[Watermark]]) -> None:
         """Says them at once when one passes the end of a slot, and otherwise from time to time."""
         said: Sequence[Watermark] = ()
-        said_at = -math.inf
+        said_at, rest_s = -math.inf, SAY_EVERY_S
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             now, since_s = current(), time.monotonic() - said_at
@@ -52,9 +52,10 @@ class Voucher:
             if now and is_due:
                 said_at = time.monotonic()
                 if await self.say(now):
-                    said = now
+                    said, rest_s = now, SAY_EVERY_S
                 else:
-                    await asyncio.sleep(PATIENCE_S)
+                    await asyncio.sleep(rest_s)
+                    rest_s = min(2 * rest_s, REPEAT_EVERY_S / 4)
 
     def _slots(self, watermarks: Iterable[Watermark]) -> list[float]:
         return [float(each.before) // (self.window_s or math.inf) for each in watermarks]

@@ -76,7 +76,7 @@ class Refresher(Results):
         planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
         attempts = Attempts(name, calendar, network, planner, releases, lambda: self.churn.unsteady_nodes())
-        self.watermarks = WatermarkBoard(calendar, network)
+        self.watermarks = WatermarkBoard(name, calendar, network)
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, self.watermarks.around(attempts.run))
         self.pool = Pool(forker, planner.own_cores)

@@ -31,18 +31,17 @@ ASK_EVERY_S = 0.5
 Known = dict[str, Vouched]
 
 
-class PassWatermarks(Call[None]):
-    known: Known
+class ShareWatermarks(Call[Known]):
+    """Gives the `target` what is `known`, or if that is None, asks what it knows. Any other node forwards this."""
 
-
-class ReadWatermarks(Call[Known]):
-    pass
+    target: str
+    known: Known | None = None
 
 
 class WatermarkBoard:
-    def __init__(self, calendar: Calendar, network: Messenger) -> None:
-        self.handlers: Handlers = {PassWatermarks: self._take, ReadWatermarks: self._read}
-        self._calendar, self._network = calendar, network
+    def __init__(self, name: str, calendar: Calendar, network: Messenger) -> None:
+        self.handlers: Handlers = {ShareWatermarks: self._answer}
+        self._name, self._calendar, self._network = name, calendar, network
         self._known: Known = {}
 
     async def vouch(self, spans: Iterable[tuple[str, Stretch]]) -> None:
@@ -137,22 +136,34 @@ class WatermarkBoard:
         return crews[LANE % len(crews)]
 
     async def _pass_on(self, known: Known) -> None:
-        await together(or_none(self._network.call(name, PassWatermarks(known))) for name in self._crew())
+        await together(self._send(ShareWatermarks(name, known)) for name in self._crew())
+
+    async def _send(self, call: ShareWatermarks) -> Known:
+        """Over the grid, one way round and then the other, so that the crew needs no link to every node."""
+        layout = self._calendar.placement()
+        here, there = layout.seats.get(self._name, 0), layout.seats.get(call.target, 0)
+        corners = (layout.names[seat] for seat in (layout.grid.corner(here, there), layout.grid.corner(there, here)))
+        for name in dict.fromkeys(call.target if name == self._name else name for name in corners):
+            if (answer := await or_none(self._network.call(name, call))) is not None:
+                return answer
+        return {}
 
     async def _keep_asking(self, name: str, heard: Known, only_once: bool) -> None:
         while True:
-            for relay, vouched in (await or_none(self._network.call(name, ReadWatermarks())) or {}).items():
+            for relay, vouched in (await self._send(ShareWatermarks(name))).items():
                 if heard.get(relay) != vouched:
                     heard[relay] = vouched.joined(heard.get(relay, Vouched()))
             if only_once:
                 return
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def _take(self, call: PassWatermarks) -> None:
+    async def _answer(self, call: ShareWatermarks) -> Known:
+        if call.target != self._name:
+            return await self._network.call(call.target, call)
+        if call.known is None:
+            return dict(self._known)
         self._learn(call.known)
-
-    async def _read(self, _: ReadWatermarks) -> Known:
-        return dict(self._known)
+        return {}
 
 
 def _write(file: Path, known: Known) -> None:
