@@ -24,6 +24,7 @@ TINY = {
     "drill": "outage --nodes 3 --users 2000 --relays 20 --feeders 1 "
     "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",
     "erasing": "--nodes 3 --users 2000 --periods 1",
+    "faults": "--nodes 5 --rate 100 --window 6 --periods 1 --faults split siege --bots 100 --siege-periods 2",
     "growth": "--seats 2 --cores 1 --repeats 1",
     "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
     "joining": "--nodes 3 --to 4 --users 2000 --relays 20 --window 5 --horizon 15 --feeders 1",
@@ -36,6 +37,7 @@ TINY = {
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
     "sightings": "--users 100",
+    "starting": "--nodes 4 --seconds 4 --window 5",
     "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",
@@ -49,7 +51,7 @@ def test_every_benchmark_is_listed():
 
 @pytest.mark.parametrize("name", TINY)
 def test_a_benchmark_runs(tmp_path, name):
-    if name == "stragglers":
+    if name in ("faults", "starting", "stragglers"):
         require_etcd()
         if reason := cannot_isolate():
             pytest.skip(reason)
