@@ -1,11 +1,24 @@
 """Holds BLAS to one thread, as `shoal` does, and scikit-learn too. Pools of threads that share cores crawl."""
 
+import itertools
 import os
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
+TRIALS = "tests/promises/test_scenarios.py", "tests/promises/test_siege.py"
+
 
 def pytest_collection_modifyitems(items):
-    """The longest test by far starts first. Other workers steal the tests that wait behind it."""
-    items.sort(key=lambda item: "[short-of-cpu-" not in item.nodeid)
+    """The fault trials take minutes each, so they go first, and the run does not end with one worker still at a trial.
+
+    Each worker starts with an even stretch of the list, and so each stretch begins with its share of the trials.
+    """
+    items.sort(key=lambda item: "[short-of-cpu-" not in item.nodeid)  # the longest by far
+    trials = [item for item in items if item.nodeid.startswith(TRIALS)]
+    rest = iter([item for item in items if not item.nodeid.startswith(TRIALS)])
+    workers, ordered = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)), []
+    for worker in range(workers):
+        stretch, share = (len(items) - len(ordered)) // (workers - worker), trials[worker::workers]
+        ordered += [*share, *itertools.islice(rest, max(stretch - len(share), 0))]
+    items[:] = [*ordered, *rest]

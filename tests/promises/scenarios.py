@@ -68,8 +68,8 @@ def _in_zones(folder, etcd, nodes):
     return loopback_site(folder, etcd, nodes, zones=3)
 
 
-def _ordeal(*faults, nodes=7, site=_for_ordeals, soak_only=BOTH):
-    """Seven nodes are the fewest of which a whole crew is the smaller part."""
+def _ordeal(*faults, nodes=NODES, site=_for_ordeals, soak_only=()):
+    """With seven nodes or more, the victims are a whole crew."""
     play = partial(progress.through, ordeals=faults)
     return Scenario(play, one_at_a_time=False, site=site, ledgers=ETCD, nodes=nodes, soak_only=soak_only)
 
@@ -83,16 +83,17 @@ SCENARIOS = {
     "small-rolling-upgrade": _rolling_upgrade(NODES, soak_only=ETCD),
     "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
-    "every-ordeal-with-hubs": _ordeal(
-        ordeals.split, ordeals.split_with_a_bridge, ordeals.third_silent, ordeals.full_disks, nodes=hub_faults.NODES
+    "ordeals-with-hubs": _ordeal(
+        ordeals.split, ordeals.split_with_a_bridge, ordeals.third_silent, nodes=hub_faults.NODES, soak_only=BOTH
     ),
-    "splits-one-way": _ordeal(ordeals.few_cannot_call, ordeals.few_cannot_be_called),
+    "split-one-way": _ordeal(ordeals.few_cannot_call),
+    "split-the-other-way": _ordeal(ordeals.few_cannot_be_called),
+    "third-lost": _ordeal(ordeals.third_killed, nodes=7),
     "split": _ordeal(ordeals.split),
-    "split-with-a-bridge": _ordeal(ordeals.split_with_a_bridge),
+    "split-with-a-bridge": _ordeal(ordeals.split_with_a_bridge, nodes=6),
     "split-between-zones": _ordeal(ordeals.split_between_zones, nodes=6, site=_in_zones),
-    "third-lost": _ordeal(ordeals.third_killed),
-    "several-full-disks": _ordeal(ordeals.full_disks, nodes=NODES),
-    "restarts": _ordeal(ordeals.restarts, nodes=NODES, soak_only=()),
+    "several-full-disks": _ordeal(ordeals.full_disks),
+    "restarts": _ordeal(ordeals.restarts),
     "outage-longer-than-retain": Scenario(
         outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
     ),
