@@ -1,6 +1,7 @@
 """Each feature of the judge: two groups that differ in it, and that the judge tells the two values apart."""
 
 import functools
+import re
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,6 +13,7 @@ from shoal.detector.confirm.rounds import confirm
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.features import FEATURES, NAMES
 from shoal.detector.judge.model import judge
+from shoal.detector.judge.reasons import sentence
 from shoal.detector.propose import Seed
 from shoal.detector.screen.entries import Entries
 from shoal.records.record import decode, stable_hashes
@@ -153,9 +155,22 @@ def test_a_feature_shows_its_behaviour_and_moves_the_judge(name, seed):
 def test_reasons_are_sentences_about_what_counted_most(seed):
     notice = measured(replace(Way(turns=1, spread_s=850), before="{name}"), seed)
     against = judge().reasons(notice, reported=False)
-    assert "100% of the messages name their own sender, as a platform's notices do." in against
+    assert "All of the messages name their own sender, as a platform's notices do." in against
     assert not any(
-        reason.startswith("0%") and "notices" in reason
+        reason.startswith("None of") and "notices" in reason
         for reason in judge().reasons(measured(Way(), seed), reported=True)
     )
     assert not set(against) & set(judge().reasons(notice, reported=True))
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_a_reason_is_in_plain_words_whatever_the_value(name):
+    for value in 0, 0.004, 0.3, 0.996, 1, 1.4, 1.5, 8.3, 1234.5:
+        said = sentence(name, value)
+        assert re.fullmatch(r"[A-Z\d][^{}]*\.", said)
+        assert not re.search(r"deviation|powers of ten|\d\.\d|^0%|\b1 (times|rooms|keywords|words|messages)", said)
+
+
+def test_a_time_in_a_reason_has_a_unit_that_suits_it():
+    times = [sentence("arrival", seconds).split("within ")[1] for seconds in (20, 400, 30_000)]
+    assert times == [f"{time} of each other." for time in ("20 seconds", "7 minutes", "8 hours")]

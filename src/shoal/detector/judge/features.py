@@ -169,218 +169,74 @@ def _duration(case: Case) -> float:
 
 
 class Feature(NamedTuple):
-    """`says` puts the value into a sentence, which reads as well for a group as against one."""
+    """reasons.py puts its value into words."""
 
     name: str
     sign: Sign
     measure: Callable[[Case], float]
-    says: str
 
 
 FEATURES = (
     # Who takes part
-    Feature("members", Sign.EITHER, lambda c: c.profile.size, "{:,.0f} accounts take part."),
-    Feature(
-        "repeats",
-        Sign.CAMPAIGN,
-        lambda c: c.of_members(c.profile.tally.sums.acts),
-        "Each member sends {:.1f} such messages, on average.",
-    ),
-    Feature(
-        "once",
-        Sign.CROWD,
-        lambda c: c.of_members(c.profile.tally.by_acts[1]),
-        "{:.0%} of the members take part only once.",
-    ),
-    Feature(
-        "unevenness",
-        Sign.CROWD,
-        _unevenness,
-        "The members' numbers of such messages vary {:.1f} times as much as chance would make them.",
-    ),
-    Feature("loudest", Sign.CROWD, _loudest, "The busiest member sends {:.0%} of the messages."),
-    Feature(
-        "outsiders", Sign.CROWD, _outsiders, "{:.0%} of those who say such things do it too little to count as members."
-    ),
-    Feature(
-        "devotion",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.tally.devotion,
-        "These messages are {:.0%} of all that a member says.",
-    ),
+    Feature("members", Sign.EITHER, lambda c: c.profile.size),
+    Feature("repeats", Sign.CAMPAIGN, lambda c: c.of_members(c.profile.tally.sums.acts)),
+    Feature("once", Sign.CROWD, lambda c: c.of_members(c.profile.tally.by_acts[1])),
+    Feature("unevenness", Sign.CROWD, _unevenness),
+    Feature("loudest", Sign.CROWD, _loudest),
+    Feature("outsiders", Sign.CROWD, _outsiders),
+    Feature("devotion", Sign.CAMPAIGN, lambda c: c.profile.tally.devotion),
     Feature(
         "small_talk",
         Sign.CROWD,
         lambda c: c.of_sample(c.profile.tally.history.others - c.profile.tally.history.scripted),
-        "Each member sends {:.1f} ordinary messages as well, on average.",
     ),
-    Feature("other_scripts", Sign.CAMPAIGN, _other_scripts, "{:.0%} of the members' other messages look scripted too."),
-    Feature(
-        "before",
-        Sign.EITHER,
-        lambda c: c.of_sample(c.profile.tally.history.before),
-        "{:.0%} of the members had spoken before they began.",
-    ),
-    Feature(
-        "after",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.history.after),
-        "{:.0%} of the members go on talking afterwards.",
-    ),
+    Feature("other_scripts", Sign.CAMPAIGN, _other_scripts),
+    Feature("before", Sign.EITHER, lambda c: c.of_sample(c.profile.tally.history.before)),
+    Feature("after", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.history.after)),
     # Where
-    Feature(
-        "at_home",
-        Sign.CROWD,
-        lambda c: c.of_members(c.profile.tally.sums.at_home),
-        "{:.0%} of the members also chat in a room where they post this.",
-    ),
-    Feature("room_talk", Sign.CROWD, _room_talk, "The members write {:.0%} of the other talk in those rooms."),
-    Feature(
-        "room_habit", Sign.CAMPAIGN, lambda c: c.room_habit, "Other people in those rooms send {:.1f} messages each."
-    ),
-    Feature(
-        "strangers",
-        Sign.CAMPAIGN,
-        _strangers,
-        "Members who say nothing else in those rooms are {:.1f} standard deviations more than is usual there.",
-    ),
-    Feature("takeover", Sign.EITHER, _takeover, "These messages are {:.0%} of all in their rooms."),
-    Feature("busy_room", Sign.EITHER, _room_pace, "Their rooms have {:,.0f} other messages each."),
-    Feature("one_room", Sign.CROWD, lambda c: c.room_weights.max(), "{:.0%} of the messages are in one room."),
-    Feature(
-        "roaming",
-        Sign.CAMPAIGN,
-        lambda c: c.of_members(c.profile.tally.sums.visits),
-        "Each member posts this in {:.1f} rooms, on average.",
-    ),
+    Feature("at_home", Sign.CROWD, lambda c: c.of_members(c.profile.tally.sums.at_home)),
+    Feature("room_talk", Sign.CROWD, _room_talk),
+    Feature("room_habit", Sign.CAMPAIGN, lambda c: c.room_habit),
+    Feature("strangers", Sign.CAMPAIGN, _strangers),
+    Feature("takeover", Sign.EITHER, _takeover),
+    Feature("busy_room", Sign.EITHER, _room_pace),
+    Feature("one_room", Sign.CROWD, lambda c: c.room_weights.max()),
+    Feature("roaming", Sign.CAMPAIGN, lambda c: c.of_members(c.profile.tally.sums.visits)),
     # What
+    Feature("script", Sign.CAMPAIGN, lambda c: c.profile.own_words / c.profile.length),
+    Feature("shared_words", Sign.CAMPAIGN, lambda c: c.profile.shared_words),
+    Feature("twins", Sign.EITHER, _twins),
     Feature(
-        "script",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.own_words / c.profile.length,
-        "{:.0%} of a message's words come from the group's script.",
+        "same_again", Sign.EITHER, lambda c: c.profile.tally.sums.sampled_acts / c.profile.tally.texts.members.sum()
     ),
+    Feature("vocabulary", Sign.EITHER, lambda c: len(c.profile.words)),
+    Feature("language", Sign.CROWD, _slope),
+    Feature("exclusive", Sign.CAMPAIGN, lambda c: c.profile.exclusive),
+    Feature("anchor", Sign.CAMPAIGN, lambda c: c.profile.anchor),
+    Feature("length", Sign.CAMPAIGN, lambda c: c.profile.length),
+    Feature("length_spread", Sign.CROWD, _length_spread),
     Feature(
-        "shared_words",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.shared_words,
-        "Two of the messages have {:.1f} of the group's words in common, on average.",
+        "one_offs", Sign.CAMPAIGN, lambda c: c.profile.tally.sums.sampled_one_offs / c.profile.tally.sums.sampled_acts
     ),
-    Feature(
-        "twins", Sign.EITHER, _twins, "{:.0%} of a member's texts are also sent by another member, letter for letter."
-    ),
-    Feature(
-        "same_again",
-        Sign.EITHER,
-        lambda c: c.profile.tally.sums.sampled_acts / c.profile.tally.texts.members.sum(),
-        "A member sends the same text {:.1f} times, on average.",
-    ),
-    Feature("vocabulary", Sign.EITHER, lambda c: len(c.profile.words), "The group has {:.0f} words of its own."),
-    Feature(
-        "language",
-        Sign.CROWD,
-        _slope,
-        "Its commonest words are used {:.1f} times as often as the rest, as in a language of its own.",
-    ),
-    Feature(
-        "exclusive",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.exclusive,
-        "These messages make {:.0%} of all uses of the group's words.",
-    ),
-    Feature(
-        "anchor",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.anchor,
-        "One word or link marks out {:.0%} of these messages from all others.",
-    ),
-    Feature("length", Sign.CAMPAIGN, lambda c: c.profile.length, "A message has {:.0f} different words, on average."),
-    Feature("length_spread", Sign.CROWD, _length_spread, "The messages' lengths differ by {:.0%}."),
-    Feature(
-        "one_offs",
-        Sign.CAMPAIGN,
-        lambda c: c.profile.tally.sums.sampled_one_offs / c.profile.tally.sums.sampled_acts,
-        "A message has {:.1f} strings that appear nowhere else, on average.",
-    ),
-    Feature(
-        "link",
-        Sign.CAMPAIGN,
-        lambda c: c.of_sample(c.profile.tally.manner.link),
-        "{:.0%} of the messages carry a link.",
-    ),
-    Feature(
-        "own_name",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.manner.own_name),
-        "{:.0%} of the messages name their own sender, as a platform's notices do.",
-    ),
-    Feature(
-        "command",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.manner.command),
-        "{:.0%} of the messages are written as commands to a bot.",
-    ),
-    Feature(
-        "address",
-        Sign.EITHER,
-        lambda c: c.of_sample(c.profile.tally.manner.address),
-        "{:.0%} of the messages are addressed to someone.",
-    ),
-    Feature(
-        "tag",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.manner.tag),
-        "{:.0%} of the messages start with a platform's tag for a user.",
-    ),
-    Feature(
-        "quote",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.manner.quote),
-        "{:.0%} of the messages quote someone in order to reply.",
-    ),
-    Feature(
-        "event",
-        Sign.CROWD,
-        lambda c: c.of_sample(c.profile.tally.manner.event),
-        "{:.0%} of the messages report what a user did, as a platform's notices do.",
-    ),
-    Feature(
-        "pitch",
-        Sign.CAMPAIGN,
-        lambda c: c.of_sample(c.profile.tally.manner.pitch),
-        "{:.0%} of the messages use the words of selling or recruiting.",
-    ),
-    Feature(
-        "disguise",
-        Sign.CAMPAIGN,
-        lambda c: c.of_sample(c.profile.tally.manner.disguise),
-        "{:.0%} of the messages disguise their letters.",
-    ),
+    Feature("link", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.link)),
+    Feature("own_name", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.own_name)),
+    Feature("command", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.command)),
+    Feature("address", Sign.EITHER, lambda c: c.of_sample(c.profile.tally.manner.address)),
+    Feature("tag", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.tag)),
+    Feature("quote", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.quote)),
+    Feature("event", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.event)),
+    Feature("pitch", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.pitch)),
+    Feature("disguise", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.disguise)),
     # When
-    Feature("waves", Sign.CAMPAIGN, lambda c: c.profile.waves, "Waves in which much of the group posts: {:.0f}."),
-    Feature("turnout", Sign.CAMPAIGN, _turnout, "{:.0%} of the members join each repeated wave."),
-    Feature("moments", Sign.CAMPAIGN, _moments, "Moments at which much of the group posts at once: {:.0f}."),
-    Feature(
-        "same_seconds",
-        Sign.CAMPAIGN,
-        _same_seconds,
-        "Members post at the same moment {:.1f} times as often as other people do.",
-    ),
-    Feature(
-        "bunched",
-        Sign.EITHER,
-        lambda c: c.profile.tally.sums.sampled_acts / c.ticks.sum(),
-        "A member sends {:.1f} such messages at a time.",
-    ),
-    Feature("arrival", Sign.EITHER, _arrival, "Half of the members start within {:,.0f} s of each other."),
-    Feature("duration", Sign.EITHER, _duration, "Most of the messages fall within {:.0%} of the range."),
+    Feature("waves", Sign.CAMPAIGN, lambda c: c.profile.waves),
+    Feature("turnout", Sign.CAMPAIGN, _turnout),
+    Feature("moments", Sign.CAMPAIGN, _moments),
+    Feature("same_seconds", Sign.CAMPAIGN, _same_seconds),
+    Feature("bunched", Sign.EITHER, lambda c: c.profile.tally.sums.sampled_acts / c.ticks.sum()),
+    Feature("arrival", Sign.EITHER, _arrival),
+    Feature("duration", Sign.EITHER, _duration),
     # How far beyond chance
-    Feature(
-        "evidence",
-        Sign.CAMPAIGN,
-        lambda c: c.of_members(c.profile.score),
-        "The evidence against chance is {:.1f} powers of ten for each member.",
-    ),
+    Feature("evidence", Sign.CAMPAIGN, lambda c: c.of_members(c.profile.score)),
 )
 NAMES = [feature.name for feature in FEATURES]
 

@@ -14,7 +14,8 @@ from scipy.special import expit
 
 from shoal.arrays import Array
 from shoal.detector.confirm.manner import Manner
-from shoal.detector.judge.features import FEATURES, NAMES
+from shoal.detector.judge.features import NAMES
+from shoal.detector.judge.reasons import sentence
 
 PARTS_OF_A_NAT = 1000
 MOST_REASONS = 4
@@ -69,7 +70,7 @@ class Judge:
         weight = self.contributions(values[None])[0] * (1 if reported else -1)
         weight[np.isin(NAMES, Manner._fields) & (values == 0) & reported] = 0
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
-        return [FEATURES[at].says.format(values[at]) for at in strongest if weight[at] > 0]
+        return [sentence(NAMES[at], float(values[at])) for at in strongest if weight[at] > 0]
 
     def _paths(self, features: Array) -> Array:
         """Levels x candidates x trees: the nodes passed."""
