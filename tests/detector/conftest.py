@@ -18,7 +18,6 @@ KNOWN_MISSES = {
     "test_a_phrase_is_not_swamped_by_those_who_repeat_its_words_alone[seed1]": SWAMPED,
     "test_two_groups_are_parted_when_the_usual_leader_once_falls_just_behind[seed2]": CAPPED,
     "test_two_groups_with_the_same_words_stay_apart[seed2-neighbouring turns]": CAPPED,
-    "test_faint_moments_are_found_though_noise_ranks_above_them[seed1]": "Seven moments give no candidate.",
     "test_drill_down_recovers_a_rooms_subgroups[seed2]": "One subgroup is wrong by one member.",
     "test_hours_show_a_slow_campaign_that_one_period_does_not[seed4]": NO_SEED,
     "test_hours_still_show_a_slow_campaign[seed4]": NO_SEED,

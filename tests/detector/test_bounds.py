@@ -26,7 +26,7 @@ HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 def test_the_rows_of_many_candidates_stay_their_own():
     candidates = np.array([3, 65_536 + 3, 5_000_000])
     rows = tally.rows_of(candidates, np.full(3, 7), [np.array([1, 2, 3])])
-    tallies = tally.Tallies(*[rows] * 9, traits=np.zeros((0, 3), np.uint64))
+    tallies = tally.Tallies(*[rows] * 10, traits=np.zeros((0, 3), np.uint64))
     parts = tallies.split(np.append(candidates, candidates[-1] + 1))
     assert [part.words[1].tolist() for part in parts] == [[[1]], [[2]], [[3]]]
     with pytest.raises(ValueError, match="candidates at once"):

@@ -122,6 +122,14 @@ def test_accounts_that_take_turns_at_one_script_are_one_group():
     assert (len(one.members), sorted(finds), one.keywords) == (45, [0, 1, 2, 3, 4], ["cheap", "pocket", "watches"])
 
 
+@pytest.mark.parametrize(
+    "scripts", [("join", "join our signals group"), ("join us now a.example/go", "join us now b.example/go")]
+)
+def test_crews_of_different_hours_are_not_joined_by_a_few_common_words(scripts):
+    parts = [[group(range(10 * part, 10 * part + 10), words, part)] for part, words in enumerate(scripts)]
+    assert [len(one.members) for one, _ in stitched([], parts)] == [10, 10]
+
+
 def test_a_crew_that_changes_its_words_is_one_group_without_its_bystander():
     parts = [[group([*range(20), *[99] * (part == 3)], f"word{part}x", part)] for part in range(20)]
     assert sizes([], parts) == [20]

@@ -130,10 +130,16 @@ def _nearness(verdict: Verdict) -> tuple[float, float]:
 
 
 def campaigns(verdicts: list[Verdict], matches: MatchedMessages, threshold: float) -> tuple[list[Found], list[Found]]:
-    """The groups, and the rejected candidates that someone is likeliest to ask about."""
+    """The groups, and the rejected candidates that are `worth_showing`."""
     accepted = campaigns_of([one for one in verdicts if one.probability >= threshold])
     doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)
     rejected = distinct_groups(doubted, before=[part for parts in accepted for part in parts])
-    conspicuous = sorted(rejected[SHOWN_REJECTIONS:], key=lambda one: -one.score)
-    shown = rejected[:SHOWN_REJECTIONS] + conspicuous[:SHOWN_REJECTIONS]
-    return [found(parts, matches) for parts in accepted], [found([one], matches) for one in shown]
+    shown = [found([rejected[at]], matches) for at in worth_showing(rejected)]
+    return [found(parts, matches) for parts in accepted], shown
+
+
+def worth_showing(rejected: list[Verdict]) -> list[int]:
+    """The places of those that someone is likeliest to ask about."""
+    nearest = sorted(range(len(rejected)), key=lambda at: _nearness(rejected[at]), reverse=True)
+    conspicuous = sorted(nearest[SHOWN_REJECTIONS:], key=lambda at: -rejected[at].score)
+    return nearest[:SHOWN_REJECTIONS] + conspicuous[:SHOWN_REJECTIONS]

@@ -1,13 +1,18 @@
 """The detector. Every seat runs it on its own people, and the groups do not depend on how people are split."""
 
+from dataclasses import replace
 from typing import NamedTuple
+
+import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives.team import Team
-from shoal.detector.campaigns import campaigns, judged
+from shoal.detector.campaigns import campaigns, judged, worth_showing
+from shoal.detector.confirm.verdict import Found
 from shoal.detector.conversations import conversations
 from shoal.detector.describe import describe
 from shoal.detector.findings import Findings
+from shoal.detector.floods import MOST_SEARCHES, beside, drowning
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.model import judge
 from shoal.records.question import Question
@@ -35,11 +40,7 @@ def index_of(table: Table, question: Question, team: Team) -> Index:
 def search(index: Index, question: Question, team: Team, members: set[str] | None) -> Searched:
     if not len(index.bins):
         return Searched(Findings([], 0.0) if team.is_root else None, [], [])
-    verdicts, matches, fit = judged(index, judge(), team)
-    found, rejected = campaigns(verdicts, matches, judge().threshold)
-    if question.rooms is not None:
-        subgroups, fit = conversations(index, team)
-        found += subgroups
+    found, rejected, fit = _candidates(index, question, team, MOST_SEARCHES)
     if members is not None:
         members.update(index.table.names[user] for one in found for user in set(index.user[one.acts].tolist()))
     with team.phase("describe", "evidence"):
@@ -48,3 +49,21 @@ def search(index: Index, question: Question, team: Team, members: set[str] | Non
     if described is None:
         return Searched(None, [], acts)
     return Searched(Findings(list(described[0].values()), fit, described[1]), list(described[0]), acts)
+
+
+def _candidates(index: Index, question: Question, team: Team, searches: int) -> tuple[list[Found], list[Found], float]:
+    """The groups, the rejections to show, and the model's fit, from at most so many searches."""
+    verdicts, matches, fit = judged(index, judge(), team)
+    found, rejected = campaigns(verdicts, matches, judge().threshold)
+    if searches > 1 and (floods := drowning(found + rejected)):
+        messages = beside(index, floods)
+        rest = index_of(index.table.take(index.row[messages]), question, team)
+        found, rejected, rest_fit = _candidates(rest, question, team, searches - 1) if len(rest.bins) else ([], [], fit)
+        every = floods + [replace(one, acts=np.sort(messages[rest.row[one.acts]])) for one in found + rejected]
+        found, rejected = ([one for one in every if one.verdict.rejected == side] for side in (False, True))
+        shown = [rejected[at] for at in worth_showing([one.verdict for one in rejected])]
+        return found, shown, fit if question.rooms is None else rest_fit
+    if question.rooms is None:
+        return found, rejected, fit
+    subgroups, fit = conversations(index, team)
+    return found + subgroups, rejected, fit

@@ -5,8 +5,13 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from shoal.arrays import Array
+from shoal.detector.confirm.profile import LONG_TEXT, PHRASE, RARE
+from shoal.detector.everyday import is_everyday
 from shoal.detector.findings import Group
+from shoal.detector.index.tokens import is_address, word_of
 from shoal.records.keywords import keyword_hash
 
 SAME_PEOPLE = 0.7
@@ -102,9 +107,23 @@ def _campaign_of(crew: _Stitched, near: list[_Stitched]) -> _Stitched | None:
 
 def _take_turns(crew: _Stitched, other: _Stitched) -> bool:
     """Whether they run one script, and were not told apart in most of the parts that hold the rarer."""
-    shared, parts = len(crew.words & other.words), crew.parts
-    same_script = shared > 0 and shared >= SAME_SCRIPT * min(len(crew.words), len(other.words))
-    return same_script and 2 * len(parts & other.parts) <= len(parts)
+    shared, parts = crew.words & other.words, crew.parts
+    if len(shared) < SAME_SCRIPT * min(len(crew.words), len(other.words)) or 2 * len(parts & other.parts) > len(parts):
+        return False
+    return len(shared) >= LONG_TEXT or _have_a_rare_phrase(crew, other)
+
+
+def _have_a_rare_phrase(crew: _Stitched, other: _Stitched) -> bool:
+    """A few common words make no script. A name does, and so do several seldom words, unless the links differ."""
+    ours, theirs = _seldom_words(crew), _seldom_words(other)
+    shared = np.intersect1d(ours, theirs)
+    links_differ = is_address(ours).any() and is_address(theirs).any() and not is_address(shared).any()
+    return not links_differ and bool(len(shared) >= PHRASE or not is_everyday(shared).all())
+
+
+def _seldom_words(crew: _Stitched) -> Array:
+    rates = (rate for find in crew.finds for rate in find.group.rates)
+    return word_of(np.array([keyword_hash(rate.keyword) for rate in rates if rate.background <= RARE], np.uint64))
 
 
 def _group(campaign: _Stitched) -> Group:

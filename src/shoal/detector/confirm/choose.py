@@ -8,10 +8,14 @@ import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
+from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
+from shoal.detector.chance import sigmas
 from shoal.detector.confirm.match import MatchedMessages
-from shoal.detector.confirm.profile import MINORITY, MOST
+from shoal.detector.confirm.profile import MINORITY, MOST, RARE
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
+from shoal.detector.everyday import is_everyday
+from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.tokens import is_address
 from shoal.detector.judge.features import NAMES
 
@@ -25,6 +29,8 @@ STRAY_USES = 0.25
 """Nor may anyone else say it more than this share as often as the lesser of them does."""
 IN_TOW, ELSEWHEN = 0.5, 7
 """Two groups tour together if this share of one's stops follow the other's, beyond those that do so many bins later."""
+IN_TOW_SIGMAS = 3.5
+"""They must also meet this far more often than two groups that are merely out at the same time."""
 OTHER_SCRIPTS, FEWEST_SHARED = 0.3, 2
 """Accounts keep to a playbook if this share of their other messages are scripted. Its lines share so many members."""
 CLEAR_ANCHOR, ANCHOR_SLACK = 0.9, 0.01
@@ -68,13 +74,15 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
         and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
         and whole.features[_SHARED_WORDS] < MOST * part.features[_SHARED_WORDS]
     )
-    return bool(less_marked or out_of_step or _loses_link(whole, part)) and whole.repeats < SAME_HABITS * part.repeats
+    return bool(less_marked or out_of_step or _loses_script(whole, part)) and whole.repeats < SAME_HABITS * part.repeats
 
 
-def _loses_link(whole: Verdict, part: Verdict) -> bool:
-    """Two adverts for different links may share a word, and everyone who says that word is no campaign."""
+def _loses_script(whole: Verdict, part: Verdict) -> bool:
+    """Two adverts may share a word, and everyone who says it is no campaign if it is common or their links differ."""
     if whole.features[_SHARED_WORDS] >= 0.5 * part.features[_SHARED_WORDS]:
         return False
+    if part.scripted and not whole.named and (whole.said[0] >= CLEAR_ANCHOR).any():
+        return True
     links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
     return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())
 
@@ -108,7 +116,7 @@ def _is_side_flood(flood: Verdict, host: Verdict) -> bool:
 
 
 def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
-    """Groups that push one name or link, tour the same rooms or share a playbook are one campaign.
+    """Groups that push one rare name or link, tour the same rooms or share a playbook are one campaign.
 
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
@@ -127,14 +135,25 @@ def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
 
 
 def _by_word(groups: Sequence[Verdict]) -> Iterator[list[int]]:
-    sayers: dict[int, dict[int, float]] = defaultdict(dict)
+    sayers: dict[int, dict[int, Array]] = defaultdict(dict)
     for at, group in enumerate(groups):
-        inside, ours = group.said
-        for place in np.flatnonzero(inside >= np.where(is_address(group.words), LINK_BOND, BOND)).tolist():
-            sayers[int(group.words[place])][at] = ours[place]
-    for shares in sayers.values():
-        if len(shares) > 1 and 1 - sum(shares.values()) <= STRAY_USES * min(shares.values()):
-            yield list(shares)
+        said_by_most = group.said[0] >= np.where(is_address(group.words), LINK_BOND, BOND)
+        for place in np.flatnonzero(said_by_most & ~is_everyday(group.words)).tolist():
+            sayers[int(group.words[place])][at] = group.said[:, place]
+    for word, said in sayers.items():
+        if len(said) > 1 and _is_theirs(word, [groups[at] for at in said], np.array(list(said.values()))):
+            yield list(said)
+
+
+def _is_theirs(word: int, groups: list[Verdict], said: Array) -> bool:
+    """Whether a word is these groups' own. If they push different sites, it is rather the stock of their trade."""
+    inside, ours = said.T
+    strays = 1 - ours.sum()
+    if strays > STRAY_USES * ours.min():
+        return False
+    of_all_messages, other_talk = inside[0] * groups[0].share / ours[0], 1 - sum(group.share for group in groups)
+    is_rare = (strays - _ROUNDING) * of_all_messages <= RARE * max(other_talk, 0)
+    return bool(is_address(np.array(word, np.uint64)) or (is_rare and len({group.site for group in groups} - {0}) < 2))
 
 
 def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:
@@ -178,9 +197,24 @@ def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
         pairs = np.repeat(group, end - first), group[ranges(first, end - first)]
         return scipy.sparse.csr_array((np.ones(len(pairs[0]), np.int32), pairs), shape=(len(touring), len(touring)))
 
-    beyond_chance = (followed(0) - followed(ELSEWHEN).maximum(followed(-ELSEWHEN))).tocoo()
+    met = followed(0)
+    beyond_chance = (met - followed(ELSEWHEN).maximum(followed(-ELSEWHEN))).tocoo()
     enough = beyond_chance.data >= np.maximum(FEWEST_ON_ROUTE - 1, IN_TOW * lengths)[beyond_chance.row]
-    yield from touring[np.column_stack(beyond_chance.coords)[enough]].tolist()
+    if not enough.any():
+        return
+    follower, leader = (side[enough] for side in beyond_chance.coords)
+    by_chance = _meetings_by_chance([groups[at] for at in touring.tolist()], follower, leader)
+    surprise = sigmas(np.minimum(met[follower, leader], lengths[follower]), lengths[follower], by_chance)
+    yield from touring[np.column_stack([follower, leader])[surprise > IN_TOW_SIGMAS]].tolist()
+
+
+def _meetings_by_chance(groups: list[Verdict], follower: Array, leader: Array) -> Array:
+    """For pairs of groups, the share of the follower's stops at which they would meet if both just sprayed rooms."""
+    by_bin = np.array([np.bincount(group.route % MAX_BINS, minlength=MAX_BINS) for group in groups])
+    just_before = by_bin + np.pad(by_bin, ((0, 0), (1, 0)))[:, :-1]
+    at_one_time = sum(by_bin[follower, at] * just_before[leader, at] for at in range(MAX_BINS))
+    room_share = np.array([group.room_share for group in groups])
+    return np.asarray(np.minimum(room_share[follower], room_share[leader]) * at_one_time / by_bin.sum(1)[follower])
 
 
 def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:
@@ -201,4 +235,4 @@ def found(parts: Sequence[Verdict], matches: MatchedMessages) -> Found:
         rooms=np.array(list(dict.fromkeys(rooms.tolist()))[:SHOWN_ROOMS], np.uint64),
         score=round(sum(part.score for part in parts), 1),
     )
-    return Found(whole, distinct(np.concatenate([matches.acts_of(part.candidate) for part in parts])))
+    return Found(whole, parts, distinct(np.concatenate([matches.acts_of(part.candidate) for part in parts])))

@@ -22,12 +22,12 @@ from shoal.detector.confirm.tally import (
     rows_of,
 )
 from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import WORD_BITS, Index, message_of, word_of
+from shoal.detector.index.tokens import PASSING, WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
 
 SAMPLED_MEMBERS = 100
 """Words, rooms and traits are counted for one to two times this many, so a crowd costs no more than a group."""
-MOMENT_COUNTS = 3
+MOMENT_COUNTS = 5
 
 _DRAW_BITS = 24
 _LONGEST_ACT = 200
@@ -44,12 +44,12 @@ class Counter:
         self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
 
     def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies:
-        """Leads serve only learning. Manner, history, rooms, stops, overlaps and sites serve only judging."""
+        """Leads and lone acts serve learning. Manner, history, rooms, stops, overlaps and sites serve judging."""
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
         sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
         candidate, message = matches.candidate[sampled], matches.message[sampled]
-        starts = runs(candidate << 32 | index.user[message])[0]
+        starts, lone = runs(candidate << 32 | index.user[message])[0], matches.lone[sampled]
         tokens = index.tokens_in(message)
         uses = index.uses_of(word_of(tokens))
         read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
@@ -60,6 +60,7 @@ class Counter:
         sample = [
             (candidate[starts], None),
             (candidate, None),
+            (candidate, lone),
             (candidate, length),
             (candidate, length * length),
             (of_token, None),
@@ -69,6 +70,7 @@ class Counter:
         return Tallies(
             self._numbers(matches, [np.bincount(of, weights, len(shares)) for of, weights in sample]),
             self._words(candidate, message, tokens[uses > 1], uses[uses > 1]),
+            no_rows(1) if judging else _word_counts(candidate, tokens[(uses > 1) & lone[message_of(tokens)]]),
             no_rows(2) if judging else self._leads(candidate[starts], index.user[message[starts]]),
             self._rooms(candidate, message) if judging else no_rows(3, facts=2),
             self._stops(candidate, message) if judging else no_rows(1),
@@ -109,6 +111,8 @@ class Counter:
             total(distinct(pair[visits[talks_there]]) >> 32),
             total(candidate[visits]),
             total(of_member, index.draw[user[starts]] * (1 << _DRAW_BITS)),
+            total(candidate, matches.lone),
+            total(candidate[matches.lone], index.activity[user[matches.lone]] <= PASSING),
             *of_sample,
         ]
         assert len(sums) == len(Sums._fields) + len(Manner._fields) + len(Surroundings._fields)
@@ -204,3 +208,7 @@ class Counter:
         millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)
         first = np.minimum.reduceat(millisecond, starts)
         return np.column_stack([keys_of(candidate[starts], np.uint64(0)), first, np.bitwise_or.reduceat(masks, starts)])
+
+
+def _word_counts(candidate: Array, tokens: Array) -> Rows:
+    return rows_of(candidate[message_of(tokens)], word_of(tokens), [np.ones(len(tokens), bool)])

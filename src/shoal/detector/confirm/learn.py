@@ -1,6 +1,8 @@
 """From a campaign's profile to its next signatures.
 
-Where the counts leave it open who belongs, both readings are followed, and the judge chooses between them.
+Where the counts leave it open who belongs, both readings are followed, and the judge chooses between them. The first
+rounds take in whoever may belong, so that a campaign's other parts come to light. The last asks each member for
+evidence of their own.
 """
 
 import math
@@ -10,9 +12,22 @@ import xxhash
 
 from shoal.arrays import Array
 from shoal.detector.confirm.match import LONGEST_ODDS
-from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, LONG_TEXT, MINORITY, MOST, MOST_WORDS, RAREST, Profile
+from shoal.detector.confirm.profile import (
+    ALIKE,
+    ALONE,
+    FEWEST_MEMBERS,
+    LONG_TEXT,
+    MINORITY,
+    MOST,
+    MOST_WORDS,
+    PHRASE,
+    RAREST,
+    SENTENCE,
+    Profile,
+)
 from shoal.detector.confirm.signature import ANY_TALK, Signature, no_leaning
 from shoal.detector.confirm.split import parts_of
+from shoal.detector.everyday import is_everyday
 from shoal.detector.index.tokens import is_address
 
 FEWEST_SAYERS, LEAST_SIGMAS = 3, 4.0
@@ -39,8 +54,6 @@ STEEPEST = 4
 """Where single acts outnumber pairs of acts by more than this, they are other people's."""
 THROWAWAY = 0.85
 """Where this share of the members say nothing else, a talker with one act was copied by them, or quotes them."""
-ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
-"""With so many own words in an act, it is one word; or a message needs two of them, or three."""
 ANCHOR_INSIDE, ANCHOR_OURS = 0.6, 0.1
 """An anchor is a name or link that most acts hold, and of whose uses the group makes at least this share."""
 MOST_ANCHORS, NEARLY_ALL = 2, 0.85
@@ -68,9 +81,11 @@ def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
     readings = [
         (part, fewest) for part in parts for fewest in _fewest_acts(part) if fewest > 1 or not _is_subject(part)
     ]
-    signatures = [_signature(part, fewest, rounds_left) for part, fewest in readings]
-    signatures += [_signature(part, fewest, 0) for part, fewest in readings if rounds_left and _is_side_flood(part)]
-    return signatures + (_widened(parts[0]) if len(parts) == 1 and rounds_left else [])
+    if not rounds_left:
+        return [_signature(part.sceptical(), fewest, last=True) for part, fewest in readings]
+    signatures = [_signature(part, fewest, with_leads=True) for part, fewest in readings]
+    signatures += [_signature(part, fewest) for part, fewest in readings if _is_side_flood(part)]
+    return signatures + (_widened(parts[0]) if len(parts) == 1 else [])
 
 
 def key_of(*parts: Array | int) -> int:
@@ -141,10 +156,10 @@ def _without(profile: Profile, share: float, enough: float) -> Profile:
     return profile if kept.all() or profile.information[kept].sum() < enough else profile.with_words(kept)
 
 
-def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signature:
+def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, last: bool = False) -> Signature:
     """With new leads, which may come at other times, the signature asks nothing of time. A later round checks them."""
     tally = profile.tally
-    leads, lead_rates = _leads(profile) if rounds_left else (profile.words[:0], profile.inside[:0])
+    leads, lead_rates = _leads(profile) if with_leads else (profile.words[:0], profile.inside[:0])
     keeps_time = profile.timed and profile.timing > SURE_OF_TIMES
     recurs, when = keeps_time and profile.recurs, _times(profile, keeps_time and not len(leads))
     profile = _without(profile, STOP_WORD, 2 * LEAST_INFORMATION)
@@ -161,8 +176,8 @@ def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signatur
     if not len(leads):
         base -= RESEMBLANCE * max(0.0, float(inside[:, 0] @ weights[:, 0]) + base - AMPLE_ODDS)
     anchors = _deciding(profile) if fewest_acts == 1 else []
-    weights[anchors] += ANCHOR_BONUS
-    words, one_in = np.concatenate([profile.words, leads]), math.log(profile.index.totals.users / profile.size)
+    weights[[at for at in anchors if not last or _is_enough_alone(profile)[at]]] += ANCHOR_BONUS
+    words, (least_evidence, least_alone) = np.concatenate([profile.words, leads]), _bars(profile, last=last)
     return Signature(
         words=words,
         weights=weights,
@@ -170,8 +185,8 @@ def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signatur
         leaning=tally.leaning,
         key=key_of(np.sort(words), tally.leaning, tally.acts_by_bin > 0, tally.sums.fingerprint, fewest_acts),
         size=profile.size,
-        least_evidence=one_in / 2,
-        least_alone=one_in,
+        least_evidence=least_evidence,
+        least_alone=least_alone,
         base=base,
         fewest_words=1 if own_words < PHRASE or len(anchors) else 2 if own_words < SENTENCE else 3,
         fewest_acts=fewest_acts,
@@ -179,6 +194,20 @@ def _signature(profile: Profile, fewest_acts: int, rounds_left: int) -> Signatur
         timed=recurs and not len(leads),
         text=tally.text,
     )
+
+
+def _bars(profile: Profile, *, last: bool) -> tuple[float, float]:
+    """The nats that a member needs, with several acts and with one.
+
+    With words that ordinary talk has too, the last round asks for more than chance would give any one of all the users.
+    """
+    anyone = math.log(profile.index.totals.users)
+    likely = anyone - math.log(profile.size)
+    if not last:
+        return likely / 2, likely
+    if not profile.rare.all():
+        return anyone, anyone
+    return likely / 2, likely if profile.own_words >= ALONE else anyone
 
 
 def _anchors(profile: Profile) -> Array:
@@ -193,11 +222,17 @@ def _deciding(profile: Profile) -> list[int]:
     return [best] if enough and _anchors(profile)[best] else []
 
 
+def _is_enough_alone(profile: Profile) -> Array:
+    """Whether saying each word once can make a member: a link, or a name that accounts come only to say."""
+    links = is_address(profile.words) & ~is_everyday(profile.words)
+    return np.asarray(links | (profile.rare & profile.comes_to_say_it))
+
+
 def _widened(profile: Profile) -> list[Signature]:
     """Everyone who says an anchor of this script. They may be the rest of its campaign, with other lines or roles."""
     if profile.shared_words < PHRASE or profile.size < FEWEST_SAYERS:
         return []
-    bins = profile.index.bins
+    bins, names = profile.index.bins, _anchors(profile) & ~is_everyday(profile.words)
     return [
         Signature(
             words=profile.words[at : at + 1],
@@ -208,7 +243,7 @@ def _widened(profile: Profile) -> list[Signature]:
             size=round(profile.size / profile.ours[at]),
             least_evidence=0.0,
         )
-        for at in np.flatnonzero(_anchors(profile) & (profile.ours < NEARLY_ALL))[:MOST_ANCHORS]
+        for at in np.flatnonzero(names & (profile.ours < NEARLY_ALL))[:MOST_ANCHORS]
     ]
 
 

@@ -5,13 +5,14 @@ from typing import NamedTuple
 import regex
 import xxhash
 
+from shoal.detector.everyday import HOSTS
 from shoal.records.record import Message
 
 _LINK = regex.compile(
     r"://|\bwww\.|\w\.[a-z]{2,}/\w|\w\.(?:com|net|org|info|biz|io|gg|co|me|ly|tv|ru|xyz|top|site|shop|online|example)\b",
     regex.IGNORECASE,
 )
-_SITE = regex.compile(r"(?<![\w-])([\w-]++\.[a-z]{2,}+)(/(?:[^\s/]++/)*)[^\s/]", regex.IGNORECASE)
+_SITE = regex.compile(r"(?<![\w-])([\w-]++\.[a-z]{2,}+)(/(?:[^\s/]++/)*)([^\s/]++)", regex.IGNORECASE)
 _COMMAND = regex.compile(r"[!.$?/#]\w")
 _ADDRESS = regex.compile(r"@\w|[^\s:,]+[:,] ")
 _TAG = regex.compile(r"<@[^\s>]+> ")
@@ -81,6 +82,11 @@ class Manner(NamedTuple):
 
 
 def site_of(message: Message) -> int:
-    """A hash of the first link less its subdomains and its last part, which cost a spammer nothing to change. Or 0."""
-    link = _SITE.search(message.text[:_LONGEST_READ])
-    return xxhash.xxh32_intdigest(f"{link[1].lower()}{link[2]}".encode()) if link else 0
+    """A hash of the first link less its subdomains and its last part, which cost a spammer nothing to change. Or 0.
+
+    On a host that everybody uses, the last part is all that tells one owner from another, and stays.
+    """
+    if not (link := _SITE.search(message.text[:_LONGEST_READ])):
+        return 0
+    host = link[1].lower()
+    return xxhash.xxh32_intdigest(f"{host}{link[2]}{link[3] if host in HOSTS else ''}".encode())

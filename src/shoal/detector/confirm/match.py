@@ -33,7 +33,8 @@ _MESSAGE = np.dtype([("sum", "i8"), ("to_beat", "f4"), ("length", "u2"), ("bin",
 
 
 class MatchedMessages(NamedTuple):
-    """The members' acts, in order of `candidate` and `message`. The other columns have a row for each candidate.
+    """The members' acts, in order of `candidate` and `message`. An act is `lone` if one word is all that marks it out,
+    and it is not what its sender mostly does. The other columns have a row for each candidate.
 
     `evidence` is the members', in fixed point. `others` acted but are not members, the `fringe` of those nearly are,
     and `singles` would be if one act were enough.
@@ -41,6 +42,7 @@ class MatchedMessages(NamedTuple):
 
     candidate: Array
     message: Array
+    lone: Array
     evidence: Array
     others: Array
     fringe: Array
@@ -52,15 +54,16 @@ class MatchedMessages(NamedTuple):
         nobody = np.zeros(len(acts), np.int64)
         candidate = np.repeat(np.arange(len(acts)), [len(one) for one in acts])
         nats = nobody if evidence is None else np.array(evidence, np.int64)
-        return cls(candidate, np.concatenate([nobody[:0], *acts]), nats, nobody, nobody, nobody)
+        lone = np.zeros(len(candidate), bool)
+        return cls(candidate, np.concatenate([nobody[:0], *acts]), lone, nats, nobody, nobody, nobody)
 
     @classmethod
     def joined(cls, parts: Sequence[tuple[Array, "MatchedMessages"]]) -> "MatchedMessages":
         """Each part comes with the numbers of its candidates in the whole."""
         candidate = np.concatenate([numbers[part.candidate] for numbers, part in parts])
         order, rows = np.argsort(candidate, kind="stable"), np.argsort(np.concatenate([one for one, _ in parts]))
-        _, message, *columns = map(np.concatenate, zip(*(part for _, part in parts), strict=True))
-        return cls(candidate[order], message[order], *(column[rows] for column in columns))
+        _, message, lone, *columns = map(np.concatenate, zip(*(part for _, part in parts), strict=True))
+        return cls(candidate[order], message[order], lone[order], *(column[rows] for column in columns))
 
     def acts_of(self, candidate: int) -> Array:
         return self.message[slice(*np.searchsorted(self.candidate, [candidate, candidate + 1]))]
@@ -146,7 +149,10 @@ def _members(index: Index, signatures: Signatures, candidate: Array, message: Ar
     others = ~member & (acts > 0)
     fringe = others & (2 * acts >= fewest) & (evidence > 0)
     kept = np.flatnonzero(is_act * np.repeat(member, lengths))
+    best_word = np.maximum.reduceat(signatures.weights[:, 0], signatures.starts) + signatures.base
+    several_words = (odds > best_word[candidate]) | (signatures.fewest_words[candidate] > 1) | index.copied[message]
+    lone = ~several_words & np.repeat((acts < 2) | (acts < other_talk), lengths)
     totals = (fixed(evidence) * member, others, fringe, others & single)
     return MatchedMessages(
-        candidate[kept], message[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals)
+        candidate[kept], message[kept], lone[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals)
     )

@@ -1,7 +1,7 @@
 """What a candidate's tally says about it: its own words, and how alike its members' acts are in text and time."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -11,6 +11,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import runs
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.tally import Tally
+from shoal.detector.everyday import is_everyday
 from shoal.detector.index.tokens import Index
 
 FEWEST_MEMBERS = 5
@@ -30,7 +31,13 @@ RECURRING = 1.5
 MOST, MINORITY = 0.8, 0.25
 ALIKE, LONG_TEXT = 0.7, 5
 """Near copies have this share of their words in common. So many words in common are no accident."""
+ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
+"""With so many own words in an act, it is one word; or a message needs two of them, or three."""
+RARE = 1e-3
+"""A word that is in a greater share of ordinary messages is nobody's name."""
 
+_COMMONEST = 0.95
+_PASSING_SIGMAS = 4.0
 _PRIOR_TALK = 50
 """Stands in for ordinary messages, where a range has none."""
 
@@ -69,6 +76,32 @@ class Profile:
     def with_words(self, kept: Array) -> "Profile":
         words, inside, outside, ours = (one[kept] for one in (self.words, self.inside, self.outside, self.ours))
         return Profile(self.index, self.tally, words, inside, outside, ours)
+
+    def sceptical(self) -> "Profile":
+        """With the lone acts counted as ordinary talk. Otherwise a candidate that has taken in everybody who says a
+        word would make that word look rare, and so prove them all members.
+        """
+        sums, sampled = self.tally.sums, self.tally.lone[np.searchsorted(self.tally.words.word, self.words)]
+        lone = sampled + (sums.lone - sums.sampled_lone) * (sampled + 1) / (sums.sampled_lone + 1)
+        doubted = 1 - sums.lone_in_passing / sums.lone if self.comes_to_say_it else 1
+        outside = (self.outside * self._other_talk + doubted * lone) / (self._other_talk + doubted * sums.lone)
+        return replace(self, outside=np.minimum(outside, _COMMONEST))
+
+    @property
+    def comes_to_say_it(self) -> bool:
+        """Whether the lone acts are from accounts that say little else. Ordinary words are mostly said by talkers."""
+        sums = self.tally.sums
+        surprise = sigmas(sums.lone_in_passing, sums.lone, self.index.totals.passing)
+        return bool(2 * sums.lone_in_passing > sums.lone and surprise > _PASSING_SIGMAS)
+
+    @property
+    def rare(self) -> Array:
+        """Whether each word could be a name or link of the group's own."""
+        return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
+
+    @property
+    def _other_talk(self) -> int:
+        return self.index.totals.messages - self.tally.sums.acts + _PRIOR_TALK
 
     @property
     def size(self) -> int:
@@ -114,7 +147,7 @@ class Profile:
     @property
     def has_one_name(self) -> bool:
         """Whether most acts hold one word that hardly anyone else says."""
-        return bool(((self.inside >= MOST) & (self.ours >= MOST)).any())
+        return bool(((self.inside >= MOST) & (self.ours >= MOST) & self.rare).any())
 
     @property
     def occasions(self) -> float:

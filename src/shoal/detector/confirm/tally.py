@@ -24,8 +24,9 @@ Rows = tuple[Array, Array, Array]
 
 class Sums(NamedTuple):
     """`silent` members say nothing else, and those `at_home` also talk in a room where they act. `visits` counts each
-    member's rooms. `fingerprint` stands for the set of members. The `sampled_` acts' words are counted with repeats,
-    squared, once a message, and if nobody else says them.
+    member's rooms. `fingerprint` stands for the set of members. Of the `lone` acts, those `in_passing` are from users
+    with a message or two in all. The `sampled_` acts' words are counted with repeats, squared, once a message, and if
+    nobody else says them.
     """
 
     members: int
@@ -40,8 +41,11 @@ class Sums(NamedTuple):
     at_home: int
     visits: int
     fingerprint: int
+    lone: int
+    lone_in_passing: int
     sampled_members: int
     sampled_acts: int
+    sampled_lone: int
     sampled_words: int
     sampled_squares: int
     sampled_tokens: int
@@ -102,6 +106,7 @@ class Tallies(NamedTuple):
 
     numbers: Rows
     words: Rows
+    lone: Rows
     leads: Rows
     rooms: Rows
     stops: Rows
@@ -131,8 +136,9 @@ class Tallies(NamedTuple):
 class Tally:
     """One candidate, over the whole team. `by_acts[k]` members acted k times, and `by_bin[t]` acted in bin t.
 
-    `words` counts the acts, and `leads` whatever the screen kept of the members. `stops` are the places of the sampled
-    acts: part of a room's hash above a bin. `moments` counts all their messages by tick, if they matched `by_ticks`.
+    `words` counts the acts, `lone` the lone acts with each of those, and `leads` whatever the screen kept of the
+    members. `stops` are the places of the sampled acts: part of a room's hash above a bin. `moments` counts all their
+    messages by tick, if they matched `by_ticks`.
     `manner` counts one act of each sampled member, and most of those link to `site`. Until the candidate is judged,
     `texts` has only copied ones. For each sampled member, in order of value, `arrivals` has the millisecond of their
     first act, and `traits` has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks.
@@ -147,6 +153,7 @@ class Tally:
     by_bin: Array
     acts_by_bin: Array
     words: Words
+    lone: Array
     leads: Words
     rooms: Rooms
     stops: Array
@@ -205,6 +212,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             by_bin,
             acts_by_bin,
             Words(*_columns(own.words)),
+            _beside(own.words, own.lone),
             Words(*_columns(own.leads)),
             Rooms(*_columns(own.rooms)),
             _columns(own.stops)[0],
@@ -250,6 +258,13 @@ def _merged(parts: Sequence[Rows]) -> Rows:
     known = np.empty((len(merged), *all_facts.shape[1:]), all_facts.dtype)
     known[place] = all_facts
     return merged, totals.astype(counts[0].dtype), known
+
+
+def _beside(rows: Rows, some: Rows) -> Array:
+    """The first count of `some` of the rows, for all of them."""
+    counts = np.zeros(len(rows[0]), np.int64)
+    counts[np.searchsorted(rows[0], some[0])] = some[1][:, 0]
+    return counts
 
 
 def _commonest(ids: Array, counts: Array, total: int) -> int:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.confirm.profile import Profile
+from shoal.detector.confirm.profile import MOST, PHRASE, Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
@@ -24,8 +24,10 @@ class Verdict(NamedTuple):
     of its uses. `common` counts the members that it shares with each of the `others`.
 
     `site` stands for where its links lead, or is 0, and `route` has some of its stops, if it tours.
-    `strength` ranks versions of one group. Its `anchor` may be a whole text.
-    One that is `divisible` would still come apart in two. One `at_edge` acts in the range's first or last bin.
+    `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
+    and are `scripted` if they have several words in common or are copies. An act's room has `room_share` of them.
+    One is `named` if most acts hold one rare word. One that is `divisible` would still come apart in two.
+    One `at_edge` acts in the range's first or last bin.
     """
 
     candidate: int
@@ -46,6 +48,10 @@ class Verdict(NamedTuple):
     route: Array
     others: Array
     common: Array
+    share: float = 0.0
+    room_share: float = 0.0
+    scripted: bool = False
+    named: bool = True
     rejected: bool = False
 
     @classmethod
@@ -72,6 +78,10 @@ class Verdict(NamedTuple):
             route=_route(profile),
             others=tally.overlaps.other.astype(np.int32),
             common=tally.overlaps.members.astype(np.int32),
+            share=tally.sums.acts / profile.index.totals.messages,
+            room_share=_room_share(profile),
+            named=bool((profile.rare & (profile.inside >= MOST)).any()),
+            scripted=not tally.by_ticks and (profile.shared_words >= PHRASE or profile.copied),
         )
 
     def abridged(self) -> "Verdict":
@@ -91,7 +101,7 @@ class Verdict(NamedTuple):
         """If a rejection is shown, the seat that judged it gives the reasons."""
         if not self.rejected:
             return self
-        return self._replace(features=self.features[:0], strength=0.0, repeats=0.0, anchor=0.0, site=0)
+        return self._replace(features=self.features[:0], strength=0.0, repeats=0.0, anchor=0.0, site=0, room_share=0.0)
 
 
 _ARRAYS = [at for at, kind in enumerate(Verdict.__annotations__.values()) if kind is Array]
@@ -118,6 +128,11 @@ def _route(profile: Profile) -> Array:
     return np.asarray(stops[: MOST_ON_ROUTE * tours], np.uint32)
 
 
+def _room_share(profile: Profile) -> float:
+    rooms = profile.tally.rooms
+    return float(rooms.acts @ rooms.size / max(rooms.acts.sum(), 1) / profile.index.totals.messages)
+
+
 def _strength(profile: Profile) -> float:
     """A version with more acts is better, unless they are less alike, or are stray remarks of people who talk a lot.
     One that leaves out people who act is worse, up to a point: beyond it, they are a crowd that the group hides in.
@@ -129,7 +144,12 @@ def _strength(profile: Profile) -> float:
 
 @dataclass(frozen=True)
 class Found:
-    """`acts` are this seat's."""
+    """The `verdict` stands for all its `parts`. `acts` are this seat's."""
 
     verdict: Verdict
+    parts: Sequence[Verdict]
     acts: Array
+
+    @property
+    def share(self) -> float:
+        return sum(part.share for part in self.parts)

@@ -25,6 +25,7 @@ WORD_BITS = 64 - MESSAGE_BITS
 TOKENS_AT_ONCE = 1 << 22
 """A seat with more works through its words in slices, which bounds its temporary arrays."""
 SHORTEST_COPY, FEWEST_COPIERS = 5, 5
+PASSING = 2
 QUIET_WORDS = 1 << 21
 """The quietest users, up to this many words in the whole team, are searched for fixed lines. A word costs 20 bytes."""
 
@@ -56,7 +57,8 @@ def message_of(tokens: Array) -> Array:
 class Totals:
     """The whole team's. `length` is the mean words in a message, and `slices` what the largest seat needs.
 
-    A user is `quiet` with at most that many messages.
+    A user is `quiet` with at most that many messages. `passing` is the share of all words that come from users with
+    at most PASSING messages.
     """
 
     users: int
@@ -64,6 +66,7 @@ class Totals:
     length: float
     slices: int
     quiet: int
+    passing: float
 
 
 @dataclass(frozen=True)
@@ -215,7 +218,8 @@ def _agree(ts: Array, activity: Array, user_words: Array, question: Question, te
     bins = Bins(*Bins.widened(ticks, question))
     messages, quiet = int(bins.messages.sum()), 1 << int((np.cumsum(words)[1:] <= QUIET_WORDS).sum())
     length = int(words.sum()) / max(messages, 1) or 1.0  # it is a divisor, also in chat that has no words
-    return bins, Totals(users, messages, length, most // TOKENS_AT_ONCE + 1, quiet)
+    passing = int(words[: PASSING.bit_length()].sum()) / max(int(words.sum()), 1)
+    return bins, Totals(users, messages, length, most // TOKENS_AT_ONCE + 1, quiet, passing)
 
 
 def _ordered(table: Table, keep: Array, bins: Bins) -> tuple[Array, Array, Array]:

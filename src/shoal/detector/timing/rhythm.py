@@ -33,9 +33,17 @@ LEAST_EVIDENCE = 4.0
 TICK_SIGMAS = 3.0
 EDGE_LIFT = 1.3
 """A moment spills into the next tick, where few members speak. Without it they would seem to have stayed away."""
+SPELL_BINS = (1, 2, 5)
+"""Spells of talk are short or long, so a user's pace is measured this far to each side of a wave."""
 MOST_TURNOUT = 0.95
 FEWEST_KEPT, LEAST_KEPT, KEPT_SIGMAS = 3, 0.4, 4.0
 """A member keeps at least so many moments, this share of what members do on average, and not far fewer than that."""
+DIAL_S, IN_STEP = 120, 0.3
+"""A wave's messages must point the same way, this much, on a dial that goes round in so many seconds. Those within
+10 s give 0.98, within a minute 0.4, and within a few minutes 0."""
+
+_RADIUS = 16
+_DIAL = np.round(_RADIUS * np.stack([turn(np.arange(DIAL_S) * math.tau / DIAL_S) for turn in (np.cos, np.sin)]))
 
 
 class Rhythms:
@@ -75,7 +83,7 @@ class Rhythms:
 
     def signatures(self, tally: Tally) -> list[Signature]:
         """The ticks in which the members speak far more than others do."""
-        messages, members, volume = tally.moments.T
+        messages, members, volume = tally.moments.T[:3]
         size, said = tally.sums.members, int(messages.sum())
         inside, outside = messages / said, (volume - messages + 0.5) / (volume.sum() - said + 1)
         supported = members >= max(FEWEST_SAYERS, LEAST_SUPPORT * size)
@@ -85,6 +93,8 @@ class Rhythms:
             return []
         extra = (inside - outside) * said / size
         beside = np.convolve(supported & clear, np.ones(3, bool))[1:-1]
+        if not _in_same_seconds(tally.moments[beside], waves_of(np.flatnonzero(beside))):
+            return []
         at = np.flatnonzero(beside & (inside > EDGE_LIFT * outside))
         return [self._signature(at, extra[at], outside[at], size, tally.sums.fingerprint)]
 
@@ -126,20 +136,44 @@ class Rhythms:
         odds = np.bincount(cell, (extra / in_wave[wave] / shares)[tick], len(users) * len(in_wave))
         odds, activity = odds.reshape(len(users), len(in_wave)), index.activity[users]
         ordinary = np.maximum(activity - turnout.sum() / 2, activity / 2)
-        evidence = fixed(np.log1p(turnout * (odds / ordinary[:, None] - 1))).sum(1)
+        ordinary = ordinary[:, None] * self._pace(users, ticks)
+        evidence = fixed(np.log1p(turnout * (odds / ordinary - 1))).sum(1)
         member = (evidence > fixed(np.array(least))) & (np.count_nonzero(odds, axis=1) >= fewest)
         said = self._messages(users[member])
         return said[np.isin(self._tick[said], ticks)], int(evidence[member].sum())
 
+    def _pace(self, users: Array, ticks: Array) -> Array:
+        """Users x waves: how many times their usual pace they talk at around each, and at least 1.
+
+        Somebody in a spell of talk is likely to speak at any moment of it, so that is no evidence. The message in the
+        wave is left out, and so is what chance would add to the usual number.
+        """
+        activity, wave = self._index.activity[users], waves_of(ticks)
+        middle = np.bincount(wave, ticks).astype(np.int64) // np.bincount(wave)
+        rows = np.arange(len(users)) * (MOST_TICKS + 1)
+        said = np.sort(np.repeat(rows, activity) + self._tick[self._messages(users)])
+        before = np.cumulative_sum(self._index.bins.shares.repeat(self._per_bin) / self._per_bin, include_initial=True)
+        pace = np.ones((len(users), len(middle)))
+        for reach in SPELL_BINS:
+            edges = np.clip([middle - reach * self._per_bin, middle + reach * self._per_bin + 1], 0, len(before) - 1)
+            first, end = np.searchsorted(said, rows[:, None] + edges[:, None])
+            usual = activity[:, None] * np.diff(before[edges], axis=0)
+            pace = np.maximum(pace, (end - first - 1 - np.sqrt(usual)) / usual)
+        return pace
+
     def count(self, matches: MatchedMessages, candidates: Array) -> Rows:
-        """For each of these candidates and each tick: the members' messages, the members, and everyone's messages."""
+        """For each of these candidates and each tick: the members' messages, the members, everyone's messages, and the
+        sum of the members' messages as points on the dial.
+        """
         if not len(candidates):
             return no_rows(MOMENT_COUNTS)
         ticks, counts = len(self._volume), []
         for candidate in candidates.tolist():
             said = self._messages(distinct(self._index.user[matches.acts_of(candidate)]))
             spoke = distinct(self._index.user[said].astype(np.int64) * ticks + self._tick[said]) % ticks
-            counts.append([*(np.bincount(one, minlength=ticks) for one in (self._tick[said], spoke)), self._volume])
+            on_dial = _DIAL[:, self._index.table.ts[self._index.row[said]].astype(np.int64) % DIAL_S]
+            totals = (np.bincount(one, minlength=ticks) for one in (self._tick[said], spoke))
+            counts.append([*totals, self._volume, *(np.bincount(self._tick[said], one, ticks) for one in on_dial)])
         return rows_of(
             np.repeat(candidates, ticks), np.tile(np.arange(ticks), len(candidates)), list(np.hstack(counts))
         )
@@ -147,3 +181,10 @@ class Rhythms:
     def _messages(self, users: Array) -> Array:
         index = self._index
         return ranges(np.searchsorted(index.user, users.astype(index.user.dtype)), index.activity[users])
+
+
+def _in_same_seconds(moments: Array, wave: Array) -> bool:
+    """A long range's ticks last minutes, and people who merely turn up at the same hours share those."""
+    messages, across, up = (np.bincount(wave, moments[:, column]) for column in (0, 3, 4))
+    in_step = ((across**2 + up**2) / _RADIUS**2 - messages).sum()
+    return bool(in_step >= IN_STEP * (messages * (messages - 1)).sum())

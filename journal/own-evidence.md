@@ -1,0 +1,104 @@
+# A member has evidence of their own
+
+## The problem
+
+Groups lead to bans, and 0.4.0 put harmless people into them in four ways.
+
+- In a quiet quarter hour, people joined a spam crew for saying "with" (3 scenes of 120, with up to 12 of 31 members innocent).
+- Beside a botnet that wrote six sevenths of the messages, people who drew their words at random were reported in 7 scenes of 8.
+- People who were merely present at the same times were `timing` groups: after a mass change of names, and dozens of times in three days.
+- A scam crew and a study group were one group, because both texts held "join".
+
+Member F1 hid all of this. A dozen bystanders in one scene of forty move its mean by 0.002. So we now count bystanders: members of a
+reported group who are in no campaign. `tests/support/bystanders.py` draws chat in which everybody is independent, so that each one is a fault.
+
+The tables use development seeds and the old judge unless they say otherwise. "Scenes" are 200 of `training/`, with 2,011 campaigns.
+
+## Common words
+
+**The cause was a circle.** A word's usual rate was measured outside the candidate's acts. Confirming also follows "everybody who says
+this script's name", and takes any word for a name if the script makes a tenth of its uses. Once that candidate held everybody who
+said "with", nobody outside it did. The word then counted as the rarest there is, got the bonus for an anchor, and proved each of them a member.
+
+An act is now *lone* if one word is all that marks it out and its sender mostly says other things. The last round counts lone acts as
+ordinary talk, and gives no bonus to a plain word. If any of the group's words occurs in ordinary talk, a member needs log(users) nats.
+The old bar was log(users / members), or half of that for several acts, at which the weakest member is as likely as not a bystander.
+The earlier rounds stay generous, because that is how a campaign's roles find each other.
+
+Words are counted on a sample of 100 to 200 members, which would miss 33 bystanders among 20,000 bots. So the number of lone acts is
+counted exactly, and shared out over the words by the sample.
+
+| Step | F1 of the scenes | Bystanders in their campaigns' groups | Quiet quarter hours with a bystander, of 120 |
+|---|---|---|---|
+| 0.4.0 | 0.907 | 382 | 3 |
+| Lone acts and the higher bar, with the pace below | 0.901 | 117 | 0 |
+| With the list of words, the second search and stricter joins | 0.900 | 95 | |
+| With names that accounts come only to say, and the joins by chance below | 0.901 | 106 | |
+
+The bystanders that remain there include people who quote a lure, and the authors of lines that bots copy.
+
+**We first held that one mention of one word is never enough.** That lost every campaign of fresh accounts that each drop a name once in a
+sentence of their own. What sets those apart is who says the word. An ordinary word is mostly said by talkers, since they say most of
+everything. So lone acts are believed when most come from accounts with one or two messages, four standard deviations more than the range has.
+
+**The higher bar was first for every group.** It dropped a member with 121 messages whose one act held two coined words. Where all of a
+group's words are rare there is hardly anybody to accuse, so the old bar stays for those.
+
+## Floods
+
+A flood dilutes everything that the detector measures against: each word's rate, each bin's share, the mean length, and the rooms' habits.
+Ordinary words burst in every bin in which the flood rests. The false groups were mostly "everybody who says this one word".
+
+| Option | Outcome |
+|---|---|
+| Leave copied texts out of the totals | Not built. One random word in each message defeats it, and the screen needs the totals before copies are known. |
+| Count as ordinary what no candidate explains, and send that with each round | Not built. The totals are cheap, but each word's uses would have to be counted again on every seat. The screen and the judge's features would stay diluted. |
+| Set the flood aside, and search the rest as a range of its own | Kept. Scenes with bystanders fell from 7 of 8 to none. A group beside the flood gets the very score that it has without it. |
+
+The second search costs as many round trips as the first, but only when groups and scripted crowds send 40% of the messages. On one core
+it took those 8 scenes from 23 s to 27 s. A large network's refresh does not come near that share. Groups with under a tenth of the
+largest one's acts are found again in the second search, so that they too are judged against ordinary talk.
+
+## Being there at the same time
+
+The test for `timing` groups assumed that a user's messages spread over the whole range, but people talk in spells.
+
+| Step | Effect |
+|---|---|
+| Weigh each moment against the user's own pace within 1, 2 and 5 bins of it | False timing groups in 84 scenes fell from 15 to 0. F1 of true ones fell from 0.785 to 0.772. |
+| Take one standard deviation off the messages nearby | The highest of three paces had been too high for talkers by chance. F1 rose to 0.783. |
+
+The pace is measured against the team's bins. A seat's own counts by tick would have been finer, and would have made the groups depend on the split.
+
+**That left a second fault, which we found only by planting it.** Over days a tick lasts minutes. Twenty people who turned up in the same
+five or ten minutes, twelve times, were a timing group in 11 scenes of 20. Having no timing search in such ranges would lose a crew that acts in the
+same second every few hours. So each message is also a point on a dial that goes round in two minutes, and the points are added up by tick. That is
+two more integers for each tick, and no round. A wave within seconds adds up to a long arrow, and one of minutes cancels.
+
+| Test of the dial | Gatherings reported, in 80 scenes | F1 of 60 true crews |
+|---|---|---|
+| None (0.4.0) | 11 in the first 20 | 0.925 |
+| Over the moments' own ticks, at 0.15 | 9 | 0.925 |
+| With the ticks on each side, at 0.3 | 0 | 0.925 |
+
+The moments' own ticks were too few: a part of the gathering always happens to fit them.
+
+## Joining groups
+
+In the scene with the study group, nobody else says "join". No count in that range can tell it from a coined name, and a few hundred
+real messages lack most everyday words too. So two rules use knowledge from outside the range. A word never joins groups that link to
+different sites. And a word on a list of about 11,000 everyday English words never joins any, nor is it followed as a script's name.
+We took SCOWL's two smallest sizes. A list fitted on our real chat would be about Ubuntu and JavaScript.
+In any language, a joining word must also be in at most one other message in a thousand. Half of the test scenes are in a language that the list lacks.
+
+Counting the groups that held two crews then showed three more ways:
+
+- Two crews that sprayed the same rooms at one time "toured together". They must now meet 3.5 standard deviations more often than the rooms' sizes explain.
+- A candidate that held two scripts by the word "our" outranked both. It now gives way to them unless it has a rare name.
+- Any two links to `t.me` or `bit.ly` were one site. We found this one by reading the code.
+
+In 100 quiet scenes over real chat, the first two took joined crews from 4 to 0. The price of all the stricter joins is that the 200 scenes have
+71 fragments where they had 57. A campaign in two groups hides nobody, and a verdict on one links no strangers.
+
+One case stays open. In another language, a common word that only two scripts happen to use in a quiet range still joins them, unless their sites differ.
+It did so in 1 of 100 such scenes.

@@ -1,0 +1,46 @@
+"""Words and hosts that are known to be common, so that having one in common links nobody.
+
+A range shows most common words by itself. But a few hundred messages may well lack "join" or "prices", which would then
+pass for the name of a campaign.
+"""
+
+import functools
+from importlib import resources
+from itertools import chain
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.detector.index.tokens import word_of
+from shoal.records.keywords import keyword_hash
+
+OF_CHAT = frozenset(
+    """admin admins afk airdrop app apps asap bot bots brb bro btc btw can't cant casino congrats crypto didn't discord
+    dm dms doesn't don't dont download dude email eth facebook gg giveaway gonna google haha hi hmm i i'll i'm i've idk
+    im imo instagram internet irc isn't it's let's lmao login lol mods nft nitro ok okay omg online pls plz pm promo
+    signup skins spam streamer sub subs telegram that's thats there's thx tiktok twitch twitter u ur url usd usdt vip
+    wanna we're website what's whatsapp won't wtf yeah yep you'll you're youre youtube""".split()  # noqa: SIM905
+)
+"""What the dictionary in everyday.txt lacks."""
+HOSTS = frozenset(
+    """amazon.com bit.ly bsky.app cutt.ly discord.com discord.gg dropbox.com facebook.com giphy.com github.com
+    gitlab.com goo.gl google.com imgur.com instagram.com is.gd kick.com linktr.ee medium.com pastebin.com reddit.com
+    spotify.com stackoverflow.com steamcommunity.com t.co t.me tenor.com tiktok.com tinyurl.com twitch.tv twitter.com
+    vk.com wa.me whatsapp.com wikipedia.org x.com youtu.be youtube.com""".split()  # noqa: SIM905
+)
+"""Sites on which anybody can have a page or a short link."""
+_NUMBERS = *range(1000), *range(1000, 10_001, 500)
+_EMOJI = *range(0x2600, 0x27C0), *range(0x1F300, 0x1FB00)
+
+
+def is_everyday(words: Array) -> Array:
+    known = _everyday()
+    return np.asarray(known.take(np.searchsorted(known, words), mode="clip") == words)
+
+
+@functools.cache
+def _everyday() -> Array:
+    lines = resources.files(__package__).joinpath("everyday.txt").read_text().splitlines()
+    english = (word for line in lines if not line.startswith("#") for word in line.split())
+    words = chain(english, OF_CHAT, HOSTS, map(str, _NUMBERS), map(chr, _EMOJI))
+    return np.sort(word_of(np.fromiter(map(keyword_hash, words), np.uint64)))

@@ -1,0 +1,103 @@
+"""What makes a member, and what joins two groups: neither a common word, nor being in the same place at one time."""
+
+import itertools
+
+import pytest
+
+from shoal.collectives.team import Team
+from shoal.detector.long_range import detect_in_range
+from shoal.records.question import Question
+from shoal.records.record import decode
+from tests.support.bystanders import DAY_S, scene
+from tests.support.chat import START, Chat, central
+
+ADVERT = "Double your coins this week {} our signals group {}"
+NOTICE = "We start a study sprint of 25 minutes soon, {} us {}"
+
+
+def post(chat, text, size=16, waves=(100,), rooms=None):
+    crew = chat.newcomers(size)
+    for wave, person in itertools.product(waves, crew):
+        chat.say(person, wave + chat.random.uniform(0, 20), [text], chat.pick(rooms or chat.rooms, 1)[0])
+    return sorted(crew)
+
+
+def members(chat):
+    return sorted(group.members for group in central(chat.table()).groups)
+
+
+@pytest.mark.parametrize(
+    ("word", "links"),
+    [
+        ("join", ("https://signals.example/go", "https://sprint.example/today")),
+        ("join", ("", "")),
+        ("\N{FIRE}", ("", "")),
+        ("mitmachen", ("https://signals.example/go", "https://sprint.example/today")),
+        ("", ("https://t.me/signals", "https://t.me/sprint")),
+    ],
+    ids=["a word and two sites", "a word", "an emoji", "a foreign word and two sites", "a host for everybody"],
+)
+def test_two_scripts_are_not_joined_by_something_common(word, links, seed):
+    chat = Chat(users=100, seed=seed)
+    crews = [
+        post(chat, text.format(word, link), waves=[start] * 3)
+        for text, link, start in zip((ADVERT, NOTICE), links, (100, 600), strict=True)
+    ]
+    assert members(chat) == sorted(crews)
+
+
+def test_two_scripts_are_joined_by_a_name_that_nobody_else_says(seed):
+    chat = Chat(users=100, seed=seed)
+    crews = [post(chat, text.format("quorvex", ""), waves=[at] * 3) for text, at in ((ADVERT, 100), (NOTICE, 600))]
+    assert members(chat) == [sorted(crews[0] + crews[1])]
+
+
+def test_two_scripts_are_not_joined_by_a_word_that_others_say_now_and_then(seed):
+    chat = Chat(users=100, seed=seed)
+    crews = [post(chat, text.format("auch", ""), 40, [at] * 3) for text, at in ((ADVERT, 100), (NOTICE, 600))]
+    for person in chat.chatters(15):
+        chat.say(person, chat.any_time(), ["auch", *chat.filler()])
+    assert members(chat) == sorted(crews)
+
+
+def test_two_crews_that_spray_the_rooms_at_one_time_stay_apart(seed):
+    chat = Chat(users=100, seed=seed)
+    chat.records, chat.rooms = [], [f"#r{at}" for at in range(20)]
+    for person, room in zip(chat.chatters(80) * 20, itertools.cycle(chat.rooms), strict=False):
+        chat.say(person, chat.any_time(), chat.filler(), room)
+    texts = ADVERT.format("in", "https://signals.example/go"), NOTICE.format("with", "https://sprint.example/today")
+    crews = [post(chat, text, 30) for text in texts]
+    assert members(chat) == sorted(crews)
+
+
+@pytest.mark.parametrize(("within_s", "messages", "are_a_group"), [(3, 1, True), (400, 1, False), (600, 4, False)])
+def test_over_days_the_same_seconds_make_a_group_and_the_same_minutes_do_not(within_s, messages, are_a_group, seed):
+    chat = scene(seed, 2500, 3 * DAY_S, gathering=(within_s, messages))
+    groups = detect_in_range(chat.table, chat.question, Team.solo()).groups
+    assert [set(group.members) for group in groups] == (chat.crews if are_a_group else [])
+
+
+@pytest.mark.parametrize("padded", [False, True])
+def test_a_flood_changes_nothing_about_the_groups_beside_it(padded, seed):
+    chat = Chat(users=100, seed=seed)
+    post(chat, NOTICE.format("with", "https://sprint.example/today"), 8, (200, 500))
+    [alone] = central(chat.table()).groups
+    bots = chat.newcomers(3 * len(chat.records))
+    for bot in bots:
+        chat.say(bot, chat.random.uniform(400, 420), [ADVERT.format("with", "https://a.example"), *chat.rare(padded)])
+    flood, beside = central(chat.table()).groups
+    assert flood.members == sorted(bots)
+    assert (beside.members, beside.score, beside.reasons) == (alone.members, alone.score, alone.reasons)
+    assert (beside.messages, beside.timeline) == (alone.messages, alone.timeline)
+
+
+def test_a_flood_makes_no_conversation_of_the_rest_of_its_room(seed):
+    chat = Chat(users=100, seed=seed)
+    ordinary, chat.records = list(map(decode, chat.records)), []
+    for person in chat.chatters(80) * 10:
+        chat.say(person, chat.any_time(), ordinary[chat.random.integers(len(ordinary))].text.split(), "#hall")
+    question = Question(START, START + 900, ("#hall",))
+    before = [group.members for group in detect_in_range(chat.table(), question, Team.solo()).groups]
+    bots = post(chat, ADVERT.format("with", "https://a.example"), 3000, (100, 500), ["#hall"])
+    after = [group.members for group in detect_in_range(chat.table(), question, Team.solo()).groups]
+    assert after == [bots, *before]
