@@ -16,7 +16,8 @@ without what they had confirmed, and status passed. Level 5 would have added its
 
 The third was built, and the others were only reasoned about. A node waits until no node answers with a level below 4, raises the level in one write,
 and then gives the roster its lanes and zones (`node/migration.py`). Every release reads the level before anything else, so that write also keeps a
-late old node from starting. Nodes of 0.4.0 are not waited for, since they can work at level 4. A restore does the same to the entries that it writes.
+late old node from starting. That write stops an old cluster for good, so a node that reaches nobody also listens to the ledger's heartbeat for 6 s, in case it is only
+behind a firewall. Nodes of 0.4.0 are not waited for, since they can work at level 4. A restore does the same to the entries that it writes.
 
 **What it gains.** The 15 checks went, with the second roll call for the analysis, the refusals to erase beside 0.3.0, and a restore's second file of
 entries. A late node of 0.2.0 can no longer open windows that nobody can save to.

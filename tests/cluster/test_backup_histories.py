@@ -151,7 +151,7 @@ def check(folder, directory, owed, asked, nodes):
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 def test_a_backup_fails_clearly_or_restores_whole(tmp_path, seed):
-    """Odd seeds have a cluster whose upgrade from 0.3.0 is not finished, and every third one has etcd."""
+    """Odd seeds have a cluster that was migrated from 0.3.0, and every third one has etcd."""
     rng, folder, kept = random.Random(seed), tmp_path / "backup", {}
     require_release(RELEASE_0_3)
     founder = {"env": release_environment(tmp_path / "released", RELEASE_0_3)} if seed % 2 else {}

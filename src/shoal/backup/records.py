@@ -33,13 +33,12 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import note
 
-WITHDRAWN = "withdrawn"  # in a backup it is among the objects, since release 0.3.0 updates none with other folders
+WITHDRAWN = "withdrawn"  # in a backup, it is among the objects
 BACKUPS = "backups"
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
 
 async def _of_cluster(cluster: Cluster) -> Withdrawals:
-    """A node of release 0.3.0 gives the whole ledger."""
     return Withdrawals.in_ledger((await cluster.get("/v1/backup", Snapshot, {"only": "withdrawals"})).entries)
 
 

@@ -17,7 +17,7 @@ from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE
-from shoal.node.snapshot import Holding, Snapshot, without_lives
+from shoal.node.snapshot import Holding, Snapshot
 from shoal.node.status import Status
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import together
@@ -119,7 +119,6 @@ async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
 
 async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
     whole, page = await _ledger(cluster)
-    whole.entries = without_lives(whole.entries)  # a node that has gone back to 0.3.0 gives them
 
     async def add(lane: int) -> None:
         part = await cluster.get("/v1/backup/seals", Snapshot, {"lane": lane, "closed": page.closed})

@@ -88,11 +88,9 @@ class Revocations:
 
 
 async def _ask(session: aiohttp.ClientSession, url: str) -> set[str] | None:
-    """It sends no token. A node of release 0.2.0 has no such list."""
+    """It sends no token."""
     with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
         async with asyncio.timeout(PATIENCE_S), session.get(url.rstrip("/") + PATH) as response:
-            if response.status == 404:
-                return set()
             response.raise_for_status()
             return set(msgspec.json.decode(await response.read(), type=Revocation).serials)
     return None

@@ -55,7 +55,7 @@ class KnownNodes:
         return Routes(usual, [url for url in current if url not in usual])
 
     async def follow(self, ask: Callable[[str], Awaitable[Addresses]], use: Callable[[Routes], None]) -> None:
-        """`ask` is given the digest of the last answer. Nodes of release 0.2.0 refuse the call."""
+        """`ask` is given the digest of the last answer."""
         digest = ""
         while True:
             try:

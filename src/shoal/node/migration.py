@@ -10,19 +10,24 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shoal.ledger.interface import Ledger
 from shoal.node.upgrade import LEVEL_HEADER, probe
 from shoal.windows.calendar import Calendar
 from shoal.windows.levels import LEAST_LEVEL
+from shoal.windows.outages import BEAT_EVERY_S, HEARTBEAT_KEY
 from shoal.windows.placement import Roster
 
 PROBES_AT_ONCE = 16
 POLL_S = 1.0
+LISTENS_FOR_S = 2 * BEAT_EVERY_S
 
 
-async def migrate(calendar: Calendar, tls: ssl.SSLContext | None, wait_for: Callable[[str], None]) -> None:
-    """Returns once the cluster is at `LEAST_LEVEL` or above. `wait_for` is told which node is in the way."""
-    while name := await _old_node(calendar, tls):
-        wait_for(f"{name} to stop, since it runs release 0.3.0 or earlier")
+async def migrate(
+    calendar: Calendar, ledger: Ledger, tls: ssl.SSLContext | None, wait_for: Callable[[str], None]
+) -> None:
+    """Returns once the cluster is at `LEAST_LEVEL` or above. `wait_for` is told what is in the way."""
+    while reason := await _reason_to_wait(calendar, ledger, tls):
+        wait_for(reason)
         await asyncio.sleep(POLL_S)
     if calendar.page.level < LEAST_LEVEL:
         await calendar.update(lambda page: replace(page, level=max(page.level, LEAST_LEVEL)))
@@ -35,14 +40,27 @@ def _migrated(roster: Roster) -> Roster:
     return (roster.with_a_lane_each() if roster.arrivals else roster).spanning_zones()
 
 
-async def _old_node(calendar: Calendar, tls: ssl.SSLContext | None) -> str | None:
-    """The name of a running node that cannot work at `LEAST_LEVEL`, unless the cluster has reached that level."""
-    nodes = list(calendar.urls.items())
+async def _reason_to_wait(calendar: Calendar, ledger: Ledger, tls: ssl.SSLContext | None) -> str | None:
+    """Silent nodes count as stopped, unless the heartbeat shows that some are at work behind a firewall."""
+    nodes, is_any_ready = list(calendar.urls.items()), False
     for first in range(0, len(nodes), PROBES_AT_ONCE):
-        if calendar.page.level >= LEAST_LEVEL or (await calendar.refresh()).level >= LEAST_LEVEL:
+        if await _is_migrated(calendar):
             return None
         asked = nodes[first : first + PROBES_AT_ONCE]
         for (name, _), answer in zip(asked, await asyncio.gather(*(probe(url, tls) for _, url in asked)), strict=True):
             if answer is not None and int(answer.headers.get(LEVEL_HEADER, 0)) < LEAST_LEVEL:
-                return name
+                return f"{name} to stop, since it runs release 0.3.0 or earlier"
+            is_any_ready = is_any_ready or (answer is not None and answer.ok)
+    if not is_any_ready and await _has_heartbeat(ledger) and not await _is_migrated(calendar):
+        return "the nodes of an earlier release to stop; it cannot reach them, but they still write to the ledger"
     return None
+
+
+async def _is_migrated(calendar: Calendar) -> bool:
+    return calendar.page.level >= LEAST_LEVEL or (await calendar.refresh()).level >= LEAST_LEVEL
+
+
+async def _has_heartbeat(ledger: Ledger) -> bool:
+    if before := await ledger.get(HEARTBEAT_KEY):
+        await asyncio.sleep(LISTENS_FOR_S)
+    return before != await ledger.get(HEARTBEAT_KEY)

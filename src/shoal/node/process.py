@@ -138,7 +138,8 @@ async def _live(
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
         await seed.plant(Path(config.seed), ledger, store)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
-    await keep_trying(lambda: migration.migrate(calendar, tls, partial(_wait_for, readiness)), "migrate the ledger")
+    migrate = partial(migration.migrate, calendar, ledger, tls, partial(_wait_for, readiness))
+    await keep_trying(migrate, "migrate the ledger")
     while calendar.urls.get(me.name) != me.url:
         readiness.waiting_for = f"the roster to list {me.name} at {me.url}"
         await asyncio.sleep(0.5)

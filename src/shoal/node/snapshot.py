@@ -45,18 +45,13 @@ class Snapshot(msgspec.Struct):
     now: float
 
 
-def without_lives(entries: dict[str, bytes]) -> dict[str, bytes]:
-    """Release 0.3.0 would restore those, and its new disks would then be taken for emptied ones at the next upgrade."""
-    return {key: value for key, value in entries.items() if not key.startswith(LIVES)}
-
-
 async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     """All but the seals. The calendar, the tokens, and the pointers to results, cases and events are of one moment.
 
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
-    entries = without_lives({key: entry.value for key, entry in found.items()})
+    entries = {key: entry.value for key, entry in found.items() if not key.startswith(LIVES)}
     page, head = decode_page(entries[KEY]), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     items = list[Stored]()
     for key, value in entries.items():
