@@ -285,17 +285,31 @@ def test_a_rename_from_a_name_that_a_late_rename_freed_is_a_strangers(is_one_req
         assert files_with(cluster.directory, "zebulon") == []
 
 
-def test_a_name_that_only_a_late_rename_frees_is_free_for_its_next_holder():
-    """One node hears of that only after the line is saved, and the erased person then takes the name back."""
+SLOW_TO_HEAR = """
+import asyncio
+from shoal.windows.calendar import KEY, Calendar, decode_page
+
+async def follow_once(self):
+    entry = await self._ledger.watch(KEY, self._revision)
+    if decode_page(entry.value).erasure_edits > self.page.erasure_edits:
+        await asyncio.sleep(3)
+    await self._accept(entry)
+
+Calendar._follow_once = follow_once
+"""
+
+
+def test_a_name_that_only_a_late_rename_frees_is_free_for_its_next_holder(tmp_path, monkeypatch):
+    """The line reaches its crew before the news does, and the erased person then takes the name back."""
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_HEAR)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with rig(3, clock=START, lanes=3) as cluster:
         cluster.save([sighting("hers", START + 10, "zebulon")])
         cluster.close_through(START + 600)
         shoal("erase", "zebulon", "--cluster", cluster.directory)
         cluster.save(rename(START + 100, "zebulon", "guest"))
-        cluster.kill("n2")
         said = [sighting("newcomer's", START + 200, "zebulon"), sighting("hers", START + 10, "zebulon")]
-        assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]
-        cluster.local.start("n2")
+        assert [each["line"] for each in cluster.when_sealed("POST", "/v1/records", said).json()["rejected"]] == [2]
         cluster.save(rename(START + 300, "guest", "zebulon"))
         said = [sighting("bob's", START + 400, "bob"), sighting("hers again", START + 400, "zebulon")]
         assert [each["line"] for each in cluster.save(said)["rejected"]] == [2]

@@ -11,7 +11,7 @@ from tests.casework.test_lasting_verdicts import BOTS, acting, late_line, publis
 from tests.node.test_console_mishaps import give_verdict, press, rule
 from tests.node.test_console_truth import reason
 from tests.support.browser import browser_page, go, part
-from tests.support.cluster import rig
+from tests.support.cluster import rig, wait_for
 from tests.support.scripted import END, START, chatter, sighting
 from tests.support.shift import group_of, read
 
@@ -78,6 +78,16 @@ def test_a_new_tab_is_the_persons_who_opened_it_and_asks_if_it_cannot_tell(clust
     press(typed, "Continue as alice")
     expect(typed.locator("h1")).to_have_text("Decisions")
     expect(typed.locator(".me")).to_have_text("alice")
+
+    waiting = new_tab("decisions")
+    expect(waiting.get_by_role("button", name="Continue as")).to_have_count(2)
+    press(typed, "Sign out")
+    expect(typed.locator("h1")).to_have_text("Sign in")
+    wait_for(lambda: waiting.evaluate("localStorage.length") == 0, "the other tab to hear of it")
+    press(waiting, "Continue as carol")
+    for tab in (typed, waiting):
+        expect(tab.get_by_role("button", name="Continue as")).to_have_count(0)
+        expect(tab.locator("h1")).to_have_text("Sign in")
 
 
 @pytest.mark.parametrize("change", ["late records", "the allowlist", "a colleague's verdict"])

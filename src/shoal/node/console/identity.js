@@ -65,8 +65,8 @@ const ofHolder = (key) => ({
 
 export const [signature, tokenName] = [ofHolder("by"), ofHolder("name")];
 
-/** Those who are signed in in this browser. */
+/** Those who are signed in in this browser. `resume` makes this tab theirs, and is of no use once they have signed out. */
 export function signedIn() {
-  const each = slots().map((own) => ({ name: localStorage.getItem(`name${own}`), secret: localStorage.getItem(`token${own}`) }));
+  const each = slots().map((own) => ({ name: localStorage.getItem(`name${own}`), resume: () => takeSlot(own) }));
   return each.filter(({ name }) => name).sort((a, b) => a.name.localeCompare(b.name));
 }

@@ -89,8 +89,8 @@ function drawNav(page) {
 }
 
 function signOut() {
-  signIn();
   token.forgetAll();
+  signIn();
 }
 
 function signIn(reason) {
@@ -98,12 +98,11 @@ function signIn(reason) {
   turn += 1;
   fill(aside);
   const input = el("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
-  function enter(secret) {
-    token.set(secret);
+  const entry = form("Sign in", field("Token", input), (values) => {
+    token.set(values.token.trim());
     return show();
-  }
-  const entry = form("Sign in", field("Token", input), (values) => enter(values.token.trim()));
-  const others = signedIn().map(({ name, secret }) => action(["Continue as ", said(name)], () => enter(secret)));
+  });
+  const others = signedIn().map(({ name, resume }) => action(["Continue as ", said(name)], () => (resume(), show())));
   const hint = el("p.note", "Use your own token. An admin makes one with: shoal token add NAME --role analyst");
   fill(main, el("div.sign-in", el("h1", "Sign in"), others.length > 0 && el("p", joined(others)), hint, entry, reason && problem({ message: reason })));
   [nav.hidden, main.ariaBusy, document.title] = [true, "false", "Shoal"];
