@@ -93,9 +93,12 @@ def test_an_envelope_with_no_user_names_the_map_that_opens_it(read):
         read(json_lines([{"log": json.dumps(OWN) + "\n", "stream": "stdout", "time": ISO}] * 9))
 
 
-def test_an_envelope_whose_line_is_no_record_is_rejected(read):
-    shipped = [{"ts": TS, "user": "chatd", "message": each} for each in ("starting up", json.dumps(OWN))]
-    assert len(read(json_lines(shipped), names={"record": "message"}, rejected=["no field named"])) == 1
+@pytest.mark.parametrize("path", ["message", "event.original"])
+def test_an_envelope_may_hold_an_exporters_row_or_a_line_that_is_rejected(read, path):
+    lines = "starting up", json.dumps({"ts": TS, "user": "ann", "message": "hi"})
+    shipped = [{"ts": TS, "user": "chatd", "message": each, "event": {"original": each}} for each in lines]
+    messages = read(json_lines(shipped), names={"record": path}, rejected=["no field named"])
+    assert [(each.user, each.text) for each in messages] == [("ann", "hi")]
 
 
 @pytest.mark.parametrize("message", [row(0, text=json.dumps(OWN)), DISCORD | {"content": json.dumps(OWN)}])
@@ -145,3 +148,8 @@ def test_a_date_of_eight_digits_is_a_date(read, notes):
 def test_times_that_would_hide_a_flood_are_warned_of(read, notes, written, times, warning):
     assert len(read(written([OWN | {"ts": ts} for ts in times]))) == len(times)
     assert [warning in note for note in notes] == [True] * bool(warning)
+
+
+def test_a_type_tag_that_was_flattened_with_underscores_is_no_user(read):
+    with pytest.raises(BadFile, match="--map user=NAME"):
+        read(f"date,message,from_id__,from_id_user_id\n{ISO},hi,PeerUser,7\n")

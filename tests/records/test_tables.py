@@ -125,6 +125,18 @@ def test_between_tabs_a_quoted_text_may_have_several_lines_and_tabs(read, notes,
     assert not notes
 
 
+@pytest.mark.parametrize("delimiter", ",\t")
+def test_the_end_of_a_text_and_the_cells_after_it_are_no_row(read, notes, delimiter):
+    rows = [{"ts": TS, "user": "ann", "text": "meet at\n10:30", "room": "#a", "id": "m1"}]
+    assert [each.text for each in read(valid_csv(delimiter, csv.QUOTE_MINIMAL)[1](COLUMNS, rows))] == ["meet at\n10:30"]
+    assert not notes
+
+
+def test_between_tabs_a_quote_hides_no_short_row_and_no_bad_one(read):
+    table = f'ts\tuser\ttext\tlikes\n{TS}\tann\t"one\n{TS}\tbob\ttwo"\n{TS}\tcy\t"three\t1\n{TS}\t\tfour"\t1\n'
+    assert [each.user for each in read(table, rejected=['"user"'])] == ["ann", "bob", "cy"]
+
+
 def test_a_header_inside_a_quote_that_is_in_doubt_is_not_followed(read):
     table = f'ts\tuser\ttext\n{TS}\tann\t"look\n{TS}\tbob\tone\nts\ttext\tuser\nend"\n{TS}\tcy\thi\n'
     assert read(table, rejected=["missing", "--quotes"])[-1].user == "cy"

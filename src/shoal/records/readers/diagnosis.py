@@ -14,6 +14,7 @@ NAMED_SINGLY = 3  # so few bad lines are reported as in any other file
 HOPELESS = 100_000  # bad lines before the first good one; a pipe may never end
 SUSPECT, SUSPECT_S = 100, 2.0  # so many of them, from a pipe that has gone on for this long, earn a warning
 _TELLING_MESSAGES = 20  # fewer may well share a time
+_LOOKED_AT_WHOLE = 100_000  # messages; of the times after those, a sample will do
 _BEFORE_CHAT_S, _YEAR_S = 4e8, 366 * 86_400  # the first is in 1982
 _NO_TEXTS = "warning: every text in FILES is empty, so no words link its users; --map text=NAME names the texts"
 _COARSE = (
@@ -29,7 +30,7 @@ def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Rema
     warn_at = time.monotonic() + SUSPECT_S if is_pipe else None
     warnings, first_ts, messages = {_NO_TEXTS, _COARSE, _FAR_OFF}, 0.0, 0
     for chunk in chunks:
-        for body in (sample(chunk.body), chunk.body):
+        for body in (sample(chunk.body), chunk.body)[: 1 + (messages < _LOOKED_AT_WHOLE or _NO_TEXTS in warnings)]:
             if len(ts := (parsed := parse(body)).ts[parsed.is_message]):
                 first_ts = first_ts or ts[0]
                 if ((ts - first_ts) % 3600).any():

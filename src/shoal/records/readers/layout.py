@@ -105,7 +105,12 @@ class Layout:
         for each, wanted in self.names.items():
             parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
             found = tuple(name for part in parts if (name := spelt.get(part, spelt.get(plain(part)))) is not None)
-            if wanted and found and (len(found) == len(parts) or not (is_table or each == "ts")):
+            if (
+                wanted
+                and found
+                and (is_table or each != "record")
+                and (len(found) == len(parts) or not (is_table or each == "ts"))
+            ):
                 places[each] = found
         if is_table and (record := self.names.get("record")):
             return Shape(names, places, {} if "record" in places else {"record": record}, exporter, "")
@@ -145,7 +150,7 @@ def _other_rooms(places: dict[str, tuple[str, ...]], spelt: dict[str, str]) -> d
 
 def plain(name: str) -> str:
     """The form in which AuthorID, author_id and author.id are one. A type tag such as `from_id._` keeps its own."""
-    return name if re.search(r"\.[\W_]+$", name) else re.sub(r"[\W_]+", "", name).lower()
+    return name if re.search(r"[./][_$@]+$|^[^_].*__$", name) else re.sub(r"[\W_]+", "", name).lower()
 
 
 def leaves(value: dict[str, Any]) -> list[str]:

@@ -90,9 +90,9 @@ class ObjectReader:
     def _opened(self, value: dict[str, Any]) -> tuple[dict[str, Any], Shape]:
         """The record in it if it is an envelope, or else itself."""
         if value is not self._last[0]:
-            inner = at(value, self._record) if self._record else value
-            inner = decoded(inner) if type(inner) is str else inner
-            inner = inner if type(inner) is dict else {} if self._record in value else value
+            inner = value if not self._record or (inner := at(value, self._record)) is None else inner
+            if type(inner := decoded(inner) if type(inner) is str else inner) is not dict:
+                inner = {}
             names = *leaves(inner), *(path for path in self._paths if at(inner, path) is not None)
             self._last = value, inner, self._shape_of(names)
         return self._last[1], self._last[2]

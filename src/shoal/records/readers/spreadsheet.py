@@ -66,10 +66,14 @@ class _Header:
     def cell(self, cells: list[str], field: str) -> str:
         return joined(cells[column] for column in self.columns.get(field, ()) if column < len(cells))
 
+    def encloses_row(self, first: str, line: str) -> bool:
+        """Whether a quote that the first line leaves open takes in cells of this one, and it may be a row by itself."""
+        return self.delimiter in first.rpartition('"')[2] + line.partition('"')[0] and self.is_whole_row(line)
+
     def is_whole_row(self, line: str) -> bool:
         """Some writers leave out the empty cells at a row's end."""
         if len(cells := self.split(line)) == len(self.names) and self.delimiter == "\t":
-            return bool(self.cell(cells, "user") or self.holds_json)
+            return bool(self.cell(cells, "user") or self.cell(cells, "ts") or self.holds_json)
         return all(self.cell(cells, each) for each in ("user", "text")) and bool(_TIME.search(self.cell(cells, "ts")))
 
 
@@ -181,8 +185,10 @@ class TableReader:
             if taken:
                 self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
             return header.split(line)
-        if taken and self._layout.quotes is None and (rows := sum(map(header.is_whole_row, [line, *taken]))) > 1:
-            self._converter.leave_out(_QUOTED_ROWS, rows - 1, "line")
+        if taken and self._layout.quotes is None:
+            rows = header.is_whole_row(line) + sum(header.encloses_row(line, each) for each in taken)
+            if rows > 1:
+                self._converter.leave_out(_QUOTED_ROWS, rows - 1, "line")
         return cells
 
     def _lines_of_row(self, line: str, taken: list[str]) -> Iterator[str]:
@@ -191,7 +197,7 @@ class TableReader:
         rows = int(not header.is_quoted and header.is_whole_row(line))
         for more in self._lines():
             taken.append(more)
-            rows += not header.is_quoted and header.is_whole_row(more)
+            rows += not header.is_quoted and header.encloses_row(line, more)
             if rows > 1 or (size := size + len(more)) > LONGEST_ROW:
                 return
             yield more

@@ -112,6 +112,7 @@ class Traversal:
 
     def _inside(self, value: Any, name: str, depth: int, is_listed: bool) -> Iterator[Row]:
         """An object gives its room to those of its messages that name none. They wait if that may come after them."""
+        value = Streamed(False, iter(value.items())) if type(value) is dict else value
         if type(members := kept(value)) is list and depth <= DEEPEST:
             yield from self.rows_of(
                 value, name, depth, are_rows=depth == 1 or (name in _USUAL_ARRAYS and not is_listed)
@@ -120,7 +121,7 @@ class Traversal:
             return
         roomless, problem = HeldBack[tuple[Row, bool]](), None
         try:
-            for key, inner in value if isinstance(value, Streamed) else value.items():
+            for key, inner in value:
                 is_own = type(kept(inner)) is list
                 room = is_own and self._room(members, name, depth, is_listed)
                 for row in self._inside(inner, key, depth + 1, is_listed=False):
