@@ -46,6 +46,7 @@ class Dates:
 
     def __init__(self, given: DayOrder | None) -> None:
         self._given, self._shown, self._is_year_last = given, set[str | None](), False
+        self._date_in = functools.lru_cache(maxsize=4096)(self._date)
 
     def time_in(self, cell: str, is_at_end: bool) -> str:
         """A number or ISO 8601. What is no time at all is left for the parser to reject."""
@@ -75,7 +76,7 @@ class Dates:
             hour = hour % 12 + 12 * (clock["half"] == "P")
         zone = f"{clock['sign']}{clock['hours']:0>2}:{clock['minutes'] or '00'}" if clock["sign"] else ""
         try:
-            return f"{self._date(written, is_at_end)} {hour:02}{clock['rest']}{zone}"
+            return f"{self._date_in(written, is_at_end)} {hour:02}{clock['rest']}{zone}"
         except ValueError as error:
             raise type(error)(f'"ts" {cell:.40} {error}') from None
 

@@ -8,7 +8,7 @@ import csv
 import io
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from itertools import islice
 
 from shoal.records.parse import LONGEST_TEXT
@@ -25,9 +25,9 @@ _HEADER_WITHIN = 30  # lines; a title and notes may stand above it
 _LONGEST_HEADER = 1 << 17
 _MOST_REREAD = 200_000  # lines, beyond four for each line of the file
 _TIME = re.compile(r"[0-9]{8}|[0-9]:[0-9]{2}|[0-9][.,/-][0-9]+[.,/-][0-9]")
-_LETTER = re.compile(r"[^\W\d_]")
 _NO_ID = frozenset(("null", "\\n", "na", "n/a", "#n/a", "nan", "none", "<na>"))  # as databases, R and pandas write it
 _NO_PERSON = frozenset(("NULL", "null", "\\N", "NA", "N/A", "#N/A", "NaN", "<NA>"))  # spelt exactly, for Nan is a name
+_STRAY_QUOTE = "a quote is misplaced or never closed; if no cell is quoted, give --quotes no"
 _QUOTED_ROWS = "that may be rows, but lie between quotes and are read as part of a text; --quotes no reads them as rows"
 _OPEN_QUOTES = (
     "warning: FILES: read COUNT whose quote is still open at its end as it is written; "
@@ -39,6 +39,7 @@ class _Header:
     def __init__(self, line: str, delimiter: str, layout: Layout) -> None:
         self.delimiter, self._is_spaced = delimiter, f"{delimiter} " in line
         self.is_quoted = layout.quotes or delimiter != "\t" or '"' in line  # for sure
+        self.dialect = csv.reader([], delimiter=delimiter, strict=True, skipinitialspace=self._is_spaced).dialect
         self.names = self.names_in(line)
         inner = [path for path in layout.paths if path not in self.names and path.split(".")[0] in self.names]
         self.shape = layout.shape(names := self.names + inner, is_table=True)
@@ -59,9 +60,6 @@ class _Header:
     def split(self, line: str) -> list[str]:
         cells = line.rstrip("\r\n").split(self.delimiter)
         return [cell.lstrip(" ") for cell in cells] if self._is_spaced else cells
-
-    def unquoted(self, lines: Iterable[str]) -> list[str]:
-        return next(csv.reader(lines, delimiter=self.delimiter, strict=True, skipinitialspace=self._is_spaced))
 
     def cell(self, cells: list[str], field: str) -> str:
         return joined(cells[column] for column in self.columns.get(field, ()) if column < len(cells))
@@ -148,13 +146,12 @@ class TableReader:
         header = self._header
         if _TIME.search(line) or not line.strip() or "ts" not in header.columns:
             return False
-        cells = header.names_in(line)
-        if line.count('"') % 2 or (len(cells) == len(header.names) and not _LETTER.search(header.cell(cells, "ts"))):
+        time = header.cell(cells := header.names_in(line), "ts")
+        if line.count('"') % 2 or time[:1].isdigit() or (not time and len(cells) == len(header.names)):
             return False
         later = _Header(line, header.delimiter, self._layout) if cells[1:] else _Header.best_reading(line, self._layout)
-        if later.shape.lacking and (
-            len(later.columns) < 2 or later.shape.places.get("ts") != header.shape.places["ts"]
-        ):
+        is_alike = len(later.columns) > 1 and later.shape.places.get("ts") == header.shape.places["ts"]
+        if later.shape.lacking and not is_alike:
             return False
         if self._has_stray_quotes and later.names != header.names:
             raise ValueError("the line may be another header, or part of a quoted text; give --quotes yes or no")
@@ -170,7 +167,7 @@ class TableReader:
         if '"' not in line or self._layout.quotes is False:
             return header.split(line)
         try:
-            cells = header.unquoted(self._lines_of_row(line, taken))
+            cells = next(csv.reader(self._lines_of_row(line, taken), header.dialect))
         except csv.Error:
             self._number, self._reread = self._number - len(taken), self._reread + len(taken)
             self._waiting.extendleft(reversed(taken))
@@ -179,9 +176,7 @@ class TableReader:
                 problem = f"has too many unpaired quotes to be read, as on line {self._number}; give --quotes no"
                 raise BadFile(f"{self._converter.source} {problem}") from None
             if header.is_quoted:
-                raise ValueError(
-                    "a quote is misplaced or never closed; if no cell is quoted, give --quotes no"
-                ) from None
+                raise ValueError(_STRAY_QUOTE) from None
             if taken:
                 self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
             return header.split(line)
