@@ -57,7 +57,7 @@ Both releases read the same files, and the records were compared.
 ## Speed
 
 Microseconds of CPU for a row, as the least of five runs of 100,000 rows, or a million for JSON Lines of whole records. The machine was busy,
-and the medians for tables and whole records were within a tenth of each other, so only JSON is clearly faster. That comes from
+and the medians for tables and whole records were within a tenth of each other, so only JSON is clearly faster. The causes were not measured apart. It should come from
 finding an object's room once for each array, and from walking decoded values in place of decoding them again.
 
 | File | 0.4.0 | Now |
