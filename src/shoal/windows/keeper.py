@@ -80,9 +80,9 @@ class Keeper:
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
-        self.rerouting = Rerouting(calendar)
+        self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.is_shedding)
-        self.view = View(
+        self.view: View = View(
             me.name, calendar, ledger, network, disk, self.liveness, wall, lambda: bool(self.rerouting.stuck_lanes())
         )
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)

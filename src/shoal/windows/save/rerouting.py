@@ -7,6 +7,7 @@ that is opened for them leaves out every node that is not, so one step is enough
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 
+from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Placement, quorum
 from shoal.windows.save.batching import Parcels, Unsaved
@@ -23,7 +24,8 @@ def writable_layout(calendar: Calendar) -> Placement:
 
 
 class Rerouting:
-    def __init__(self, calendar: Calendar) -> None:
+    def __init__(self, calendar: Calendar, is_aside: Callable[[], bool]) -> None:
+        self._is_aside = is_aside
         self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
         self._under_way: dict[asyncio.Timeout, None] = {}
         self._refused_at: dict[int, float] = {}  # by lane
@@ -65,10 +67,12 @@ class Rerouting:
         return self._lost[slot]
 
     async def outcome(self, submit: Submit, parcels: Parcels) -> Unsaved | None:
-        """None as soon as the view loses any crew.
+        """None as soon as the view loses any crew, or sets this node aside.
 
         The save may be waiting for a hung disk, or for one silent node after another. So may any in the same batch.
         """
+        if self._is_aside():
+            raise RetryLater("this node has been cut off")
         limit = asyncio.timeout(None)
         try:
             async with limit:
@@ -92,7 +96,8 @@ class Rerouting:
                 await calendar.changed.after(calendar.changed.count)
             self._refused_at.clear()
             slots = calendar.page.opened_in(calendar.page.closed + 1, calendar.page.last_used + 1)
-            if set(calendar.page.unusable).difference(before) and any(map(self._lost_lanes, slots)):
+            has_grown = set(calendar.page.unusable).difference(before)
+            if has_grown and (self._is_aside() or any(map(self._lost_lanes, slots))):
                 while self._under_way:
                     self._under_way.popitem()[0].reschedule(0)
 
