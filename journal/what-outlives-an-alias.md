@@ -24,6 +24,9 @@ A restore without messages forgot the aliases, so everybody who had been renamed
 | Raise the floor past the backup, below which only aliases are kept anyway | The next range looks back past that floor, and could not be made. |
 | **Keep each seal, with its aliases and a count of no records** | Chosen. Such a window reads as down, as it did. |
 
+A backup without messages now reads every seal and copies an object for each window that has aliases. With two hours of 12 lanes, and aliases in nearly every
+window, it took 2.6 s in place of 1.3 s. That grows with the number of windows, and was not measured on a large cluster. An update copies only the new objects.
+
 ## A late rename that frees an erased name
 
 The name's next holder was refused for all the time up to the erasure. Narrowing the erasure is simple, but a crew member that has not seen the

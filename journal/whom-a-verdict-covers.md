@@ -44,3 +44,15 @@ forgotten. Now only the newest label of each name counts, and that one says that
 The samples were each member's most telling message, the most telling first, so in a group of over 20 they were all from the plainest spammers. Five of the
 twenty now come from the members with the least evidence. Members were ranked by how many of their messages had a keyword, which puts somebody
 who says "at" nine times above a bot that posts its whole text once. They are now ranked first by how many different keywords they used.
+
+## What it costs
+
+These are medians from one run of each release, on three nodes that shared three cores of a busy machine. The result had 20 groups of 15, each with a verdict.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Giving a verdict | 82 ms | 95 ms |
+| Reading the report | 2.9 ms | 8.5 ms |
+
+A report with any verdict now also scans the cases' pointers, and matches each ruled group with its list. Matching takes 3 ms for 1,000 members and 0.18 s
+for 50,000, in a thread. The refresh does none of this.
