@@ -56,6 +56,7 @@ def test_what_one_survivor_cannot_prove_whole_stays_missing_and_can_be_salvaged_
         assert "0 lines from 0 unsealed windows" in shoal("salvage", *where).stderr
         cluster.pause("n1")  # so that every acknowledged record is on the survivor
         assert client.send([RENAME, *records]).saved == len(records) + 1
+        assert client.send([copy := odd | {"relay": "r3", "ts": START + 9.75}]).saved == 1
         lose(cluster, "n1", "n2")
         cluster.local.start("n1", "n2")
         cluster.close_through(END)
@@ -64,7 +65,7 @@ def test_what_one_survivor_cannot_prove_whole_stays_missing_and_can_be_salvaged_
         assert "from 6 unsealed windows" in shoal("salvage", "--out", file, *where).stderr
         assert "File exists" in shoal("salvage", "--out", file, *where, status=1).stderr
         left = [json.loads(line) for line in file.read_bytes().splitlines()]
-        assert client.salvage() == left and RENAME in left and odd in left
+        assert client.salvage() == left and all(each in left for each in (RENAME, odd, copy))
         assert {each["id"] for each in left if "id" in each} == {str(each["id"]) for each in records}
         assert cluster.call("GET", f"/v1/salvage?from={END}&to={END + 900}").body == b""
         assert cluster.call("GET", f"/v1/salvage?from={START}&to={END}", role="analyst").status == 403
