@@ -13,15 +13,16 @@ from shoal.records.receipt import Receipt
 
 @pytest.fixture
 def lines_in_each_turn(monkeypatch):
-    async def save(parts, parsed, token):
+    async def save(parts, parsed, token, sender):
         return Receipt(0, 0, [])
 
     async def count(bodies):
-        parts, lines, turn = SimpleNamespace(parsing=Turns()), Counter(), 0
+        keeper = SimpleNamespace(calendar=SimpleNamespace(page=SimpleNamespace(level=5)))
+        parts, lines, turn = SimpleNamespace(parsing=Turns(), keeper=keeper), Counter(), 0
 
-        def counted(body, first_line):
+        def counted(body, first_line, trims):
             lines[turn] += body.count(b"\n")
-            return parse(body, first_line)
+            return parse(body, first_line, trims=trims)
 
         monkeypatch.setattr(api_records, "parse", counted)
         saves = asyncio.gather(
