@@ -26,6 +26,7 @@ from shoal.client.cluster import Cluster
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.runtime.errors import CommandError
+from shoal.windows.liveness import OPEN_AHEAD_S
 from tests.promises import ordeals, siege
 from tests.promises.hosts import loopback_site
 from tests.support.cluster import rig
@@ -116,9 +117,12 @@ async def until_healthy(cluster):
 
 
 async def endure(arguments, lags, fault):
-    """Returns when it began and ended, and the lag of each period in it."""
+    """Returns when it began and ended, and the lag of each period in it.
+
+    It waits for a slot that has yet to be opened. One that is open may still leave out the last fault's victims.
+    """
     every_s = arguments.window
-    first = (int(time.time() + 2) // every_s + 1) * every_s
+    first = (int(time.time() + OPEN_AHEAD_S) // every_s + 2) * every_s
     await asyncio.sleep(first - BEFORE_THE_END_S - time.time())
     began = time.time()
     await asyncio.to_thread(fault.__enter__)
@@ -134,7 +138,6 @@ async def measure(arguments, site, names):
         lags, spans = Lags(cluster), {}
         following = asyncio.create_task(lags.follow())
         async with Relays(site.directory, arguments.nodes, arguments.rate) as relays:
-            await asyncio.sleep(arguments.window)
             for name in ["none", *names]:
                 spans[name] = await endure(arguments, lags, ORDEALS.get(name, contextlib.nullcontext)(site))
                 await until_healthy(cluster)
