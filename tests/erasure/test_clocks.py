@@ -61,10 +61,10 @@ def test_a_copy_goes_with_its_message_and_a_wrong_clocks_rename_takes_nobodys(er
 @pytest.mark.parametrize(
     "waiting", [{}, {"stale": (END,)}, {"deferred": (END,)}, {"overflow": (END, END + 900)}], ids=str
 )
-def test_an_erasure_holds_its_own_vote_while_a_range_waits_to_be_counted_again(waiting):
+def test_an_erasure_measures_clocks_itself_while_a_range_waits_to_be_counted_again(waiting):
     settings = Settings(lanes=3)
     first, closed = settings.slot(START), settings.slot(END + 1800)
     page = Page(settings=settings, first=first, closed=closed, floor=first, clock=None)
-    head = Head(done=END + 1800, reviewed=END + 1800, has_voted=True, **waiting)
+    head = Head(done=END + 1800, reviewed=END + 1800, has_clocks=True, **waiting)
     survey = Survey(SimpleNamespace(page=page, settings=settings), None, head, (), {})
-    assert survey._timing.voted_to == (0 if waiting else END + 1800)
+    assert survey._timing.measured_to == (START if waiting else END + 1800)

@@ -1,10 +1,10 @@
-"""Queries and listings allow for a wrong clock before the lead has voted on the records that show it."""
+"""Queries and listings allow for a wrong clock before the lead has measured the records that show it."""
 
 import pytest
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.queries import lead_voted_to
+from shoal.refresh.queries import lead_measured_to
 from shoal.windows.settings import Settings
 from tests.identity.test_people import LONG
 from tests.support.cluster import rig
@@ -31,16 +31,16 @@ def test_a_wrong_clock_that_only_unreviewed_records_show_is_allowed_for():
 
 
 @pytest.mark.parametrize(
-    ("changes", "voted_to"),
+    ("changes", "measured_to"),
     [
         ({}, 9000),
-        ({"has_voted": False}, 0),
+        ({"has_clocks": False}, 0),
         ({"stale": (3600,)}, 0),
         ({"deferred": (2700,)}, 0),
         ({"overflow": (900, 9000)}, 0),
         ({"stale": (1800, 4500), "overflow": (5400, 9000)}, 9000),
     ],
 )
-def test_nothing_is_voted_on_after_an_upgrade_or_while_a_range_in_the_stretch_waits(changes, voted_to):
-    head = replace(Head(version=9, done=9000, reviewed=9000, has_voted=True), **changes)
-    assert lead_voted_to(head, 1800, 3600, Settings(lanes=3)) == voted_to
+def test_nothing_is_measured_after_an_upgrade_or_while_a_range_in_the_stretch_waits(changes, measured_to):
+    head = replace(Head(version=9, done=9000, reviewed=9000, has_clocks=True), **changes)
+    assert lead_measured_to(head, 1800, 3600, Settings(lanes=3)) == measured_to

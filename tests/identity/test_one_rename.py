@@ -3,9 +3,8 @@
 import pytest
 
 import shoal
-from shoal.collectives.team import Team
-from shoal.identity.clocks import WrongClock
-from shoal.identity.mistimed import without_mistimed
+from shoal.identity.clocks import KnownClocks, WrongClock
+from shoal.identity.repeats import standing
 from shoal.records.record import Alias
 from tests.identity.test_people import renames, said, until
 from tests.identity.test_several_clocks import by, people
@@ -51,7 +50,7 @@ def test_a_gap_between_two_relays_blames_the_later_no_more_once_the_earlier_is_o
     clocks = WrongClock("right", 30, 30, against="slow"), WrongClock("slow", -30, -30)
     freeings = [Alias("g", 120.0, "g"), Alias("g", 150.0, "g")]
     aliases = by("other", freeings[:1]) + by("right", freeings[1:])
-    assert without_mistimed(aliases, clocks, 200, Team.solo()) == freeings
+    assert standing(aliases, KnownClocks(clocks)) == freeings
 
 
 @pytest.mark.parametrize(("relay", "at", "is_same"), [("b", 130, True), ("a", 130, False), ("b", 185, False)])
@@ -85,13 +84,11 @@ def test_lines_keep_their_side_of_a_rename_that_only_a_wrong_clock_stamped(error
     assert counts(chat(off_by(*errors), lines[:4], reporting=[f"r{len(errors) - 1}"])) == (4, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the line keeps its wrong time, and the rename has its right one")
 def test_a_last_line_that_only_a_late_relay_saw_stays_with_its_speaker():
     line = sighting("last", START + 220, "old0", relay="r1")
     assert shoal.analyze([*chat(off_by(0, 30)), line]).users == PEOPLE
 
 
-@pytest.mark.xfail(strict=True, reason="the rename keeps its wrong time, and the line has no copy by that clock")
 def test_a_last_line_that_a_renames_only_relay_missed_stays_with_its_speaker():
     line = sighting("last", START + 190, "old0", relay="r0")
     assert shoal.analyze([*chat(off_by(0, 0, 0, -30), reporting=["r3"]), line]).users == PEOPLE

@@ -6,8 +6,8 @@ import re
 import pytest
 
 import shoal
-from shoal.identity.clocks import WrongClock
-from tests.identity.test_clocks import errors_of
+from shoal.identity.clocks import WrongClock, errors_in
+from tests.identity.test_clocks import errors_of, found
 from tests.identity.test_far_clocks import NOON, newest
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import START, sighting
@@ -46,26 +46,19 @@ def test_one_voters_lag_elsewhere_does_not_save_a_slow_relay():
     assert errors_of(seen("a100 b100 s90", "a110 b100 c100 d100")) == {"a": [10], "s": [-10]}
 
 
-@pytest.mark.xfail(strict=True, reason="one of the two has lost no vote, so it looks like a right voter")
-def test_a_wrong_relay_that_is_seen_only_beside_another_outvotes_nobody():
-    assert "a" not in errors_of(seen("a100 x40 y40", "a100 b100 x40", "b100 c100 x40"))
-
-
 def test_a_slow_and_a_fast_relay_are_both_outvoted_though_each_was_right_once():
     sightings = seen("a100 b100 c100 d100 x40", "a100 b100 x100 y160", "a100 b100 y100 x40")
     assert errors_of(sightings) == {"x": [-60], "y": [60]}
 
 
 def test_two_that_are_known_to_be_wrong_outvote_nobody_in_a_quiet_range():
-    known = tuple(WrongClock(relay, -60, -60, 10, 400) for relay in "xy")
-    assert errors_of(seen("a100 x40 y40"), known=known) == {}
-    assert errors_of(seen("a800 x740 y740"), known=known) == {"a": [60]}, "they may have been corrected since"
-    assert errors_of(seen("a100 x40 b40"), known=known) == {"a": [60]}
+    def errors(*messages):
+        later = [(n, relay, ts + 900, text) for n, relay, ts, text in seen(*messages)]
+        return errors_in(found(later, known=known, start=900), 1420, 1500)
 
-
-@pytest.mark.xfail(strict=True, reason="it looks like two right hubs and three fast relays")
-def test_two_wrong_relays_that_are_the_majority_of_all_their_messages_outvote_nobody():
-    assert errors_of(seen("a100 x40 y40", "b100 x40 y40", "c100 x40 y40")).keys() <= {"x", "y"}
+    known = tuple(WrongClock(relay, -60, -60, 10, 900, stands=True) for relay in "xy")
+    assert errors("a500 x440 y440") == {"x": [-60], "y": [-60]}
+    assert errors("a500 x470 y470") == {"a": [30]}, "they have been corrected since"
 
 
 def test_two_relays_in_a_wrong_zone_move_no_message():

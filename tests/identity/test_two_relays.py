@@ -5,7 +5,8 @@ import random
 import pytest
 
 import shoal
-from shoal.identity.clocks import WrongClock, undecided
+from shoal.identity.clocks import KnownClocks, WrongClock
+from shoal.records.marks import mark_for
 from tests.identity.test_far_clocks import newest
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
@@ -78,17 +79,17 @@ def test_relays_of_other_rooms_change_nothing(error, others):
 
 def test_a_stored_gap_gives_way_for_just_the_times_that_a_majority_has_decided():
     gap = WrongClock("b", 30, 30, 0, 1000, against="a")
-    outvoted = WrongClock("b", 30, 30, 100, 200), WrongClock("a", -30, -30, 500, 2000), WrongClock("c", 9, 9)
-    assert [(each.since, each.until) for each in undecided((gap, *outvoted))] == [(0, 100), (200, 530)]
-    assert undecided((gap,)) == (gap,)
+    known = KnownClocks((gap, WrongClock("b", 30, 30, 100, 200), WrongClock("a", -30, -30, 500, 2000)))
+    assert [known.of(mark_for("b"), ts) == [gap] for ts in (99, 100, 199, 200, 529, 530)] == [1, 0, 0, 1, 1, 0]
 
 
-def test_among_many_relays_a_pair_that_only_lags_at_times_takes_no_room_among_the_findings():
+def test_a_pair_that_lags_at_times_blames_neither():
     lines = [sighting("x", START + 1, "ann", relay="c")]
     for n in range(60):
         said = sighting(f"m{n}", START + 100 + 5 * n, f"user{n}", f"w{n} says")
         lines += [said | {"relay": "a"}, said | {"relay": "b", "ts": said["ts"] + n % 2 * 5}]
-    assert not shoal.analyze(lines).coverage.clock_findings
+    result = shoal.analyze(lines)
+    assert (result.messages, result.coverage.wrong_clocks) == (61, {})
 
 
 @pytest.mark.parametrize("error", [-30, 30])
@@ -106,15 +107,14 @@ def test_versions_and_listings_agree_on_copies_across_a_periods_end(error):
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", last["version"])["ok"]
 
 
-def test_edits_that_several_right_relays_share_out_all_count():
-    lines = [sighting("x", START + 1, "ann", relay="c")]
+def test_edits_that_two_relays_share_out_all_count_while_both_are_in_time():
+    lines = [sighting(at, START + at, "ann", relay=relay) for relay in "ab" for at in (1, 151)]
     for n in range(20):
         said = sighting(f"m{n}", START + 100 + 5 * n, f"user{n}", f"w{n} says", relay="a")
         lines += [said, said | {"relay": "b", "ts": said["ts"] + 7, "text": said["text"] + " more"}]
-    assert shoal.analyze(lines).messages == 41
+    assert shoal.analyze(lines).messages == 42
 
 
-@pytest.mark.xfail(strict=True, reason="any vote against either relay is taken to decide their gap")
 def test_one_late_stamp_in_another_room_changes_nothing():
     lines, truth = chat(30, 14)
     lines += [sighting("x", START + 1 + 5 * (relay == "a"), "ann", relay=relay, room="#other") for relay in "acd"]

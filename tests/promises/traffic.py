@@ -76,6 +76,8 @@ class Traffic:
             self._rename(self._moment(start))
         for _ in range(int(self.rate * TICK_S * self.random.lognormvariate(-0.3, 0.8))):
             self._chat(self._moment(start))
+        if not self.as_released and start > self.origin + SLOW_S:
+            self._seen_by_a_slow_relay(self._moment(start))
         if self.random.random() < 0.05:
             self._bad_line(start)
         for number, members in self.groups.items():

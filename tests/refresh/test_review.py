@@ -4,9 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.lead import review
-from shoal.refresh.lead.far_clocks import combined
 from shoal.refresh.lead.review import Review
 from shoal.runtime.errors import LedgerUnavailable
 from shoal.windows.seal.seals import Seals
@@ -73,8 +71,3 @@ def test_a_backlog_at_the_edge_of_retention_reaches_every_range_that_holds_it():
         assert [counts(stage.history)[end] for end in (50, 60, 70, 80)] == [5] * 4
 
     perform(script, horizon_s=4 * WINDOW_S, retain_s=120)
-
-
-def test_many_relays_in_one_wrong_zone_leave_room_for_another_zone():
-    other = FarClock("other", -7200, 0, 1)
-    assert other in combined([other, *(FarClock(f"r{n}", -3600, 9000, 9001) for n in range(40))])

@@ -1,21 +1,15 @@
 """Who reported each message, from the nodes that take the lines to the sealed objects."""
 
 import msgspec
-import pytest
 
 from shoal.records.marks import mark_for
 from shoal.records.parse import parse
 from shoal.records.record import decode
 from shoal.records.sightings import Sightings
-from shoal.windows.save import intake, tallies
+from shoal.windows.save import tallies
 from shoal.windows.seal.contents import unpack
 from tests.simulation.stage import perform
 from tests.simulation.world import EPOCH
-
-
-@pytest.fixture(autouse=True)
-def sighted_level(monkeypatch):
-    monkeypatch.setattr(intake, "MARKED_LEVEL", 5, raising=False)
 
 
 def line(relay, ts, id="1", user="ann"):

@@ -20,7 +20,7 @@ from shoal.windows.save.quota import Bill, exemptions, name_bytes
 from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.settings import EarlierTiming, Settings, Window
 from shoal.windows.store.interface import Batches, Bookmark
-from tests.identity.test_marks import saved
+from tests.identity.test_older_records import saved
 from tests.support.cluster import json_lines
 from tests.support.scripted import sighting
 

@@ -105,8 +105,7 @@ class Excerpts:
         self, names: Set[str], result: Result, rooms: tuple[str, ...] | None
     ) -> tuple[Table, Callable[[Table], Table]]:
         """The sightings under these names, and what turns any of them into people's messages, as the result did."""
-        read = None if result.coverage.clocks else rooms  # a message in any room can undo a slow clock's rename
-        excerpts = await self._ask(asked := set(names), result, read, with_messages=True)
+        excerpts = await self._ask(asked := set(names), result, rooms, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
         aliases, stamps = list[Alias](), [stamp for excerpt in excerpts for stamp in excerpt.stamps]
         while excerpts:

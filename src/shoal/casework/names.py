@@ -14,9 +14,9 @@ from shoal.casework.excerpts import Excerpt, Excerpts, ReadEveryAlias, ReadNames
 from shoal.casework.nicks import Nicks
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases, Holder, Spoken, contested
-from shoal.identity.clocks import carried_on
-from shoal.identity.mistimed import without_mistimed
+from shoal.identity.clocks import KnownClocks
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
+from shoal.identity.repeats import standing
 from shoal.records.record import Alias, Message, decode_message, fold
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.reading import Scope
@@ -191,8 +191,7 @@ class Names:
             asked |= further
             aliases += [alias for excerpt in await self._read(further, scope) for alias in excerpt.reported_aliases]
             further = {alias.same_as for alias in aliases} - asked
-        clocks = carried_on(self._archive.head.clocks, self._archive.head.done)
-        aliases = without_mistimed(aliases, clocks, scope.end, Team.solo())
+        aliases = standing(aliases, KnownClocks(self._archive.head.clocks))
         spoken = await self._spoken(contested(aliases), scope)
         return _Saved(aliases, Aliases(aliases, page.settings.alias_life, spoken), scope, {})
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from shoal.central.shelf import mapped, shelved
 from shoal.collectives.team import Team
-from shoal.identity.nearby import Nearby
+from shoal.identity.nearby import Nearby, reaches
 from shoal.identity.people import Counted, counted
 from shoal.native import blobs
 from shoal.records.question import Question
@@ -26,7 +26,6 @@ from shoal.refresh.work.reading import look_ahead
 from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes
-from shoal.windows.rows import times_of
 from shoal.windows.seal.contents import Contents, pack, records_in, unpack
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.settings import Settings, Window
@@ -113,10 +112,9 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     for file in files:
         contents = Contents.of(first_in_each_second(records_in(file.read_bytes())))
         file.unlink()
-        ts = times_of(contents.blob)
-        in_range = (ts >= scope.question.start) & (ts < scope.question.end)
-        inside.append(_chosen(contents.blob, in_range))
-        outside.append(_chosen(contents.blob, scope.nearby.holds(ts, scope.question)))
+        own = Stubs.of_blob(contents.blob)
+        inside.append(_chosen(contents.blob, reaches(own.ts, last := own.summary().last, scope.question)))
+        outside.append(_chosen(contents.blob, scope.nearby.holds(own.ts, last, scope.question)))
         aliases += contents.aliases
         stamps += contents.stamps
     # A late copy repeats a record of an earlier window, and putting them in order drops it.

@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
-from itertools import compress
 
 import msgspec
 import numpy as np
@@ -16,7 +15,7 @@ from shoal.records.pool import Lane, OnProgress, OnRejected, pooled
 from shoal.records.question import Question
 from shoal.records.readers.files import OnUnread
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
-from shoal.records.record import Alias, Heard, Stamp, stable_hashes
+from shoal.records.record import Alias, Heard, stable_hashes
 from shoal.records.table import Table
 from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
@@ -44,23 +43,21 @@ def central_result(
         )
         settings, start, end = plan_for(sum((Counter(lane.periods) for lane in pool.lanes), Counter[int]()))
         heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
-        work = partial(_examine, Question(start, end), settings, list(heard), pool.stamps)
+        work = partial(_examine, Question(start, end), settings, list(heard))
         result = on_seats(workers, Lanes(lanes, lanes), pool.lanes, sum(lane.size_bytes for lane in pool.lanes), work)
     assert result is not None
     return msgspec.structs.replace(result, version=1, cost=None)
 
 
 def _examine(
-    question: Question, settings: Settings, heard: list[Heard], stamps: list[Stamp], lanes: list[Lane], team: Team
+    question: Question, settings: Settings, heard: list[Heard], lanes: list[Lane], team: Team
 ) -> Result | None:
     tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
     nearby = Nearby(look_back(question.start, question.end, settings), question.end)
     windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
-    is_own = team.seats_of(np.array([each.name_hash for each in stamps], np.uint64)) == team.seat
-    stamps = list(compress(stamps, is_own.tolist()))
     if not team.is_root:
         heard, windows = [], []
-    return examine(Holdings(tables, aliases, heard, stamps, nearby, windows), question, settings, team)
+    return examine(Holdings(tables, aliases, heard, [], nearby, windows), question, settings, team)
 
 
 def _windows(

@@ -162,6 +162,7 @@ class Eraser:
         sealed = {copy.digest for seal in seals.known.values() for copy in seal.copies}
         refresher.tables.forget_all_but(sealed)
         refresher.reader.forget_all_but(sealed)
+        refresher.twins.forget_all_but(sealed)
         refresher.archive.forget()
         self._keeper.sealer.sealed.fire()  # the tables that went are made again now, and not in the next refresh
         self._casework.forget(self._store.copies())

@@ -9,12 +9,11 @@ from shoal.casework.names import all_retained
 from shoal.erasure.holders import Identity, NameHolders, Utterance
 from shoal.erasure.timing import TrueTiming
 from shoal.identity.aliases import contested
-from shoal.identity.clocks import carried_on
 from shoal.records.record import Alias, Stamp, stable_hash
 from shoal.records.reported import plain
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.freed import Freeings
-from shoal.refresh.queries import lead_voted_to
+from shoal.refresh.queries import lead_measured_to
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 
@@ -37,8 +36,8 @@ class Survey:
         self.aliases, self._touching = set[Alias](), defaultdict[str, set[Alias]](set)
         self.said, self._asked, self._heard, self._rounds = list[Utterance](), set[str](), set[str](), 0
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
-        voted_to = lead_voted_to(head, 0, self._scope.end, page.settings)
-        self._timing = TrueTiming(carried_on(head.clocks, head.done), voted_to, page.timing.horizon_s)
+        measured_to = max(lead_measured_to(head, 0, self._scope.end, page.settings), self.since)
+        self._timing = TrueTiming(head.clocks, measured_to, self._scope.end, page.settings)
         self._noted = noted
         self.learn(freeings)
 
@@ -65,9 +64,9 @@ class Survey:
 
     def _holders(self) -> NameHolders:
         records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
-        timing = self._timing.after_vote(records, stamps)
-        aliases = timing.aliases(self.aliases, self._scope.end, stamps, records)
-        self.said = timing.utterances(records, stamps, self.aliases, aliases)
+        timing = self._timing.measured(records, stamps, self.aliases)
+        aliases = timing.aliases(self.aliases)
+        self.said = timing.utterances(records, stamps, self.aliases)
         return NameHolders(aliases, self.said, life, self._scope.since, set(plain(self.aliases)).difference(aliases))
 
     async def all_of(self, who: Identity) -> NameHolders:

@@ -5,43 +5,53 @@ from typing import NamedTuple
 
 from shoal.collectives.team import Team
 from shoal.erasure.holders import Utterance
-from shoal.identity.clocks import FOREVER, Clocks, adopted
-from shoal.identity.copies import true_times
-from shoal.identity.mistimed import without_mistimed
-from shoal.identity.own_clock import OwnClocks
-from shoal.identity.same_message import CopyRules
-from shoal.identity.vote import ReadersVote
+from shoal.identity.clocks import FOREVER, Clocks, KnownClocks
+from shoal.identity.measuring import Evidence, Measuring
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import observe, times_said
+from shoal.identity.repeats import standing
+from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, decode_message, fold
-from shoal.records.stamps import Witnesses
-from shoal.records.stubs import Stubs
+from shoal.records.sightings import Sightings
+from shoal.records.table import Table
+from shoal.windows.settings import Settings
 
 
 class TrueTiming(NamedTuple):
-    """The lead has found these `clocks`, and has yet to vote on the records from `voted_to` on."""
+    """The lead has stored these `clocks`, and has yet to measure the times from `measured_to` to `end`."""
 
     clocks: Clocks
-    voted_to: int
-    horizon_s: int
+    measured_to: int
+    end: int
+    settings: Settings
 
-    def after_vote(self, records: Sequence[bytes], stamps: Sequence[Stamp]) -> "TrueTiming":
-        (vote := ReadersVote(((self.voted_to, FOREVER),))).add(lambda: [Stubs.of(list(records))], stamps)
-        return self._replace(clocks=adopted(self.clocks, vote.outvoted(self.horizon_s, self.clocks))[0])
+    def measured(self, records: Sequence[bytes], stamps: Sequence[Stamp], saved: Collection[Alias]) -> "TrueTiming":
+        """With what these few records show of those times."""
+        if self.measured_to >= self.end:
+            return self
+        settings, tables = self.settings, [Table.without_words(b"".join(records))]
+        evidence = Evidence(Measuring(self.measured_to, self.end, settings.window_s, settings.at(self.end).horizon_s))
+        observe(tables, list(saved), Question(0, FOREVER), settings.alias_life, self._nearby(stamps), evidence)
+        return self._replace(clocks=evidence.table(self.clocks, evidence.first_word, Team.solo()))
 
-    def aliases(
-        self, saved: Collection[Alias], until: int, stamps: Sequence[Stamp], records: Sequence[bytes]
-    ) -> list[Alias]:
-        return without_mistimed(list(saved), self.clocks, until, Team.solo(), stamps, lambda _: records)
+    def _nearby(self, stamps: Sequence[Stamp]) -> Nearby:
+        return Nearby(0, FOREVER, clocks=self.clocks, stamps=stamps)
+
+    def aliases(self, saved: Collection[Alias]) -> list[Alias]:
+        return standing(saved, KnownClocks(self.clocks))
 
     def utterances(
-        self, records: Sequence[bytes], stamps: Sequence[Stamp], saved: Collection[Alias], standing: Collection[Alias]
+        self, records: Sequence[bytes], stamps: Sequence[Stamp], saved: Collection[Alias]
     ) -> list[Utterance]:
-        messages, numbers = list(map(decode_message, records)), dict[str, int]()
-        users = [numbers.setdefault(each.user, len(numbers)) for each in messages]
-        true = true_times(users, records, CopyRules(self.clocks, Witnesses(lambda: stamps)))
-        times = OwnClocks(saved, standing, self.clocks, FOREVER).times_said(true, records)
+        """One for each second in which a record has a sighting, since those are erased one by one."""
+        said, sightings = (
+            times_said(records, list(saved), self.settings.alias_life, self._nearby(stamps)),
+            Sightings.of(records),
+        )
+        messages, latest_first = list(map(decode_message, records)), sightings.ts.argsort()[::-1]
+        seen = zip(sightings.owner[latest_first].tolist(), sightings.ts[latest_first].tolist(), strict=True)
         return [
-            Utterance(
-                each.user, ts := times.get(place, each.ts), fold(each.nick), each.id, each.ts if ts != each.ts else None
-            )
-            for place, each in enumerate(messages)
+            Utterance(each.user, said[row], fold(each.nick), each.id, ts if ts != said[row] else None)
+            for (row, _), ts in {(row, int(ts)): ts for row, ts in seen}.items()
+            for each in [messages[row]]
         ]

@@ -1,21 +1,23 @@
-"""Makes one event of what several relays report of an alias, where no finding on their clocks does.
+"""Makes one event of what several relays report of an alias, where no measured error of their clocks does.
 
-Relays may be seconds apart with none outvoted. A relay reports an event once, so only its own second report shows a
+Relays may be seconds apart with none found wrong. A relay reports an event once, so only its own second report shows a
 second event. Both rules go by one name's aliases alone, which every reader of that name has.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Set
 from itertools import groupby, pairwise
 from operator import attrgetter
 
 from shoal.identity.clocks import AGREE_S
-from shoal.identity.repeats import Reports
 from shoal.records.record import Alias
 from shoal.records.reported import plain, relays_of
 
 MOST_APART_S = 60.0  # a later giving stands, since it may renew the alias, or follow a freeing that no relay saw
+
+Reports = Mapping[float, Set[str]]
+"""The relays that gave each of one alias's times."""
 
 
 def agreed(aliases: Iterable[Alias]) -> list[Alias]:

@@ -1,38 +1,262 @@
-"""Finds the saved records that may be copies of one message, and drops all but the one that counts."""
+"""Sorts saved rows into messages, and gives each its time (rule 3) and the row that has its whole text.
 
-from array import array
+Texts that read the same are copies, and edits.py decides about the others. A message's time goes by the lower median
+of its relays, of which wrong clocks abstain unless nobody else saw it. It is that of the earliest whole copy within 2 s
+of the median, or else of the earliest cut one. Sightings that name no relay are one voter between them.
+
+Most rows need none of this: they are alone under their id, and their relays agree.
+"""
+
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
-import xxhash
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import firsts
-from shoal.identity.clocks import AGREE_S
-from shoal.identity.same_message import CopyRules, Marks, OneMessage
-from shoal.records.marks import NO_RELAY, mark_in, unmarked
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts, runs
+from shoal.identity import older, texts, twins
+from shoal.identity.clocks import AGREE_S, KnownClocks
+from shoal.identity.edits import Altered, Sighting, Sorted
+from shoal.identity.votes import Votes
+from shoal.records.marks import NO_RELAY
 from shoal.records.record import Message, decode_message
-from shoal.records.table import Stack
+from shoal.records.sightings import Sightings, is_old
+from shoal.records.stamps import Witnesses
 
 Rows = NDArray[np.intp]
 DECODED_AT_ONCE = 50_000  # a decoded copy takes several times the memory that its lane was charged for it
 
 
-class Copies(NamedTuple):
-    """`spare` are the range's rows that do not count. Some messages lose every row, to the `prevailing` outside it.
+class Messages(NamedTuple):
+    """Each has the `row` with its whole text, its `ts`, and the earliest time at which right clocks have it `said`.
 
-    `counted_earlier` of those messages belong before the range. `taken_over` count in it, despite a copy before it.
+    It is `joined` if it took in a text that may have been an edit, `repeated` if one relay gave it two times, and
+    `disputed` if any gave it another than its own.
+    For each of the rows, `of_row` has its message or -1, and `is_sure` that the row is not the same thing said again.
+    `copies` pairs messages with the rows that have any of their sightings.
     """
 
-    spare: Rows
-    prevailing: Rows
-    counted_earlier: int
-    taken_over: int
+    row: Rows
+    ts: NDArray[np.float64]
+    said: NDArray[np.float64]
+    is_joined: NDArray[np.bool_]
+    is_repeated: NDArray[np.bool_]
+    is_disputed: NDArray[np.bool_]
+    of_row: Rows
+    is_sure: NDArray[np.bool_]
+    copies: tuple[Rows, Rows]
+
+
+class _Related(NamedTuple):
+    """Texts of which some may be altered copies, with their numbers and where their sightings are."""
+
+    altered: Altered
+    numbers: list[int]
+    places: list[Rows]
+
+
+class Copies:
+    """The sightings in some rows, which must include all those that share a person, id and room with any.
+
+    Rows that are `far` lie beyond the horizon, and take part only as rule 5 allows.
+    """
+
+    def __init__(
+        self, user: Sequence[int], records: Sequence[bytes], witnesses: Witnesses, is_far: NDArray[np.bool_]
+    ) -> None:
+        messages, self._rows = list(map(decode_message, records)), len(records)
+        text, rivals = _numbered(user, messages)
+        row, mark, ts, is_partial = _sightings(records, messages, witnesses)
+        order = np.argsort(ts)
+        order = order[twins.taking_part(text, is_far, row, mark, is_partial)[row[order]]]
+        order = order[_grouping(text[row[order]])]
+        self._row, self._mark, self._ts, self._is_partial = row[order], mark[order], ts[order], is_partial[order]
+        self._text = text[self._row]
+        self._rank = np.empty(len(messages), np.int64)
+        self._rank[sorted(range(len(messages)), key=lambda at: _preference(messages[at]))] = np.arange(len(messages))
+        self._related, self._unmeasured = list[_Related](), self._text.copy()
+        for some in rivals:
+            self._relate(some)
+
+    def _relate(self, wordings: dict[int, texts.Wording]) -> None:
+        """Most such texts are plainly edits, or share a relay that shows them to be. Those need no second look."""
+        numbers = list(wordings)
+        bounds = zip(*(np.searchsorted(self._text, numbers, side).tolist() for side in ("left", "right")), strict=True)
+        own = {number: slice(*ends) for number, ends in zip(numbers, bounds, strict=True) if ends[0] < ends[1]}
+        some = [wordings[number] for number in own]
+        if not (texts.cut_from(some) or texts.restyled(some, [self._ts[each.start] for each in own.values()])):
+            return
+        columns = self._ts, self._mark, self._is_partial
+        sightings = [list(map(Sighting, *(column[each].tolist() for column in columns))) for each in own.values()]
+        related = _Related(Altered(some, sightings), list(own), [np.arange(e.start, e.stop) for e in own.values()])
+        found = related.altered.by_relays_alone()
+        has_unnamed = any(each.mark == NO_RELAY for own in sightings for each in own)
+        if has_unnamed or any(homes[0] != place for place, homes in enumerate(found.homes)):
+            self._related.append(related)
+            _apply(found, related, self._unmeasured, np.empty(len(self._ts), np.bool_))
+
+    def votes(self) -> Votes:
+        """The times that named relays gave to each message that several saw, and none of them twice."""
+        named = np.flatnonzero((self._mark != NO_RELAY) & ~self._is_partial)
+        named = named[self._in_order(self._unmeasured[named], named)]
+        message, ts = self._unmeasured[named], self._ts[named]
+        first = _first_of_each(message, self._mark[named])
+        is_odd = np.zeros(self._rows, np.bool_)
+        is_odd[message[ts - ts[first] > AGREE_S]] = True
+        is_first = first == np.arange(len(first))
+        is_odd |= np.bincount(message[is_first], minlength=self._rows) < 2
+        kept = named[is_first & ~is_odd[message]]
+        return Votes(self._unmeasured[kept], self._mark[kept], self._ts[kept], self._text[kept])
+
+    def may_have_copies(self, among: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Whether each row would share a message with one of these, if no clock were trusted."""
+        is_with_them = np.bincount(self._unmeasured, among[self._row], self._rows) > 0
+        return np.bincount(self._row, is_with_them[self._unmeasured], self._rows) > 0
+
+    def _in_order(self, message: Rows, places: Rows) -> Rows:
+        """By message and then time. Sightings are in that order already, unless texts were joined."""
+        if not self._related:
+            return np.arange(len(places))
+        order = np.argsort(self._ts[places])
+        return order[_grouping(message[order])]
+
+    def messages(self, known: KnownClocks) -> Messages:
+        message, is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
+        for related in self._related:
+            _apply(related.altered.by_clocks(known), related, message, is_whole)
+        order = self._in_order(message, np.arange(len(message)))
+        is_joined = (message != self._text)[order]
+        message = np.cumsum(firsts(message[order])) - 1
+        row, mark, ts, is_partial = self._row[order], self._mark[order], self._ts[order], self._is_partial[order]
+        errors = _errors(message, mark, ts, is_partial, known)
+        median, error = _medians(message, np.where(is_partial, NO_RELAY, mark), ts, errors)
+
+        is_whole, is_in_time, rank = is_whole[order], np.abs(ts - median[message]) <= AGREE_S, self._rank[row]
+        timing = _earliest(message, ts, rank, is_in_time & is_whole, is_in_time)
+        wording = _earliest(message, ts, rank, is_in_time & is_whole, is_whole, ~is_joined)
+        first = _first_of_each(message, mark)
+        is_again = (ts - ts[first] > AGREE_S) & (mark != NO_RELAY)
+        is_anothers = (mark != NO_RELAY) & (np.bincount(first, is_in_time, len(first))[first] == 0)
+
+        of_row, is_sure = np.full(self._rows, -1), np.zeros(self._rows, np.bool_)
+        earliest = np.full(self._rows, np.inf)
+        np.minimum.at(earliest, row, ts)
+        of_row[row[ts == earliest[row]]] = message[ts == earliest[row]]
+        is_sure[row[is_in_time | is_anothers | ~np.isnan(errors)]] = True
+        joined, again, disputed = (np.bincount(message, e, len(median)) > 0 for e in (is_joined, is_again, ~is_in_time))
+        times = ts[timing], ts[_earliest(message, ts, rank, is_in_time)] - error
+        return Messages(row[wording], *times, joined, again, disputed, of_row, is_sure, (message, row))
+
+
+def _preference(each: Message) -> tuple[bool, str, str, str]:
+    """Between copies of one time."""
+    return not each.nick, each.text, each.user, each.nick
+
+
+def _numbered(user: Sequence[int], messages: Sequence[Message]) -> tuple[Rows, list[dict[int, texts.Wording]]]:
+    """A number for each row's text under its person, id and room, and the texts that share those with another.
+
+    Texts that read the same have one number, which is that of a row.
+    """
+    numbers, under_id = dict[tuple[int, str, str, str], int](), defaultdict[tuple[int, str, str], list[int]](list)
+    keys = ((person, each.id, each.room, each.text) for person, each in zip(user, messages, strict=True))
+    text = np.fromiter((numbers.setdefault(key, row) for row, key in enumerate(keys)), np.intp, len(messages))
+    for key, number in numbers.items():
+        under_id[key[:3]].append(number)
+    same, rivals = np.arange(len(messages)), list[dict[int, texts.Wording]]()
+    for some in (each for each in under_id.values() if len(each) > 1):
+        as_read, wordings = dict[str, int](), dict[int, texts.Wording]()
+        for number in sorted(some, key=lambda each: messages[each].text):
+            wording = texts.Wording.of(messages[number].text)
+            same[number] = first = as_read.setdefault(wording.as_read, number)
+            wordings.setdefault(first, wording)
+        rivals += [wordings] * (len(wordings) > 1)
+    return same[text], rivals
+
+
+def _sightings(
+    records: Sequence[bytes], messages: Sequence[Message], witnesses: Witnesses
+) -> tuple[Rows, NDArray[np.uint32], NDArray[np.float64], NDArray[np.bool_]]:
+    """Each one's row, mark and time, and whether it is partial."""
+    saved, is_new = Sightings.of(records), ~np.fromiter(map(is_old, records), np.bool_, len(records))
+    row, old = saved.owner, np.flatnonzero(~is_new)
+    places, mark, ts, is_partial = older.sightings_of(
+        [messages[each] for each in old.tolist()], saved.mark[saved.starts[old]], witnesses
+    )
+    kept = is_new[row]
+    is_partial = np.append(np.zeros(np.count_nonzero(kept), np.bool_), is_partial)
+    return (
+        np.append(row[kept], old[places]),
+        np.append(saved.mark[kept], mark),
+        np.append(saved.ts[kept], ts),
+        is_partial,
+    )
+
+
+def _apply(found: Sorted, related: _Related, message: Rows, is_whole: NDArray[np.bool_]) -> None:
+    for places, homes, has_it_whole in zip(related.places, found.homes, found.is_whole, strict=True):
+        message[places], is_whole[places] = [related.numbers[home] for home in homes], has_it_whole
+
+
+def _grouping(numbers: Array) -> Rows:
+    """A stable order of numbers below 2**32. It is far quicker than a stable argsort."""
+    packed = numbers.astype(np.uint64) << np.uint64(32) | np.arange(len(numbers), dtype=np.uint64)
+    return np.asarray(np.sort(packed) & np.uint64(2**32 - 1), np.intp)
+
+
+def _first_of_each(message: Rows, mark: Array) -> Rows:
+    """For each sighting, the place of its relay's first of the same message. They are by message and then time."""
+    order, first = _grouping(mark), np.empty(len(mark), np.intp)
+    is_first = firsts(mark[order]) | firsts(message[order])
+    first[order] = order[is_first][np.cumsum(is_first) - 1]
+    return first
+
+
+def _errors(
+    message: Rows, mark: NDArray[np.uint32], ts: NDArray[np.float64], is_partial: NDArray[np.bool_], known: KnownClocks
+) -> NDArray[np.float64]:
+    """How far ahead each sighting is taken to be, or NaN if its clock was right."""
+    errors = known.errors(mark, ts)
+    if known and is_partial.any():
+        starts, lengths = runs(message)
+        is_doubtful = (ts[starts + lengths - 1] - ts[starts] > AGREE_S) & np.logical_or.reduceat(is_partial, starts)
+        for own in map(slice, starts[is_doubtful].tolist(), (starts + lengths)[is_doubtful].tolist()):
+            seen = ts[own].tolist(), mark[own].tolist(), is_partial[own].tolist()
+            errors[own] = older.errors_by_gaps(*seen, errors[own].tolist(), known)
+    return errors
+
+
+def _medians(
+    message: Rows, voter: Array, ts: NDArray[np.float64], errors: NDArray[np.float64]
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Each message's, and its error. If only wrong clocks saw a message, it goes by the one that is least wrong."""
+    size = message[-1] + 1 if len(message) else 0
+    median, error = np.full(size, np.nan), np.zeros(size)
+    right = np.flatnonzero(np.isnan(errors))
+    right = right[_first_of_each(message[right], voter[right]) == np.arange(len(right))]
+    starts, lengths = runs(message[right]) if len(right) else (right, right)
+    median[message[right[starts]]] = ts[right[starts + (lengths - 1) // 2]]
+    wrong = np.flatnonzero(np.isnan(median)[message])
+    wrong = wrong[np.lexsort((errors[wrong], ts[wrong], np.abs(errors[wrong]), message[wrong]))]
+    wrong = wrong[firsts(message[wrong])]
+    median[message[wrong]], error[message[wrong]] = ts[wrong], errors[wrong]
+    return median, error
+
+
+def _earliest(message: Rows, ts: NDArray[np.float64], rank: Array, *choices: NDArray[np.bool_]) -> Rows:
+    """For each message, the place of its earliest sighting in the first of the choices that has any."""
+    chosen = np.full(message[-1] + 1 if len(message) else 0, -1)
+    for choice in choices:
+        places = np.flatnonzero(choice & (chosen < 0)[message])
+        is_first = firsts(message[places])
+        places = places[ts[places] == ts[places[is_first]][np.cumsum(is_first) - 1]]
+        least = np.full(len(chosen), np.iinfo(np.int64).max)
+        np.minimum.at(least, message[places], rank[places])
+        places = places[rank[places] == least[message[places]]]
+        chosen[message[places]] = places
+    return chosen
 
 
 def message_keys(user: NDArray[np.int32], id_: NDArray[np.uint64]) -> NDArray[np.uint64]:
@@ -40,91 +264,24 @@ def message_keys(user: NDArray[np.int32], id_: NDArray[np.uint64]) -> NDArray[np
     return id_ + user.view(np.uint32)
 
 
-def copies_among(
-    stack: Stack, inside: NDArray[np.bool_], nearby: NDArray[np.bool_], start: int, rules: CopyRules
-) -> Copies:
-    """`inside` marks the rows of the range that begins at `start`, and `nearby` those around it that take part."""
-    keys = message_keys(stack.user, stack.each(lambda part: part.id))
-    rows = repeated(keys)
-    rows, twins = _without_twins(stack, rows[inside[rows] | nearby[rows]], inside, keys)
-    spare, prevailing, counted_earlier, taken_over = array("q", twins.tolist()), array("q"), 0, 0
-    turns = (
-        _messages(each.tolist(), stack.user[each].tolist(), stack.each_record(each), rules)
-        for each in in_turns(rows, keys)
-    )
-    for message, row_of in chain.from_iterable(turns):
-        counting, own = row_of[message.counting][0], [row for each in message.copies for row in row_of[each]]
-        spare.extend(row for row in own if row != counting and inside[row])
-        if inside[counting]:
-            taken_over += any(each.ts < start for each in message.copies)
-        elif inside[own].any():
-            prevailing.extend(row for row in own if not inside[row])
-            counted_earlier += message.counting.ts < start
-    return Copies(np.array(spare, np.intp), np.array(prevailing, np.intp), counted_earlier, taken_over)
-
-
-def true_times(user: list[int], records: Iterable[bytes], rules: CopyRules) -> dict[int, float]:
-    """The places of the records that surely repeat a message at another time, each with its earliest right time."""
-    times = dict[int, float]()
-    for message, places in _messages(range(len(user)), user, records, rules):
-        ts = min(each.ts for each in message.copies if each not in message.mistimed or each == message.counting)
-        for each in message.copies:
-            if each in message.mistimed or abs(int(each.ts) - int(ts)) <= AGREE_S:
-                times |= dict.fromkeys(places[each], ts)
-    return times
-
-
 def in_turns(rows: Rows, keys: NDArray[np.uint64]) -> Iterator[Rows]:
     """A few of the rows at a time, in their order. Those with one key come together."""
     turns = len(rows) // DECODED_AT_ONCE + 1
     turn_of = keys[rows] % np.uint64(turns)
-    return (rows[turn_of == turn] for turn in range(turns))
+    return (rows[turn_of == turn] for turn in range(turns if len(rows) else 0))
 
 
-def _messages(
-    rows: Iterable[int], user: list[int], records: Iterable[bytes], rules: CopyRules
-) -> Iterator[tuple[OneMessage, dict[Message, list[int]]]]:
-    """Each message that shares its person, id and room with another row, and the rows that hold each copy."""
-    under_id = defaultdict[tuple[int, str, str], dict[Message, list[int]]](dict)
-    marks = dict[Message, int]()
-    for row, person, record in zip(rows, user, records, strict=True):
-        each = decode_message(record)
-        under_id[person, each.id, each.room].setdefault(each, []).append(row)
-        marks[each] = min(mark_in(record), marks.get(each, NO_RELAY))  # as if the twins had been merged before
-    for row_of in under_id.values():
-        if sum(map(len, row_of.values())) > 1:
-            yield from ((message, row_of) for message in rules.messages(list(row_of), _first_marks(row_of, marks)))
-
-
-def _first_marks(copies: Iterable[Message], marks: Marks) -> Marks:
-    """Only those of each second's first copy, since some readers have dropped the later ones (records/seconds.py)."""
-    latest_first = sorted(copies, key=lambda each: each.ts, reverse=True)
-    return {each: marks[each] for each in {replace(each, ts=each.ts // 1): each for each in latest_first}.values()}
-
-
-def _without_twins(stack: Stack, rows: Rows, inside: NDArray[np.bool_], keys: NDArray[np.uint64]) -> tuple[Rows, Rows]:
-    """The rows that still have a rival, and those of the range that only repeat another, apart from its mark.
-
-    After a relay's backlog, nearly every copy is such a twin, and needs none of the other rules.
-    """
-    own = np.flatnonzero(inside[rows])
-    records = map(unmarked, stack.each_record(rows[own]))
-    hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, records), np.uint64, len(own))
-    order, ordered = in_order(hashes + keys[rows[own]])
-    twins = own[order[~firsts(ordered)]]
-    rest = np.sort(keys[np.delete(rows, twins)])
-    has_rival = np.isin(keys[rows], rest[~firsts(rest)])
-    return rows[has_rival], rows[twins[~has_rival[twins]]]
-
-
-def repeated(keys: NDArray[np.uint64]) -> Rows:
+def repeated(keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
     ordered = np.sort(keys)
-    return roughly_among(keys, ordered[1:][ordered[1:] == ordered[:-1]])
+    return np.asarray(ordered[1:][ordered[1:] == ordered[:-1]])
 
 
-def roughly_among(keys: NDArray[np.uint64], wanted: NDArray[np.uint64]) -> Rows:
-    """The places of the keys that are wanted, and of a few others that end in the same bits."""
+def among(keys: NDArray[np.uint64], wanted: NDArray[np.uint64]) -> Rows:
+    """The places of the keys that are wanted. Their last bits rule most out, which is far quicker than a search."""
     low_bits = (1 << min(64 * len(wanted), 8 * len(keys)).bit_length()) - 1
     marked = np.zeros(low_bits + 1, np.bool_)
     marked[wanted.view(np.int64) & low_bits] = True
-    return np.flatnonzero(marked[keys.view(np.int64) & low_bits])
+    likely = np.flatnonzero(marked[keys.view(np.int64) & low_bits])
+    if len(wanted) > 8 * len(likely):
+        wanted = wanted[among(wanted >> np.uint64(32), keys[likely] >> np.uint64(32))] if len(likely) else wanted[:0]
+    return likely[np.isin(keys[likely], wanted)]

@@ -1,4 +1,4 @@
-"""The records before and after a range. They never count in it, but may be copies of those that would."""
+"""The records before and after a range. They may be copies of those in it, and so move a message in or out."""
 
 from collections.abc import Sequence
 from itertools import chain, pairwise
@@ -14,10 +14,16 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import Stack
 
 
+def reaches(ts: NDArray[np.float64], last: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
+    """Whether each row, with sightings from `ts` to `last`, may have one in the range."""
+    return (last >= question.start) & (ts < question.end)
+
+
 class Nearby(NamedTuple):
     """Copies with `since <= ts < until` take part, whether they are in these stubs or in the range's tables.
 
-    So do those `elsewhere`, where a clock that is wrong by a horizon or more may have put them.
+    So do those `elsewhere`, where copies over a horizon away have been found. A row that `reaches` the range must be
+    in a table.
     """
 
     since: int
@@ -36,12 +42,15 @@ class Nearby(NamedTuple):
 
     @property
     def aliases_until(self) -> int:
-        """All aliases up to here take part, since a slow clock's copy of one may lie anywhere before the range."""
+        """All aliases up to here take part, since they say whose the copies are."""
         return max(until for _, until in self.spans)
 
-    def holds(self, ts: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
+    def holds(self, ts: NDArray[np.float64], last: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
         within = np.any([(ts >= since) & (ts < until) for since, until in self.spans], axis=0)
-        return np.asarray(within & ((ts < question.start) | (ts >= question.end)))
+        return np.asarray(within & ~reaches(ts, last, question))
+
+    def is_far(self, ts: NDArray[np.float64], last: NDArray[np.float64]) -> NDArray[np.bool_]:
+        return (last < self.since) | (ts >= self.until)
 
 
 class Outside:
@@ -51,15 +60,19 @@ class Outside:
         self._stack, self._nearby, self._question = stack, nearby, question
         self._parts: list[tuple[Stubs, NDArray[np.intp]]] = []
         self.user, self.id, self.ts = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0)
+        self.last, self.count = np.empty(0), np.empty(0, np.int32)
         self.extend(parts)
 
     def extend(self, parts: Sequence[Stubs]) -> None:
-        new = [(part, np.flatnonzero(self._nearby.holds(part.ts, self._question))) for part in parts]
-        new = [(part, rows) for part, rows in new if len(rows)]
-        self._parts += new
-        self.user = np.concatenate([self.user, *(self._stack.numbered(p.names)[p.user[rows]] for p, rows in new)])
-        self.id = np.concatenate([self.id, *(part.id[rows] for part, rows in new)])
-        self.ts = np.concatenate([self.ts, *(part.ts[rows] for part, rows in new)])
+        summed = ((part, part.summary()) for part in parts)
+        new = [(p, own, np.flatnonzero(self._nearby.holds(p.ts, own.last, self._question))) for p, own in summed]
+        new = [each for each in new if len(each[2])]
+        self._parts += [(part, rows) for part, _, rows in new]
+        self.user = np.concatenate([self.user, *(self._stack.numbered(p.names)[p.user[rows]] for p, _, rows in new)])
+        self.id = np.concatenate([self.id, *(part.id[rows] for part, _, rows in new)])
+        self.ts = np.concatenate([self.ts, *(part.ts[rows] for part, _, rows in new)])
+        self.last = np.concatenate([self.last, *(own.last[rows] for _, own, rows in new)])
+        self.count = np.concatenate([self.count, *(own.count[rows] for _, own, rows in new)])
 
     def records(self, rows: NDArray[np.intp]) -> list[bytes]:
         """Of these rows, which must ascend."""

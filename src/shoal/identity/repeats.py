@@ -1,101 +1,101 @@
-"""Which of one alias's times are the same event, going by the relays that gave them.
+"""Rule 4, for aliases: which reports of one alias are the same event, going by their relays' clocks.
 
 | A time that was given by | Is |
 |---|---|
-| Any relay that is not known to be wrong then | An event |
+| Any relay that is not known to be wrong then, or by no named relay | An event |
 | Only wrong relays | A repeat of the earliest event that their errors point to, and that they have not yet reported |
-| Only wrong relays, and repeats nothing | An event that no other relay saw |
+| Only wrong relays, and repeats nothing | An event that no other relay saw, at that time less their error |
 """
 
 import math
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
-from shoal.identity.clocks import AGREE_S, ON_TIME, Errors, KnownClocks, WrongClock, spanning
+from shoal.identity.agreed import Reports, agreed
+from shoal.identity.clocks import AGREE_S, KnownClocks, WrongClock
+from shoal.records.marks import mark_for
+from shoal.records.record import Alias
+from shoal.records.reported import relays_of, reported_by
 
 MOST_TRIED = 64  # events within one error; past so many that its relay has reported, a time repeats the last
 
-TrueTimes = dict[float, float]
-"""For each of one alias's times, the one that it repeats, or itself."""
-
-Reports = Mapping[float, Set[str]]
-"""The relays that gave each of one alias's times."""
-
 
 class _Event(NamedTuple):
-    """`given` has the time that each wrong relay gave it."""
+    """It may really have been `slack` seconds from `ts`. `given` has the time that each wrong relay gave it."""
 
     ts: float
+    slack: float
     given: dict[str, float]
 
 
 _time_of = attrgetter("ts")
 
 
-def surely_right(reports: Reports, findings: KnownClocks) -> set[float]:
-    return {ts for ts, relays in reports.items() if not all(findings.of([relay], ts) for relay in relays)}
+def standing(aliases: Iterable[Alias], known: KnownClocks) -> list[Alias]:
+    """The aliases that take effect, at their true times and less their relays. It needs all those of each name."""
+    if not known:
+        return agreed(aliases)
+    reports = defaultdict[tuple[str, str], dict[float, set[str]]](dict)
+    for alias in aliases:
+        reports[alias.user, alias.same_as].setdefault(alias.ts, set()).update(relays_of(alias))
+    true = ((name, to, _corrected(own, known)) for (name, to), own in reports.items())
+    return agreed(reported_by(Alias(name, ts, to), own[ts]) for name, to, own in true for ts in own)
 
 
-def true_times(reports: Reports, right: Set[float], findings: KnownClocks) -> TrueTimes:
-    """Where only wrong relays saw an event, a slow clock gives way, as it does for a message."""
-    true_of, sure = {ts: ts for ts in right}, [_Event(ts, {}) for ts in _distinct(right, reports)]
-    unsure = defaultdict[Errors, list[_Event]](list)  # by how far ahead their own times may be
-    sightings = ((ts, relay, findings.of([relay], ts)) for ts in reports for relay in reports[ts])
-    for _, ts, relay, clocks in sorted((max(c.most for c in own) < 0, ts, r, own) for ts, r, own in sightings if own):
-        errors = [*sorted(_likely_errors(clocks), reverse=True), ON_TIME]
-        known = [(ON_TIME, sure), *unsure.items()]
-        stretches = ((events, _stretch(ts, own, theirs)) for theirs, events in known for own in errors)
-        if (event := _repeated(ts, relay, stretches)) is None:
-            event = _Event(ts, {})
-            for each in {ON_TIME, *findings.bands_of(clocks)}:
-                insort(unsure[each], event, key=_time_of)
+def _corrected(reports: Reports, known: KnownClocks) -> Reports:
+    clocks = {ts: {relay: known.of(mark_for(relay), ts) for relay in relays} for ts, relays in reports.items()}
+    right = {ts: {relay for relay, own in relays.items() if not own} for ts, relays in clocks.items()}
+    if len(kept := {ts: relays for ts, relays in right.items() if relays or not reports[ts]}) == len(reports):
+        return reports
+    events, slack = list(_distinct(kept)), 0.0
+    wrong = ((ts, relay, own) for ts, relays in clocks.items() for relay, own in relays.items() if own)
+    # Steady clocks place an event best, so they go first. Each relay's reports must be taken in their order.
+    unsteady = {relay for own in clocks.values() for relay, some in own.items() if some and _spread(some) > 2 * AGREE_S}
+    for ts, relay, own in sorted(wrong, key=lambda each: (each[1] in unsteady, each)):
+        errors = sorted((each.likely for each in own), reverse=True)
+        errors.insert(0 if all(each.at_times for each in own) else len(errors), (0, 0))
+        if (event := _repeated(ts, relay, errors, events, slack)) is None:
+            insort(events, event := _Event(ts - known.error(mark_for(relay), ts), _spread(own), {}), key=_time_of)
+            kept[event.ts], slack = {relay, *kept.get(event.ts, ())}, max(slack, event.slack)
         event.given.setdefault(relay, ts)
-        if abs(ts - event.ts) <= AGREE_S or ts not in true_of:
-            true_of[ts] = ts if abs(ts - event.ts) <= AGREE_S else event.ts
-    return true_of
+    return kept
 
 
-def _likely_errors(clocks: list[WrongClock]) -> Iterator[Errors]:
-    """Findings show only the errors of some messages. One that varies may lie between them, or as far again outside."""
-    for is_slow in {each.most < 0 for each in clocks}:
-        least, most = spanning([each for each in clocks if (each.most < 0) == is_slow]).errors
-        spread = most - least if most - least > AGREE_S else 0
-        yield (
-            Errors(least - spread, min(most + spread, 0)) if is_slow else Errors(max(least - spread, 0), most + spread)
-        )
+def _spread(clocks: list[WrongClock]) -> float:
+    """How far the best guess at the error may be out."""
+    return max(max(abs(each.least), abs(each.most)) if each.at_times else each.most - each.least for each in clocks)
 
 
-def _stretch(ts: float, own: Errors, theirs: Errors) -> tuple[float, float]:
-    """Where a clock with `theirs` puts what one with `own` errors put at `ts`."""
-    least, most = own.beyond(theirs)
-    return ts - most - AGREE_S, ts - least + AGREE_S
-
-
-def _repeated(ts: float, relay: str, stretches: Iterator[tuple[list[_Event], tuple[float, float]]]) -> _Event | None:
+def _repeated(
+    ts: float, relay: str, errors: list[tuple[int, int]], events: list[_Event], slack: float
+) -> _Event | None:
     """A relay reports an event once, though two of its senders may stamp that a moment apart."""
     reported = None
-    for events, (first, last) in stretches:
-        start = bisect_left(events, first, key=_time_of)
+    for least, most in errors:
+        first, last = ts - most - AGREE_S, ts - least + AGREE_S
+        start = bisect_left(events, first - slack, key=_time_of)
         for tried, event in enumerate(events[start : start + MOST_TRIED], 1):
-            if event.ts > last:
+            if event.ts > last + slack:
                 break
-            if relay not in event.given:
-                return event
-            if abs(ts - event.given[relay]) <= AGREE_S or tried == MOST_TRIED:
-                reported = event
+            if first - event.slack <= event.ts <= last + event.slack:
+                if relay not in event.given:
+                    return event
+                if abs(ts - event.given[relay]) <= AGREE_S or tried == MOST_TRIED:
+                    reported = event
     return reported
 
 
-def _distinct(right: Set[float], reports: Reports) -> Iterator[float]:
+def _distinct(reports: Reports) -> Iterator[_Event]:
     """Times that agree are as many events as one relay gave among them."""
-    first, given = -math.inf, Counter[str]()
-    for ts in sorted(right):
+    first, given, event = -math.inf, Counter[str](), _Event(0, 0, {})
+    for ts in sorted(reports):
         if ts - first > AGREE_S:
             first, given = ts, Counter()
         events = max(given.values(), default=0)
-        given.update(reports.get(ts) or {""})
+        given.update(reports[ts] or {""})
         if max(given.values()) > events:
-            yield ts
+            yield (event := _Event(ts, 0, {}))
+        event.given.update(dict.fromkeys(reports[ts], ts))

@@ -1,54 +1,73 @@
 """Which texts read the same, and which a relay may have made out of another."""
 
-from collections import defaultdict
+import re
+import unicodedata
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import chain
+from typing import NamedTuple
 
 from shoal.records.keywords import keywords
-from shoal.records.record import Message
 from shoal.records.seen import as_seen
 
-MOST_LONGER = 8  # texts tried as the whole of one that may be cut, so that one id on everything stays cheap
+MOST_TRIED = 8  # texts tried as the origin of one that may be altered, so that one id on everything stays cheap
 _CUT_MARKS = " .…\ufffd[]()"  # the replacement character is what a cut inside a character leaves
+_WORD = re.compile(r"[^\W_]+")
 
 
-def wordings(sightings: Sequence[Message]) -> list[list[Message]]:
-    """The sightings whose texts read the same, each list by time."""
-    by_text = defaultdict[str, list[Message]](list)
-    for each in sightings:
-        by_text[each.text].append(each)
-    alike = defaultdict[str, list[Message]](list)
-    for text, some in by_text.items():
-        alike[_as_read(text) if len(by_text) > 1 else text] += some
-    return [sorted(some, key=preference) for some in alike.values()]
+class Wording(NamedTuple):
+    """A text without colour codes or extra spaces, and its keywords."""
+
+    seen: str
+    keywords: list[str]
+
+    @classmethod
+    def of(cls, text: str) -> "Wording":
+        return cls(seen := as_seen(text), keywords(seen))
+
+    @property
+    def as_read(self) -> str:
+        """Equal for texts that read the same. The keywords keep the case of a link's path, where it matters.
+
+        It is not normalised as a name is: that would make `10²` and `102` one text, and is quadratic in stacked marks.
+        """
+        return "\0".join((self.seen.casefold(), *self.keywords))
+
+    @property
+    def words(self) -> str:
+        """Its letters and digits, with a space for whatever parts them."""
+        return " ".join(_WORD.findall(self.seen.casefold()))
+
+    @property
+    def unstyled(self) -> tuple[list[str], list[str]]:
+        """Equal for texts that differ in markup, punctuation or a link's parameters. No relay restyles a letter."""
+        styled = (each for each in set(self.seen.casefold()) if unicodedata.normalize("NFKC", each) != each)
+        return self.keywords, [] if self.seen.isascii() else sorted(filter(str.isalnum, styled))
 
 
-def preference(each: Message) -> tuple[float, bool, str, str, str]:
-    return each.ts, not each.nick, each.text, each.user, each.nick
+def cut_from(wordings: Sequence[Wording]) -> set[tuple[int, int]]:
+    """The places of each text and of a longer one that it starts, whether or not either was also restyled."""
+    seen = [each.seen.rstrip(_CUT_MARKS) for each in wordings]
+    starts = _starts([each.casefold() for each in seen], wordings)
+    words = [each.words for each in wordings]
+    return {
+        # Of two that are otherwise equal, only the case of a link's path may differ.
+        *((a, b) for a, b in starts if seen[a].casefold() != seen[b].casefold() or seen[a] == seen[b]),
+        *((a, b) for a, b in _starts(words, wordings) if "" != words[a] != words[b]),
+    }
 
 
-def _as_read(text: str) -> str:
-    """Without colour, spacing or case. The keywords keep the case of a link's path, where it matters.
-
-    It is not normalised as a name is: that would make `10²` and `102` one text, and is quadratic in stacked marks.
-    """
-    seen = as_seen(text)
-    return "\0".join((seen.casefold(), *keywords(seen)))
-
-
-def cut_from(sightings: Sequence[Message]) -> Iterator[tuple[int, int]]:
-    """The places of each text and of a longer one that it starts, the shortest first."""
-    seen = [as_seen(each.text).rstrip(_CUT_MARKS) for each in sightings]
-    ordered = sorted((seen[place].casefold(), each.text, place) for place, each in enumerate(sightings))
-    for at, (text, _, place) in enumerate(ordered):
-        for longer, _, other in ordered[at + 1 : at + 1 + MOST_LONGER]:
-            if not longer.startswith(text):
+def _starts(forms: list[str], wordings: Sequence[Wording]) -> Iterator[tuple[int, int]]:
+    ordered = sorted(range(len(forms)), key=lambda place: (forms[place], wordings[place].seen))
+    for at, place in enumerate(ordered):
+        for other in ordered[at + 1 : at + 1 + MOST_TRIED]:
+            if not forms[other].startswith(forms[place]):
                 break
-            if longer != text or seen[place] == seen[other]:  # or else only the case of a link's path differs
-                yield place, other
+            yield place, other
 
 
-def restyled(sightings: Sequence[Message]) -> Iterator[tuple[int, int]]:
-    """The places of each text and of the next in time that has its keywords."""
-    ordered = sorted((keywords(each.text), each.ts, each.text, place) for place, each in enumerate(sightings))
-    return ((one[-1], other[-1]) for one, other in pairwise(ordered) if one[0] and one[0] == other[0])
+def restyled(wordings: Sequence[Wording], times: Sequence[float]) -> set[tuple[int, int]]:
+    """The places of texts that have the same keywords, both ways round. Of very many, only neighbours in time."""
+    ordered = sorted((each.unstyled, times[place], each.seen, place) for place, each in enumerate(wordings))
+    near = ((one, other) for at, one in enumerate(ordered) for other in ordered[at + 1 : at + 1 + MOST_TRIED])
+    pairs = [(one[-1], other[-1]) for one, other in near if one[0][0] and one[0] == other[0]]
+    return set(chain(pairs, ((other, one) for one, other in pairs)))

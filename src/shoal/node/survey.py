@@ -174,7 +174,7 @@ async def survey(parts: Parts) -> Surveyed:
         crowded_windows=0 if caution else _crowded_windows(keeper.calendar, slots, sealed),
         members_down=[url for url, is_up in ledger_members.items() if not is_up],
         stopped_relays=lately_stopped(silent_relays, now),
-        far_clocks=[each for each in head.outvoted_far if each.seen_at >= head.done - 2 * page.timing.horizon_s],
+        far_clocks=head.far_clocks(page.timing.horizon_s),
         failed=failed,
         leftovers=await read_leftovers(keeper.ledger, keeper.calendar),
         missing_windows=missing,

@@ -6,25 +6,17 @@ as they would without it, so that mark shows one relay that sent these very byte
 
 from collections.abc import Iterable
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.native.sightings import plain
-from shoal.records.record import MARKED_PREFIX, SIGHTED_PREFIX, Message, decode_message, stable_hash
+from shoal.records.record import MARKED_PREFIX, SIGHTED_PREFIX, stable_hash
 
 MARKED_LEVEL, SIGHTED_LEVEL = 4, 5
 MARK_BYTES = 5  # with its type, as in native/record.h
 NO_RELAY = 2**32 - 1  # the greatest, since the least is kept when copies are put in order
 _LEAST = 2**16  # so that every mark is encoded in as many bytes
 _UNMARKED_FIRST = bytes([MARKED_PREFIX[0] - 1])
-
-
-class _MarkedMessage(Message, frozen=True):
-    mark: int = NO_RELAY
-
-
-_decode_marked = msgspec.msgpack.Decoder(_MarkedMessage).decode
 
 
 def mark_for(relay: str | None) -> int:
@@ -34,10 +26,6 @@ def mark_for(relay: str | None) -> int:
 def marks_for(relays: Iterable[str | None]) -> bytes:
     """End to end, as native code reads them."""
     return np.fromiter(map(mark_for, relays), np.uint32).tobytes()
-
-
-def mark_in(record: bytes) -> int:
-    return int.from_bytes(record[1 - MARK_BYTES :]) if record[0] == MARKED_PREFIX[0] else NO_RELAY
 
 
 def mark_sizes(blob: bytes, starts: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -50,8 +38,3 @@ def unmarked(record: bytes) -> bytes:
     if record[0] == SIGHTED_PREFIX[0]:
         return plain(record)
     return _UNMARKED_FIRST + record[1:-MARK_BYTES] if record[0] == MARKED_PREFIX[0] else record
-
-
-def decode_with_mark(record: bytes) -> Message:
-    """For a message that will be encoded again."""
-    return (_decode_marked if record[0] == MARKED_PREFIX[0] else decode_message)(record)

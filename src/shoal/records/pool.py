@@ -14,17 +14,16 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import distinct
-from shoal.records.marks import MARKED_LEVEL
+from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
 from shoal.records.readers.files import Chunk, Inputs, OnUnread
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
-from shoal.records.record import Alias, Heard, Stamp
+from shoal.records.record import Alias, Heard
 from shoal.records.reported import aliases_among, aliases_in, notes_on
-from shoal.records.seconds import first_in_each_second
-from shoal.records.stamps import sampled, share_after
+from shoal.records.sightings import united
 from shoal.records.table import Table
 from shoal.records.workers import Workers
 from shoal.runtime.mapped import Mapped
@@ -35,7 +34,6 @@ OnProgress = Callable[[int], object]  # how many more bytes of JSON Lines have b
 CHUNK_BYTES = 1 << 20
 _LENGTH_BYTES = 8
 _WAITING_BYTES = 64 << 20  # of a lane's sightings, before their copies are dropped
-_STAMPED_BYTES = 32 << 20  # of JSON Lines, which is about 250,000 sightings; of the rest, a sample is stamped
 
 
 @dataclass(frozen=True)
@@ -50,11 +48,10 @@ class Lane:
 
 @dataclass
 class Pooled:
-    """Each lane, when each relay was heard, and a sample of their times."""
+    """Each lane, and when each relay was heard."""
 
     lanes: list[Lane] = field(default_factory=list)
     heard: set[Heard] = field(default_factory=set)
-    stamps: list[Stamp] = field(default_factory=list)
 
 
 def pooled(
@@ -81,9 +78,8 @@ def pooled(
             for rejected in dealt.rejected:
                 on_rejected(dealt.source, rejected.line, rejected.reason)
             pool.heard.update(dealt.heard)
-            pool.stamps += dealt.stamps
             on_progress(dealt.size_bytes)
-    for lane in workers.map(partial(_tabulate, period_s), piles, lambda pile: pile.stat().st_size):
+    for lane in workers.map(partial(_tabulate, window_s, period_s), piles, lambda pile: pile.stat().st_size):
         pool.lanes.append(lane)
         on_progress(0)
     return pool
@@ -97,35 +93,25 @@ class _Dealt:
     size_bytes: int
     hands: list[bytes]
     heard: list[Heard]
-    stamps: list[Stamp]
     rejected: list[RejectedLine]
     unconverted: Chunk | None
 
 
-def _every_chunk_dealt(
-    workers: Workers, inputs: Inputs, deal: Callable[[tuple[float, Chunk]], _Dealt]
-) -> Iterator[_Dealt]:
+def _every_chunk_dealt(workers: Workers, inputs: Inputs, deal: Callable[[Chunk], _Dealt]) -> Iterator[_Dealt]:
     """Parsing is left to the workers, so a rare line that needs converting comes back from one."""
-    by_source, bytes_read = {each.source: each for _, each in inputs.converters}, 0
-
-    def with_share(chunk: Chunk) -> tuple[float, Chunk]:
-        nonlocal bytes_read
-        return share_after(bytes_read := bytes_read + len(chunk.body), _STAMPED_BYTES), chunk
-
-    for dealt in workers.map(deal, map(with_share, inputs.own_chunks(samples=True)), lambda each: len(each[1].body)):
+    by_source = {each.source: each for _, each in inputs.converters}
+    for dealt in workers.map(deal, inputs.own_chunks(samples=True), lambda each: len(each.body)):
         yield dealt
         if dealt.unconverted:
-            again = JsonLines(by_source[dealt.source]).converted(dealt.unconverted)
-            yield from (deal(with_share(chunk)) for chunk in again)
-    yield from (deal(with_share(chunk)) for chunk in inputs.finish())
+            yield from map(deal, JsonLines(by_source[dealt.source]).converted(dealt.unconverted))
+    yield from map(deal, inputs.finish())
 
 
-def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
-    share, chunk = with_share
+def _deal(lanes: int, window_s: int, chunk: Chunk) -> _Dealt:
     parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
     hands = [list[bytes]() for _ in range(lanes)]
     of_rows = (parsed.name_hash % np.uint64(lanes)).view(np.int64)
-    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), level=MARKED_LEVEL)
+    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), level=SIGHTED_LEVEL)
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
     for row, note in notes_on(parsed):
@@ -135,23 +121,22 @@ def _deal(lanes: int, window_s: int, with_share: tuple[float, Chunk]) -> _Dealt:
     return _Dealt(
         source=chunk.source,
         size_bytes=len(chunk.body),
-        hands=[distinct(b"".join(hand)) for hand in hands],
+        hands=[united(distinct(b"".join(hand)), window_s) for hand in hands],
         heard=list({Heard(relay, float(slot * window_s)) for _, slot, relay in sighted}),
-        stamps=[stamp for _, stamp in sampled(parsed, share)],
         rejected=sorted(rejected + chunk.rejected, key=lambda each: each.line),
         unconverted=chunk.only(odd) if odd else None,
     )
 
 
-def _tabulate(period_s: int, pile: Path) -> Lane:
+def _tabulate(window_s: int, period_s: int, pile: Path) -> Lane:
     records, hands, waiting_bytes = b"", list[bytes](), 0
     with pile.open("rb") as file:
         while length := int.from_bytes(file.read(_LENGTH_BYTES)):
             hands.append(file.read(length))
             if (waiting_bytes := waiting_bytes + length) > max(_WAITING_BYTES, len(records)):
-                records, hands, waiting_bytes = first_in_each_second(blobs.ordered(b"".join([records, *hands]))), [], 0
+                records, hands, waiting_bytes = blobs.ordered(united(b"".join([records, *hands]), window_s)), [], 0
     pile.unlink()
-    records = first_in_each_second(blobs.ordered(b"".join([records, *hands])))
+    records = blobs.ordered(united(b"".join([records, *hands]), window_s))
     del hands
     table = Table.of_blob(records)
     aliases = aliases_in(aliases_among(records))

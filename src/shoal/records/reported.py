@@ -60,6 +60,10 @@ def with_relays(alias: Alias, relays: str) -> Alias:
     return ReportedAlias(alias.user, alias.ts, alias.same_as, relays) if relays else alias
 
 
+def reported_by(alias: Alias, relays: Iterable[str]) -> Alias:
+    return with_relays(alias, "".join(relay + _END for relay in sorted(relays)))
+
+
 def reported(alias: Alias) -> ReportedAlias:
     """In the one type that a payload can be decoded as."""
     return ReportedAlias(alias.user, alias.ts, alias.same_as, packed_relays(alias))

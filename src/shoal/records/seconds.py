@@ -1,4 +1,4 @@
-"""Copies that differ only in the fraction of their second, as when each relay stamps its own.
+"""Copies from before level 5 that differ only in the fraction of their second, as when each relay stamps its own.
 
 Ranges begin and end on whole seconds, so only the earliest of such copies can ever count. The rest are dropped before
 a table is made, and so they need next to no memory and are not charged to a quota.
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from shoal.native import blobs
 from shoal.records.marks import mark_sizes
 from shoal.records.parse import ROW
-from shoal.records.record import MESSAGE_PREFIXES
+from shoal.records.record import MESSAGE_PREFIXES, SIGHTED_PREFIX
 
 _STR8, _STR16 = 0xD9, 0xDA  # no name or id needs a longer form
 _FLOAT_BYTES = np.arange(1, 9)  # after its marker
@@ -31,6 +31,12 @@ def messages_at(blob: bytes, rows: NDArray[np.void], ts: NDArray[np.float64]) ->
 
 def first_in_each_second(ordered: bytes) -> bytes:
     """Of records in byte order, which puts a message's copies in the order of their times."""
+    sighted = blobs.starting_with(ordered, SIGHTED_PREFIX)  # these come last
+    older = ordered[: len(ordered) - len(sighted)]
+    return ordered if (kept := _firsts(older)) is older else kept + sighted
+
+
+def _firsts(ordered: bytes) -> bytes:
     rows = np.frombuffer(blobs.rows(ordered), ROW)
     names, seconds = rows["name_hash"], np.floor(rows["ts"])
     if 4 * np.count_nonzero((names[1:] == names[:-1]) & (seconds[1:] == seconds[:-1])) <= len(rows):

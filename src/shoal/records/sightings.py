@@ -16,7 +16,7 @@ from shoal.native import sightings
 from shoal.native.sightings import only as only
 from shoal.native.uniting import united as united
 from shoal.records.marks import mark_for
-from shoal.records.record import Message, encode
+from shoal.records.record import SIGHTED_PREFIX, Message, encode
 
 # As in native/columns.c.
 DIGEST = np.dtype([("last", "f8"), ("count", "i4"), ("is_old", "?"), ("is_unnamed", "?")], align=True)
@@ -57,6 +57,11 @@ class Sightings(NamedTuple):
     def owner(self) -> NDArray[np.intp]:
         """The number of each sighting's message."""
         return np.repeat(np.arange(len(self.starts) - 1), np.diff(self.starts))
+
+
+def is_old(record: bytes) -> bool:
+    """Whether a message was saved before level 5."""
+    return record[0] != SIGHTED_PREFIX[0]
 
 
 def relay_counts(parts: Iterable[bytes]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:

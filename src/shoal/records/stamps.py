@@ -1,7 +1,10 @@
-"""Which relay gave which time to a message. Equal copies are saved once, so only these notes can say."""
+"""Which relay gave which time to a message, at format level 4. That saves equal copies once, so only these can say.
+
+Nodes write them until `shoal upgrade --finish`, since release 0.4.0 needs them.
+"""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 
 import numpy as np
@@ -27,11 +30,6 @@ def stamp_key(message: Message) -> int:
     under_id = stable_hash(f"{message.user}\0{message.id}\0{message.room}")
     text = stable_hash(as_seen(message.text).casefold()) >> (64 - TEXT_BITS + MARK_BITS)
     return under_id >> TEXT_BITS << TEXT_BITS | text << MARK_BITS | MARK
-
-
-def are_old(keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
-    """Whether each is surely from a release up to 0.3.0."""
-    return np.asarray(keys % np.uint64(1 << MARK_BITS) != MARK)
 
 
 def _old_key(message: Message) -> int:
@@ -87,14 +85,9 @@ class Witnesses:
             index[each.message, int(each.ts)].append(each)
         return index
 
-    def stamps(self, sightings: Iterable[Message]) -> list[Stamp]:
-        keys = {(key(each), int(each.ts)) for each in sightings for key in (stamp_key, _old_key)} if self._index else ()
-        return [stamp for key in keys for stamp in self._index.get(key, ())]
-
-    def relays(self, sightings: Sequence[Message], among: Sequence[Message]) -> set[str]:
-        """An older key may fit several of the texts `among` which they are. The exact time then says whose it is."""
-        stamps = self.stamps(sightings)
-        if old := [each for each in stamps if each.message % (1 << MARK_BITS) != MARK]:
-            others = {each.ts for each in among}.difference(each.ts for each in sightings)
-            stamps = list(set(stamps).difference(each for each in old if each.ts in others))
-        return {each.relay for each in stamps}
+    def stamps(self, message: Message) -> list[Stamp]:
+        """An older key may fit several texts, so it needs the exact time."""
+        if not self._index:
+            return []
+        old = self._index.get((_old_key(message), int(message.ts)), ())
+        return [*self._index.get((stamp_key(message), int(message.ts)), ()), *(e for e in old if e.ts == message.ts)]

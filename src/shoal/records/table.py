@@ -7,6 +7,7 @@ from functools import cached_property
 from itertools import chain, compress, count, pairwise
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -90,7 +91,7 @@ class Table:
 
     `names` are distinct and each has a row; `user` indexes them. `id`, `room` and `words` are stable hashes.
     Row r's keywords are `words[word_starts[r] : word_starts[r + 1]]`, and `text` hashes their letters (0 if none).
-    A row's `ts` is the earliest of its sightings, which are all in one slot.
+    A row's `ts` is the earliest of its sightings, which are all in one slot, until counting gives it its message's.
     A row beyond its name's rate has no keywords, and its `text` is UNREAD.
     """
 
@@ -120,6 +121,13 @@ class Table:
         words, word_starts, text = keyword_hashes(blob, starts)
         text[unread] = UNREAD
         return cls(names, user, id_, ts, room, text, word_starts, words, places, [store])
+
+    @classmethod
+    def without_words(cls, blob: bytes) -> "Table":
+        """For a reader that counts messages and does not analyse them."""
+        names, user, id_, ts, room, places, store = Columns.of(blob)
+        text, word_starts = np.zeros(len(ts), np.uint64), np.zeros(len(ts) + 1, np.int64)
+        return cls(names, user, id_, ts, room, text, word_starts, text[:0], places, [store])
 
     @classmethod
     def concat(cls, tables: Sequence["Table"]) -> "Table":
@@ -195,8 +203,9 @@ class Table:
         return relay_counts([blob_at(self.stores, self.places[rows])])
 
     def message(self, row: int) -> Message:
-        """The saved record, under the name that spoke."""
-        return decode_message(self.record(row))
+        """The saved record, under the name that spoke, at the row's time."""
+        message, ts = decode_message(self.record(row)), self.ts.item(row)
+        return message if message.ts == ts else msgspec.structs.replace(message, ts=ts)
 
     def __len__(self) -> int:
         return len(self.ts)

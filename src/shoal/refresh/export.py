@@ -1,27 +1,28 @@
 """Lists each counted message of a range once, a lane at a time."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 import zstandard
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from shoal.collectives.team import Team
-from shoal.identity.clocks import adopted
+from shoal.identity.measuring import Evidence
 from shoal.identity.nearby import Nearby
-from shoal.identity.people import counted
-from shoal.identity.vote import ReadersVote
-from shoal.records.marks import decode_with_mark
+from shoal.identity.people import counted, observe
+from shoal.native.blobs import count as count_of
+from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, Stamp, decode_message, encode, stable_hashes
+from shoal.records.record import Alias, Message, decode_message, stable_hashes
 from shoal.records.seconds import first_in_each_second
-from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
+from shoal.refresh.work.examine import measuring
 from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -37,6 +38,7 @@ LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is bei
 FETCHES_AT_ONCE = 32
 WAITING_COST = 2  # times the memory, since the messages of aliased names are made into a table too
 MEASURED_FROM = 16  # a listing is measured unless it would fit with messages so many times as large as usual
+_NOTHING = Contents(b"", [], [], [])
 
 
 async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Source, Source]]:
@@ -67,13 +69,14 @@ async def lines(
     Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
 
     A range that may be too large is measured first, so that it is refused before any line is given. Records that
-    the lead has not voted on yet need a pass of their own too, for a vote on the clocks like a query's.
+    the lead has not reviewed yet need a pass of their own too, to measure the clocks as a query does.
     """
     aliases = [alias for lane in lanes for alias in lane.aliases]
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)
-    waiting, their_stamps, aliased_hashes = list[Message](), list[Stamp](), set(stable_hashes(aliased).tolist())
+    aliased_hashes, waiting = stable_hashes(aliased), list[Contents]()
+    evidence = Evidence(measuring(question, scope.start, settings))
 
     sources = [source for lane in lanes for source in lane.nearby + lane.parts]
     cut = settings.lanes_in(min((source.slot for source in sources), default=settings.slot(scope.start)))
@@ -89,35 +92,41 @@ async def lines(
         windows = (shares_of(Contents.of(first_in_each_second(records_in(blob))), cut.of) for blob in blobs)
         return [*(each[lane] for each in windows if lane in each), *late_of[lane]]
 
-    def count(messages: list[Message], known: list[Alias], stamps: list[Stamp]) -> list[Message]:
-        inside = Table.of([encode(each) for each in messages if scope.start <= each.ts < scope.end])
-        outside = Stubs.of([encode(each) for each in messages if not scope.start <= each.ts < scope.end])
-        nearby = around._replace(stubs=[outside], stamps=stamps)
-        table = counted([inside], known, question, settings.alias_life, Team.solo(), nearby).table
-        people = table.user.tolist()
-        return [replace(table.message(row), user=table.names[person]) for row, person in enumerate(people)]
+    def parted(lane: int, blobs: list[bytes]) -> tuple[Contents, Contents]:
+        """The lane's records under names in no alias, and under the others."""
+        windows = windows_of(lane, blobs)
+        whole = Contents(b"".join(each.blob for each in windows), [], [], [s for each in windows for s in each.stamps])
+        shares = (
+            shares_of(whole, lambda names: np.isin(names, aliased_hashes).astype(np.int64)) if aliased else {0: whole}
+        )
+        return shares.get(0, _NOTHING), shares.get(1, _NOTHING)
 
-    def written(messages: list[Message]) -> bytes:
-        return msgspec.json.Encoder().encode_lines(_listed(each) for each in messages if start <= each.ts < end)
+    def arguments(parts: Sequence[Contents], known: list[Alias]) -> tuple[list[Table], list[Alias], Question, Lifetime]:
+        return [Table.without_words(each.blob) for each in parts], known, question, settings.alias_life
+
+    def nearby(parts: Sequence[Contents]) -> Nearby:
+        return around._replace(stamps=[stamp for each in parts for stamp in each.stamps])
+
+    def written(parts: Sequence[Contents], known: list[Alias]) -> bytes:
+        table = counted(*arguments(parts, known), Team.solo(), nearby(parts)).table
+        rows = np.flatnonzero((table.ts >= start) & (table.ts < end))
+        people = map(table.names.__getitem__, table.user[rows].tolist())
+        messages = zip(map(decode_message, table.records(rows)), people, table.ts[rows].tolist(), strict=True)
+        return msgspec.json.Encoder().encode_lines(_listed(*each) for each in messages)
 
     def of_lane(lane: int, blobs: list[bytes]) -> bytes:
-        windows = windows_of(lane, blobs)
-        messages = [decode_with_mark(record) for each in windows for record in each.messages]
-        stamps = [stamp for each in windows for stamp in each.stamps]
-        their_stamps.extend(each for each in stamps if each.name_hash in aliased_hashes)
-        waiting.extend(each for each in messages if each.user in aliased)
-        alone, rivals = _by_rivalry([each for each in messages if each.user not in aliased])
-        return written(alone + count(rivals, [], stamps))
+        plain, rest = parted(lane, blobs)
+        waiting.append(rest)
+        return written([plain], [])
 
-    def vote_on(tally: ReadersVote, lane: int, blobs: list[bytes]) -> None:
-        windows = windows_of(lane, blobs)
-        stamps = [stamp for each in windows for stamp in each.stamps]
-        tally.add(lambda: [Stubs.of_blob(each.blob, []) for each in windows], stamps)
+    def measure(lane: int, blobs: list[bytes]) -> None:
+        plain, rest = parted(lane, blobs)
+        waiting.append(rest)
+        observe(*arguments([plain], []), nearby([plain]), evidence)
 
     def kept_of(lane: int, blobs: list[bytes]) -> int:
-        records = (record for each in windows_of(lane, blobs) for record in each.messages)
-        sizes = [len(record) for record in records if decode_message(record).user in aliased]
-        return WAITING_COST * Load(len(sizes), sum(sizes)).memory
+        blob = parted(lane, blobs)[1].blob
+        return WAITING_COST * Load(count_of([blob]), len(blob)).memory
 
     def memory_for(lane: int, blobs: list[bytes]) -> int:
         nbytes = sum(map(zstandard.frame_content_size, blobs)) + sum(len(each.blob) for each in late_of[lane])
@@ -133,17 +142,18 @@ async def lines(
             memory.need((largest := max(largest, memory_for(*each))) + kept)
             kept += await _in_thread(partial(kept_of, *each)) if aliased else 0
     memory.need(largest + kept)
-    if any(lane.needs_vote for lane in lanes):
-        tally = ReadersVote(around.spans)
+    if any(lane.is_unmeasured for lane in lanes):
         async for each in in_turn():
             memory.need(memory_for(*each) + kept)
-            await _in_thread(partial(vote_on, tally, *each))
-        found = tally.outvoted(settings.at(scope.end).horizon_s, scope.clocks)
-        around = around._replace(clocks=adopted(scope.clocks, found)[0])
+            await _in_thread(partial(measure, *each))
+        await _in_thread(lambda: observe(*arguments(waiting, aliases), nearby(waiting), evidence))
+        clocks = await _in_thread(lambda: evidence.table(scope.clocks, evidence.first_word, Team.solo()))
+        around = around._replace(clocks=clocks)
+        waiting.clear()
     async for each in in_turn():
         memory.need(memory_for(*each) + kept)
         yield await _in_thread(partial(of_lane, *each))
-    yield await _in_thread(lambda: written(count(waiting, aliases, their_stamps)))
+    yield await _in_thread(lambda: written(waiting, aliases))
 
 
 async def _in_thread(work: Callable[[], T]) -> T:
@@ -169,15 +179,8 @@ async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> A
             yield each
 
 
-def _listed(message: Message) -> dict[str, object]:
-    fields = asdict(message)
-    fields.pop("mark", None)
+def _listed(message: Message, person: str, ts: float) -> dict[str, object]:
+    fields = asdict(message) | {"user": person, "ts": ts}
     if not message.nick:
         del fields["nick"]
     return fields
-
-
-def _by_rivalry(messages: list[Message]) -> tuple[list[Message], list[Message]]:
-    """Those that share their id with no other, and the rest. Only the rest need a table, which is slow to make."""
-    uses = Counter(each.id for each in messages)
-    return [each for each in messages if uses[each.id] == 1], [each for each in messages if uses[each.id] > 1]

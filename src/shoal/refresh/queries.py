@@ -3,14 +3,14 @@
 import asyncio
 import math
 
-from shoal.identity.clocks import carried_on
+from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead.far_clocks import are_capped
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
+from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_ahead, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
@@ -34,9 +34,15 @@ class NotRetained(Exception):
 
 class Queries:
     def __init__(
-        self, calendar: Calendar, liveness: Liveness, archive: Archive, overload: Overload, run_job: RunJob
+        self,
+        calendar: Calendar,
+        liveness: Liveness,
+        archive: Archive,
+        twins: TwinSearch,
+        overload: Overload,
+        run_job: RunJob,
     ) -> None:
-        self._calendar, self._liveness = calendar, liveness
+        self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
 
     async def answer(
@@ -54,7 +60,7 @@ class Queries:
             scope.open,
             scope.elsewhere,
             scope.clocks,
-            scope.voted_to,
+            scope.measured_to,
         )
         if (result := await self._run_job(job)) is None:
             assert last
@@ -71,7 +77,7 @@ class Queries:
         memory = await self._archive.memory_around(await self._archive.memory(head), head, end)
         await asyncio.to_thread(memory.apply_to, result)
         result.ids_from = head.version
-        coverage.clocks_capped |= are_capped(head.far_clocks)
+        coverage.clocks_capped |= are_capped(head.links, start, end)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:
@@ -93,10 +99,13 @@ class Queries:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
-        elsewhere = look_elsewhere(start, end, closed_through, head.far_clocks, page, open_slots.slots)
-        since, clocks = look_back_retained(start, end, page), carried_on(head.clocks, head.done)
-        voted_to = lead_voted_to(head, since, look_ahead(end, closed_through, settings), settings)
-        return Scope(start, end, closed_through, since, open_slots, elsewhere, clocks, voted_to)
+        first = max(settings.slot(head.reviewed if head.unsearched is None else head.unsearched), page.floor)
+        unsearched = () if settings.single_use else page.opened_in(first, page.closed + 1)
+        links = (*head.links, *(await self._twins.links(list(unsearched), must_seal=True)).links)
+        elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
+        since = look_back_retained(start, end, page)
+        measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
+        return Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
@@ -111,11 +120,11 @@ class Queries:
             )
 
 
-def lead_voted_to(head: Head, since: int, until: int, settings: Settings) -> int:
-    """The lead has voted on what the windows before this time hold of the stretch.
+def lead_measured_to(head: Head, since: int, until: int, settings: Settings) -> int:
+    """The lead has measured what the windows before this time hold of the stretch.
 
     That is none while a range in it waits to be made again, or while the versions are those of 0.3.0 or earlier.
     """
     waiting = [(end, end) for end in (*head.stale, *head.deferred)] + ([head.overflow] if head.overflow else [])
     is_waiting = any(since < last and settings.start_of(first) < until for first, last in waiting)
-    return head.reviewed if head.has_voted and not is_waiting else 0
+    return head.reviewed if head.has_clocks and not is_waiting else 0

@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
 from shoal.identity.clocks import Clocks, from_errors
+from shoal.identity.doubts import Doubts
 from shoal.refresh.delivery import RelayDelivery
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
@@ -44,12 +45,13 @@ class AliasGap(msgspec.Struct, frozen=True, order=True):
 class Coverage(msgspec.Struct):
     """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one.
 
-    `relays_capped` says that more relays were heard than can be listed. `wrong_clocks` has each relay whose times the
-    others outvoted, and the seconds by which it was ahead of them. `copies_elsewhere` are the further stretches of time
-    in which copies were looked for, because some relay's clock is wrong by a horizon or more.
+    `relays_capped` says that more relays were heard than can be listed. `wrong_clocks` has each relay whose times most
+    others disagreed with, and the seconds by which it was ahead. `unmeasured` relays shared no message with another.
+    `copies_elsewhere` are the stretches of time beyond the horizon that were read because they hold copies.
 
-    `clock_findings` are what was known of wrong clocks, which a recount goes by. `clocks_capped` says that more were
-    found than can be kept. `taken_over` messages count here, though a slow or cut copy lies before the range.
+    `clock_findings` is the table of wrong clocks, which a recount goes by. `clocks_capped` says that more wrong clocks
+    or far copies were found than can be kept. `taken_over` messages count here, though what may be a copy lies before
+    the range. `doubts` counts the input that has two readings.
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
@@ -71,6 +73,8 @@ class Coverage(msgspec.Struct):
     clocks_capped: bool = False
     taken_over: int = 0
     delivery: list[RelayDelivery] = []
+    doubts: Doubts = Doubts()
+    unmeasured: list[str] = []
 
     @property
     def clocks(self) -> Clocks:

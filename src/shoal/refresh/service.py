@@ -9,7 +9,6 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.churn import Churn
 from shoal.refresh.lead.attempts import Attempts
 from shoal.refresh.lead.failures import LeadErrors
-from shoal.refresh.lead.far_clocks import ClockWatch
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
@@ -17,8 +16,9 @@ from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
+from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard
-from shoal.refresh.work.precedence import Precedence
+from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.releases import Releases
@@ -39,7 +39,8 @@ class Results:
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
         remains = Remains(calendar, network, seals, archive)
-        self.review = Review(calendar, network, objects, seals, liveness, archive, remains)
+        self.twins = TwinSearch(name, calendar, network, objects, seals, keeper.sealer)
+        self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
@@ -57,8 +58,8 @@ class Results:
             lambda: keeper.is_shedding,
         )
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
-        self.queries = Queries(calendar, liveness, archive, self._overload, run_job)
-        self.handlers: Handlers = self.lead.handlers | errors.handlers | ClockWatch(calendar, objects, seals).handlers
+        self.queries = Queries(calendar, liveness, archive, self.twins, self._overload, run_job)
+        self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
@@ -80,6 +81,7 @@ class Refresher(Results):
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, self.watermarks.around(attempts.run))
         self.pool = Pool(forker, planner.own_cores)
+        self.twins.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )

@@ -1,12 +1,13 @@
 """What is stored of results: the ledger's head, a pointer for each version, and the object that it points to."""
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Clocks, WrongClock
+from shoal.identity.clocks import Clocks, blaming, is_named
+from shoal.identity.twins import Links
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -30,31 +31,12 @@ class Failure(msgspec.Struct, frozen=True):
     retry_at: int
 
 
-class FarClock(msgspec.Struct, frozen=True, order=True):
-    """A relay that was `error` seconds ahead, which is a horizon or more either way, from `first` to `last` by it.
-
-    If only altered texts have shown that, `altered` counts them.
-    """
+class FarClock(NamedTuple):
+    """A relay that was `error` seconds ahead, which is a horizon or more either way, until `seen_at` by any clock."""
 
     relay: str
     error: int
-    first: int
-    last: int
-    altered: int = 0
-
-    @property
-    def is_repeated(self) -> bool:
-        """One odd message can look like a far clock."""
-        return self.first < self.last
-
-    @property
-    def seen_at(self) -> int:
-        """When it was last wrong, by its own clock or the others', whichever is later."""
-        return max(self.last, self.last - self.error)
-
-    def touches(self, start: int, end: int, margin_s: int) -> bool:
-        """Its times are known only from a sample, so it may have been wrong for a little longer."""
-        return self.first - margin_s < end and start < self.last + margin_s
+    seen_at: int
 
 
 class Head(msgspec.Struct, frozen=True, kw_only=True):
@@ -73,8 +55,11 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
 
     `skipped` has the first and last of each run of numbers that a restore has passed over, from format level 4 on.
 
-    `clocks` are the findings on wrong clocks that every range and query goes by. Releases up to 0.3.0 keep none, so
-    unless the head `has_voted`, the retained ranges are made again to find them.
+    `clocks` is the table of wrong clocks that every range and query goes by. Releases up to 0.3.0 keep none, so unless
+    the head `has_clocks`, the retained ranges are made again to measure them. `remeasured` names a range each time
+    that it has changed the table since the last review.
+
+    `links` say where the copies are that lie over a horizon apart. From `unsearched` on, some lane has yet to look.
     """
 
     format: Literal[1] = 1
@@ -95,10 +80,12 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     overflow: tuple[int, int] | None = None
     held_since: int | None = None
     rechecked: int = 0
-    far_clocks: tuple[FarClock, ...] = ()
     skipped: tuple[tuple[int, int], ...] = ()
     clocks: Clocks = ()
-    has_voted: bool = False
+    has_clocks: bool = msgspec.field(default=False, name="has_voted")
+    remeasured: tuple[int, ...] = ()
+    links: Links = ()
+    unsearched: int | None = None
 
     def number_after(self, version: int) -> int:
         return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1
@@ -116,11 +103,13 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         oldest = self.oldest if self.version else last + 1
         return replace(self, oldest=oldest, skipped=(*earlier, (self.version + 1, last)))
 
-    @property
-    def outvoted_far(self) -> list[FarClock]:
-        """One odd message can make a far clock, so only those that a range's vote has borne out."""
-        errors = ((far, WrongClock(far.relay, far.error, far.error)) for far in self.far_clocks)
-        return [far for far, error in errors if any(map(error.is_near, self.clocks))]
+    def far_clocks(self, horizon_s: int) -> list[FarClock]:
+        """Each such relay's latest error, if that was seen in the last two horizons."""
+        named = (each for each in blaming(self.clocks) if is_named(each.relay))
+        errors = ((each, each.least if each.most < 0 else each.most) for each in named)
+        far = (FarClock(each.relay, error, max(each.until, each.until - error)) for each, error in errors)
+        recent = (each for each in far if abs(each.error) >= horizon_s and each.seen_at >= self.done - 2 * horizon_s)
+        return sorted({each.relay: each for each in sorted(recent, key=lambda each: each.seen_at)}.values())
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)

@@ -6,9 +6,10 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from shoal.identity.clocks import adopted, gained, in_effect_gained, of_each_relay
+from shoal.identity.clock_table import changes, may_change, merged
+from shoal.identity.clocks import Clocks
 from shoal.ledger.interface import Ledger
-from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.entries import MOST_MISSING, MOST_QUEUED, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
@@ -68,41 +69,35 @@ class Publisher:
             latest=version if end >= head.done else head.latest,
             done=max(head.done, end),
         )
-        if not result.failure:
-            after = await self.with_findings(after, result)
-        after = replace(after, has_voted=head.has_voted or not head.version)
+        after = replace(after, has_clocks=head.has_clocks or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         head = await self._archive.advance(head, after, also)
         spawn(or_none(self._archive.memory(head)))  # it joins a group of this version to a verdict given meanwhile
         return head
 
-    async def with_findings(self, head: Head, result: Result) -> Head:
-        """Also queues the ranges that they touch. Refreshes that overtook a reissue may have found more."""
-        head = head.with_stale(await self._unsettled_by(result, head))
-        return replace(head, clocks=adopted(result.coverage.clock_findings, head.clocks)[0])
+    async def with_clocks(self, head: Head, result: Result, given: Clocks) -> Head:
+        """With what the result made of the table that it was `given`, which later refreshes may have changed too.
 
-    async def _unsettled_by(self, result: Result, head: Head) -> list[int]:
-        """The other published ranges that may now disagree with this one on a message, newest first."""
-        page, coverage = self._calendar.page, result.coverage
-        gains = in_effect_gained(head.clocks, coverage.clock_findings)
-        # A range that came before this one's messages did may have counted their slow or cut copies.
-        looks_back = coverage.taken_over or any(min(errors) < 0 for errors in coverage.wrong_clocks.values())
-        if not (gains or looks_back):
-            return []
-        known, news = of_each_relay(head.clocks), gained(head.clocks, coverage.clock_findings)
-        firsts = [
-            new for new in news if not any(new.is_near(e) and e.since <= new.since for e in known.get(new.relay, ()))
-        ]
+        It also queues the other published ranges that may now disagree with this one on a message, newest first.
+        """
+        page, end = self._calendar.page, result.end
+        clocks = merged(given, result.coverage.clock_findings, head.clocks, end)
+        changed, unsettled = changes(head.clocks, clocks), list[int]()
 
-        def is_unsettled(end: int) -> bool:
-            is_before = bool(looks_back) and result.since < end < result.end
-            is_after_first = any(each.since < end for each in firsts)  # a far clock's aliases may have applied there
-            return (
-                is_before or is_after_first or any(each.may_change(page.settings.start_of(end), end) for each in gains)
-            )
+        def is_unsettled(other: int) -> bool:
+            """A range that came before this one's messages did may have counted their copies, but read none of them."""
+            is_before = bool(result.coverage.taken_over) and result.since < other < end
+            if end > head.done:
+                return is_before or any(each.since < other for each in changed)
+            return is_before or any(may_change(each, other + page.settings.at(other).horizon_s) for each in changed)
 
-        ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
-        return [end for end in reversed(ends) if end != result.end and page.retains(end) and is_unsettled(end)]
+        if changed or result.coverage.taken_over:
+            ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
+            unsettled = [
+                other for other in reversed(ends) if other != end and page.retains(other) and is_unsettled(other)
+            ]
+        remeasured = (*head.remeasured, *[end] * bool(changed))[-MOST_QUEUED:]
+        return replace(head.with_stale(unsettled), clocks=clocks, remeasured=remeasured)
 
     async def _passed_on(self, head: Head, result: Result, memory: Memory) -> Memory:
         """Gives the result its ids. A ruled group that the new memory drops has its last members put in the ledger."""
@@ -123,7 +118,7 @@ class Publisher:
 
     def _places(self, lane: int) -> list[list[str]]:
         """The lane's crew, then the nodes one step along the ring, then this node with its neighbours on each side."""
-        layout, away = self._calendar.placement(), self._calendar.page.away
+        layout, away = self._calendar.placement(), self._calendar.page.unusable
         crew = layout.crews[lane]
 
         def staying_from(name: str) -> list[str]:

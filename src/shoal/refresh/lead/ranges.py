@@ -6,13 +6,13 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from shoal.identity.clocks import in_effect_gained
+from shoal.identity.clock_table import changes
+from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
-from shoal.refresh.lead.far_clocks import are_capped, suspects
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
@@ -25,6 +25,8 @@ from shoal.windows.liveness import Liveness
 
 RunJob = Callable[[Job], Awaitable[Result | None]]
 Meanwhile = Callable[[Head, asyncio.Future[Result | None]], Awaitable[Head]]
+
+MOST_MEASURES = 4  # that change the table, by one range between two reviews
 
 log = logging.getLogger(__name__)
 
@@ -50,8 +52,10 @@ class Ranges:
         try:
             async with self._errors.judged(end):
                 remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
-                result, *_ = await together([self._examine(self._job(head, end, end, "refresh")), remembering])
+                job = self._job(head, end, end, "refresh", head.done)
+                result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
+                after = await self._publisher.with_clocks(after, result, job.clocks)
                 head = await self._publisher.publish(head, result, remembering.result(), after)
             log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
             return head
@@ -64,14 +68,21 @@ class Ranges:
         Records that came after the analysis began are then found by the next review, which queues the range again.
         """
         last = await self._review.newest(end)
-        job = self._job(head, end, head.done, "reissue", unless=last.signature if last else None)
+        job = self._job(
+            head,
+            end,
+            head.done,
+            "reissue",
+            await self._measures_from(head, end),
+            unless=last.signature if last else None,
+        )
         examining = asyncio.ensure_future(self._examine(job))
         try:
             head = await meanwhile(head, examining) if meanwhile else head
             async with self._errors.judged(end):
                 result = await examining
                 after = head.with_deferred(end) if self._is_outdated(job, head) else head
-                return await self._publish_if_better(head, after, end, last, result)
+                return await self._publish_if_better(head, after, job, last, result)
         except CannotAnalyse as error:
             return await self._fail(head, head, end, last, error)
         finally:
@@ -79,40 +90,63 @@ class Ranges:
 
     def _is_outdated(self, job: Job, head: Head) -> bool:
         """Whether the refreshes that overtook a reissue have read more copies, or found more of clocks."""
-        start, end, settings = job.question.start, job.question.end, self._calendar.settings
+        end, settings = job.question.end, self._calendar.settings
         is_near = look_ahead(end, job.read_through, settings) < look_ahead(end, head.done, settings)
-        return is_near or any(each.may_change(start, end) for each in in_effect_gained(job.clocks, head.clocks))
+        return is_near or any(
+            each.since < look_ahead(end, job.read_through, settings) for each in changes(job.clocks, head.clocks)
+        )
 
-    def _job(self, head: Head, end: int, read_through: int, kind: JobKind, unless: str | None = None) -> Job:
+    async def _measures_from(self, head: Head, end: int) -> int | None:
+        """Where ranges overlap, each time is measured by just one, or they might undo each other's work for ever.
+
+        Names are resolved by the table before clocks are measured, so they still could, and there is a limit too.
+        """
+        if head.remeasured.count(end) >= MOST_MEASURES:
+            return None
+        start, every_s = self._calendar.settings.start_of(end), self._calendar.settings.at(end).every_s
+        return max(await self._archive.newest_versions(start, end - 1) if end - start > every_s else (), default=start)
+
+    def _job(
+        self,
+        head: Head,
+        end: int,
+        read_through: int,
+        kind: JobKind,
+        measures_from: int | None,
+        unless: str | None = None,
+    ) -> Job:
         start = self._calendar.settings.start_of(end)
-        elsewhere = look_elsewhere(start, end, read_through, head.far_clocks, self._calendar.page)
+        elsewhere = look_elsewhere(start, end, read_through, head.links, head.clocks, self._calendar.page)
         job = Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
-        return replace(job, suspects=suspects(head.far_clocks))
+        return replace(job, measures_from=measures_from)
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
         if result := await self._run_job(job):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
-            result.coverage.clocks_capped |= are_capped(self._archive.head.far_clocks)
+            result.coverage.clocks_capped |= are_capped(self._archive.head.links, result.start, result.end)
         return result
 
     async def _publish_if_better(
-        self, head: Head, after: Head, end: int, last: Pointer | None, result: Result | None
+        self, head: Head, after: Head, job: Job, last: Pointer | None, result: Result | None
     ) -> Head:
         """Only if the range has changed, and the result counts every window that the last one did."""
-        settings = self._calendar.settings
+        settings, end = self._calendar.settings, job.question.end
         opened = list(self._calendar.page.opened_in(settings.slot(settings.start_of(end)), settings.slot(end)))
         is_empty = result and not (last or opened or result.messages or result.coverage.unread)
-        is_empty = is_empty and result and result.coverage.clock_findings == head.clocks  # a version stores new ones
+        is_empty = is_empty and result and result.coverage.clock_findings == job.clocks  # a version shows a new table
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, after, end, is_sound=bool(result is None and last and not last.failure))
         if last and result.signature == last.signature:
-            return await self._pass_over(head, await self._publisher.with_findings(after, result), end, is_sound=True)
+            return await self._pass_over(
+                head, await self._publisher.with_clocks(after, result, job.clocks), end, is_sound=True
+            )
         if last and (missing := set(result.coverage.unread_windows(settings))):
             missing.difference_update(await self._archive.missing(last))
             if any(window.slot < settings.slot(last.read_through) for window in missing):
                 return await self._pass_over(head, after.with_deferred(end), end)
+        after = await self._publisher.with_clocks(after, result, job.clocks)
         head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head

@@ -7,13 +7,13 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, FarClock, Head, Pointer
+from shoal.identity.twins import joined
+from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
-from shoal.refresh.lead.far_clocks import combined, shown_by
 from shoal.refresh.lead.remains import Remains
-from shoal.refresh.work.reading import look_back, true_slots
-from shoal.runtime.network import Messenger
+from shoal.refresh.twin_search import TwinSearch
+from shoal.refresh.work.reading import look_back
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -29,14 +29,14 @@ class Review:
     def __init__(
         self,
         calendar: Calendar,
-        network: Messenger,
+        twins: TwinSearch,
         objects: Objects,
         seals: Seals,
         liveness: Liveness,
         archive: Archive,
         remains: Remains,
     ) -> None:
-        self._calendar, self._network, self._objects = calendar, network, objects
+        self._calendar, self._twins, self._objects = calendar, twins, objects
         self._seals, self._liveness = seals, liveness
         self._archive, self._remains = archive, remains
 
@@ -57,11 +57,7 @@ class Review:
         seals = await self._seals.of_windows(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
-        far_clocks = await shown_by(seals, page, self._calendar.placement(), self._network)
-        horizon_s = settings.longest_horizon_s
-        still_wrong = (each for each in head.far_clocks if settings.slot(each.last + horizon_s) >= page.floor)
-        relays = {each.relay for each in far_clocks}
-        borne_out = [each for each in head.far_clocks if each.relay in relays and not each.is_repeated]
+        head, linked = await self._with_links(head, page, seals)
         head = replace(
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
@@ -69,13 +65,11 @@ class Review:
             gapped=tuple(end for end in head.gapped if page.retains(end)),
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
-            far_clocks=combined([*still_wrong, *far_clocks]),
+            remeasured=(),
             clocks=tuple(each for each in head.clocks if settings.slot(each.until) >= page.alias_floor),
         )
-        # Only the ranges that hold a far clock's copies can outvote it, and the others need that for its aliases.
-        touched = await self._mistimed_by([*far_clocks, *borne_out], seals, head, settings)
-        touched += await self._touched_by(seals, head, page)
-        if not head.has_voted:
+        touched = [*await self._touched_by(seals, head, page), *linked]
+        if not head.has_clocks:
             touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
@@ -87,7 +81,7 @@ class Review:
             stale=tuple(queue[:MOST_QUEUED]),
             overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
             deferred=(),
-            has_voted=True,
+            has_clocks=True,
             held_since=held_since if is_holding else None,
         )
         if (floor := retention.waited_for(head, page)) and (reason := await self._remains.reason_to_wait(head, floor)):
@@ -141,24 +135,28 @@ class Review:
         lasting = [end for end in published if settings.slot(end - 2 * settings.at(end).horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
 
-    async def _mistimed_by(self, shown: list[FarClock], seals: list[Seal], head: Head, settings: Settings) -> list[int]:
-        """The published ranges that may have counted a far clock's copies, newest first.
+    async def _with_links(self, head: Head, page: Page, seals: list[Seal]) -> tuple[Head, list[int]]:
+        """Also the published ranges that have far copies in these windows, or newly anywhere.
 
-        The seals have `shown` that clock, or may hold the right copies, whether or not any of those was sampled.
+        The oldest is first, since only the range that holds a slow clock's copies can measure it.
         """
-        if not (clocks := [*shown, *head.far_clocks]):
-            return []
-        runs = {run for seal in seals if seal.records for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))}
-        news = {slot for run in runs for slot in run}
+        settings, seals = page.settings, [seal for seal in seals if seal.records]
+        slots = {seal.slot for seal in seals}
+        if head.unsearched is not None:
+            slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
+        found = await self._twins.links(sorted(slots))
+        new = [each for each in found.links if not any(link.covers(each) for link in head.links)]
+        retained = (each for each in head.links if settings.slot(each.until) > page.floor)
+        links = joined([*retained, *new], settings.window_s)
+        head = replace(head, links=links, unsearched=None if found.is_whole else min(slots) * settings.window_s)
 
-        def is_mistimed(start: int, end: int) -> bool:
-            touching = [each for each in clocks if each.touches(start, end, end - start)]
-            sought = (true_slots(start, end, each.error, settings) for each in touching)
-            return any(each in shown for each in touching) or not all(map(news.isdisjoint, sought))
-
-        earliest = min(each.first for each in clocks) - settings.longest_horizon_s
-        ends = await self._archive.newest_versions(earliest, head.done)
-        return [end for end in reversed(ends) if is_mistimed(settings.start_of(end), end)]
+        runs = {run for seal in seals for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))} if links else ()
+        news = [(run.start * settings.window_s, run.stop * settings.window_s) for run in runs]
+        spans = {span for each in new for span in ((each.since, each.until), *each.across(each.since, each.until))}
+        spans.update(span for link in links for each in news for span in link.across(*each))
+        ends = await self._archive.newest_versions(min(spans)[0], head.done) if spans else {}
+        starts = {end: settings.start_of(end) for end in ends}
+        return head, [end for end, start in starts.items() if any(a < end and start < b for a, b in spans)]
 
     async def newest(self, end: int) -> Pointer | None:
         version = (await self._archive.newest_versions(end, end)).get(end)

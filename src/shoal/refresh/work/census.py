@@ -8,9 +8,12 @@ import xxhash
 
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
+from shoal.identity.clock_table import is_capped
 from shoal.identity.clocks import errors_in
+from shoal.identity.doubts import Doubts
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted
+from shoal.records.marks import mark_for
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
@@ -30,6 +33,7 @@ class Census(msgspec.Struct, array_like=True):
     relays: Relays
     capped: loud.Capped
     taken_over: int
+    doubts: Doubts
 
     @classmethod
     def of(
@@ -43,16 +47,17 @@ class Census(msgspec.Struct, array_like=True):
         said_in, wanted = np.sort(people.table.room if rooms else people.table.room[:0]), stable_hashes(rooms)
         in_rooms = (np.searchsorted(said_in, wanted, "right") - np.searchsorted(said_in, wanted)).tolist()
         counts = people.messages, people.users, people.counted_earlier, people.fingerprint
-        return cls(
-            *counts, in_rooms, list(windows), list(alias_gaps), relays, loud.capped_in(people.table), people.taken_over
-        )
+        read = list(windows), list(alias_gaps), relays
+        return cls(*counts, in_rooms, *read, loud.capped_in(people.table), people.taken_over, people.doubts)
 
     def collected(self, team: Team) -> "Census | None":
         """The whole team's, on the root."""
         whole = team.collect(_encode(self), lambda parts: _encode(_merged(list(map(_decode, parts)))))
         return None if whole is None else _decode(whole)
 
-    def coverage(self, starts: Sequence[int], question: Question, nearby: Nearby, clocks_capped: bool) -> Coverage:
+    def coverage(self, starts: Sequence[int], question: Question, nearby: Nearby, people: Counted) -> Coverage:
+        """Any seat's `people` have what the team knows of clocks."""
+        heard, compared = {relay: mark_for(relay) for relay in self.relays.slots}, set(people.word.compared.tolist())
         return Coverage(
             sorted(self.windows, key=lambda window: (window.start, window.lane)),
             self.relays.covered(starts),
@@ -60,11 +65,13 @@ class Census(msgspec.Struct, array_like=True):
             nearby.since,
             self.counted_earlier,
             relays_capped=self.relays.capped,
-            wrong_clocks=errors_in(nearby.clocks, question.start, question.end),
+            wrong_clocks=errors_in(people.clocks, question.start, question.end, compared.union(heard.values())),
             copies_elsewhere=nearby.elsewhere,
-            clock_findings=nearby.clocks,
-            clocks_capped=clocks_capped,
+            clock_findings=people.clocks,
+            clocks_capped=is_capped(people.clocks, question.start, question.end),
             taken_over=self.taken_over,
+            doubts=self.doubts,
+            unmeasured=sorted(relay for relay, mark in heard.items() if mark not in compared),
         )
 
     def signature(self, coverage: Coverage) -> str:
@@ -87,4 +94,5 @@ def _merged(parts: list[Census]) -> Census:
         Relays.merged([part.relays for part in parts]),
         loud.merged([part.capped for part in parts]),
         sum(part.taken_over for part in parts),
+        Doubts.summed([part.doubts for part in parts]),
     )

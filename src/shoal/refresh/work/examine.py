@@ -10,18 +10,16 @@ import xxhash
 from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.long_range import detect_in_range
-from shoal.identity import vote
-from shoal.identity.clocks import Clocks, adopted
+from shoal.identity.measuring import Evidence, Measuring
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Heard, Stamp, fold
-from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
 from shoal.refresh.work.census import Census
-from shoal.refresh.work.hearing import hear
+from shoal.refresh.work.hearing import Hearing
 from shoal.windows.settings import Settings
 
 
@@ -29,7 +27,8 @@ from shoal.windows.settings import Settings
 class Holdings:
     """What a seat read from its lanes, and which windows that was.
 
-    If it `votes`, the result adds to the findings on clocks in `nearby`. One message bears out any of `suspects`.
+    The clocks are measured from `measures_from` to the range's end, and the result lists the table of `nearby` with
+    that added. None leaves the table as it is.
     """
 
     tables: Sequence[Table]
@@ -39,8 +38,12 @@ class Holdings:
     nearby: Nearby
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
-    votes: bool = True
-    suspects: Clocks = ()
+    measures_from: int | None = 0
+
+
+def measuring(question: Question, since: int | None, settings: Settings) -> Measuring:
+    start, end = max(question.start, since or 0), question.end
+    return Measuring(start, end, settings.window_s, settings.at(end).horizon_s, adopts=since is not None)
 
 
 def examine(
@@ -51,26 +54,16 @@ def examine(
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
     """
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
-    nearby = holdings.nearby._replace(stamps=holdings.stamps)
-    with team.phase("coverage", "counts"):
-        stamps, parts = (
-            nearby.all_stamps() if holdings.votes else [],
-            [*map(Stubs.of_table, holdings.tables), *nearby.stubs],
-        )
-        hearing = hear(holdings.heard, vote.ballots(parts, stamps, nearby.spans), starts, team)
-        margin_s, known = settings.at(question.end).horizon_s, (*nearby.clocks, *holdings.suspects)
-        found = vote.outvoted(hearing.ballots, stamps, nearby.spans, margin_s, team, known)
-        clocks, clocks_capped = adopted(nearby.clocks, found)
-    if clocks != nearby.clocks:
-        nearby, unless = nearby._replace(clocks=clocks), None  # only a result can take them to the lead
-    people = counted(holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby)
+    nearby, hearing = holdings.nearby._replace(stamps=holdings.stamps), Hearing(holdings.heard, starts, team)
+    evidence = Evidence(measuring(question, holdings.measures_from, settings), (each.relay for each in holdings.heard))
+    people = counted(
+        holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby, evidence, hearing.agree
+    )
     with team.phase("coverage", "counts"):
         own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
-        if unless is not None:
+        if unless is not None and people.clocks == nearby.clocks:  # only a result can take a new table to the lead
             census = own.collected(team)
-            if team.broadcast(
-                census and census.signature(census.coverage(starts, question, nearby, clocks_capped)) == unless
-            ):
+            if team.broadcast(census and census.signature(census.coverage(starts, question, nearby, people)) == unless):
                 return None
     members = set[str]()
     findings = detect_in_range(people.table, question, team, members)
@@ -85,7 +78,7 @@ def examine(
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
     reported = {name for group in findings.groups for name in group.members}
     named = sorted(each for some, _ in endings for each in some if each[0] in reported)
-    coverage = census.coverage(starts, question, nearby, clocks_capped)
+    coverage = census.coverage(starts, question, nearby, people)
     return Result(
         version=None,
         release=__version__,

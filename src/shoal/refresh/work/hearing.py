@@ -1,17 +1,18 @@
-"""What the team knows of the relays: which were heard in each slot, and whose clocks are wrong."""
+"""Which relays the team has heard in each slot."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any, TypeVar
 
 import msgspec
 
 from shoal.collectives.team import Team
-from shoal.identity import vote
 from shoal.identity.relays import listable
 from shoal.records.record import Heard, stable_hashes
 from shoal.refresh.result import CoveredRelays
+
+T = TypeVar("T")
 
 
 class Relays(msgspec.Struct, array_like=True):
@@ -38,29 +39,31 @@ class Relays(msgspec.Struct, array_like=True):
         ]
 
 
-class RelayReport(NamedTuple):
-    """Each relay is in one seat's `relays`, with all its slots. The `ballots` on clocks are the team's."""
+class Hearing:
+    """Each seat passes what its own lanes hold, and `starts` are the range's slots.
 
-    relays: Relays
-    ballots: bytes
+    Once the seats `agree` on something, each relay is in one seat's `relays`, with all its slots.
+    """
 
+    def __init__(self, heard: Iterable[Heard], starts: Sequence[int], team: Team) -> None:
+        self._own, self._size, self._team = defaultdict[str, int](int), -(-len(starts) // 8), team
+        bits = {float(start): 1 << place for place, start in enumerate(starts)}
+        for each in heard:
+            if each.ts in bits:
+                self._own[each.relay] |= bits[each.ts]
+        self.relays = Relays({})
 
-def hear(heard: Iterable[Heard], ballots: list[vote.Ballot], starts: Sequence[int], team: Team) -> RelayReport:
-    """Each seat passes what its own lanes hold, and `starts` are the range's slots. A collective operation."""
-    own = defaultdict[str, int](int)
-    bits = {float(start): 1 << place for place, start in enumerate(starts)}
-    for each in heard:
-        if each.ts in bits:
-            own[each.relay] |= bits[each.ts]
-    size, homes = -(-len(starts) // 8), defaultdict[int, list[Any]](list)
-    for relay, seat in zip(own, team.seats_of(stable_hashes(own)).tolist(), strict=True):
-        homes[seat] += relay, own[relay].to_bytes(size, "little")
-    arrived, everyones = team.exchange_and_agree(homes, vote.packed(ballots), vote.joined)
-    whole = defaultdict[str, int](int)
-    for relay, slots in zip(arrived[::2], arrived[1::2], strict=True):
-        whole[relay] |= _bits(slots)
-    relays = Relays({relay: slots.to_bytes(size, "little") for relay, slots in whole.items()})
-    return RelayReport(Relays.merged([relays]), everyones)
+    def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
+        """As `Team.agree`, and in the same hops."""
+        team, homes = self._team, defaultdict[int, list[Any]](list)
+        for relay, seat in zip(self._own, team.seats_of(stable_hashes(self._own)).tolist(), strict=True):
+            homes[seat] += relay, self._own[relay].to_bytes(self._size, "little")
+        arrived, everyones = team.exchange_and_agree(homes, part, merge)
+        whole = defaultdict[str, int](int)
+        for relay, slots in zip(arrived[::2], arrived[1::2], strict=True):
+            whole[relay] |= _bits(slots)
+        self.relays = Relays.merged([Relays({r: bits.to_bytes(self._size, "little") for r, bits in whole.items()})])
+        return everyones
 
 
 def _bits(slots: bytes) -> int:

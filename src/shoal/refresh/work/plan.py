@@ -25,7 +25,7 @@ JobKind = Literal["refresh", "reissue", "query"]
 class Job(msgspec.Struct, frozen=True):
     """`unless` is the signature of a result that need not be made again. The next five are as in `Scope`.
 
-    `suspects` are the far clocks that the lead has seen twice, and that only a range's vote can make findings of.
+    It measures the clocks from `measures_from` on, if that is not None.
     """
 
     question: Question
@@ -36,8 +36,8 @@ class Job(msgspec.Struct, frozen=True):
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
     clocks: Clocks = ()
-    voted_to: int = FOREVER
-    suspects: Clocks = ()
+    measured_to: int = FOREVER
+    measures_from: int | None = 0
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -47,7 +47,7 @@ class Job(msgspec.Struct, frozen=True):
     def scope(self) -> Scope:
         start, end = self.question.start, self.question.end
         since = start if self.since is None else self.since
-        return Scope(start, end, self.read_through, since, self.open, self.elsewhere, self.clocks, self.voted_to)
+        return Scope(start, end, self.read_through, since, self.open, self.elsewhere, self.clocks, self.measured_to)
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-import math
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Set
 from dataclasses import dataclass, field
 from itertools import filterfalse, groupby
 from typing import Generic, TypeVar
@@ -11,10 +10,10 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans
+from shoal.identity.clocks import FOREVER, Clocks, Spans
+from shoal.identity.twins import Links, far_spans
 from shoal.native import blobs
 from shoal.records.record import Alias
-from shoal.refresh.archive.entries import FarClock
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, together
@@ -38,14 +37,13 @@ RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 MOST_AT_ONCE = 16
 LISTED_FOR_S = 3_600
-FAR_SLACK_S = math.ceil(4 * AGREE_S)
 
 
 class Scope(msgspec.Struct, frozen=True):
     """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
 
     A query also takes the late records of the `open` slots. Copies are also sought `elsewhere`: see `look_elsewhere`.
-    `clocks` are the stored findings on wrong ones, which may lack what the windows from `voted_to` on show.
+    `clocks` are the stored table of wrong ones, which may lack what the windows from `measured_to` on show.
     """
 
     start: int
@@ -55,7 +53,7 @@ class Scope(msgspec.Struct, frozen=True):
     open: OpenSlots = OpenSlots()
     elsewhere: Spans = ()
     clocks: Clocks = ()
-    voted_to: int = FOREVER
+    measured_to: int = FOREVER
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""
@@ -83,31 +81,16 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     return max(end, min(end + settings.at(end).horizon_s, read_through))
 
 
-def true_slots(start: int, end: int, error: int, settings: Settings) -> range:
-    """Where the right copies are of what a clock with this error has put in a range."""
-    return settings.slots(start - error - FAR_SLACK_S, end - error + FAR_SLACK_S)
-
-
 def look_elsewhere(
-    start: int, end: int, read_through: int, clocks: Sequence[FarClock], page: Page, open_slots: Collection[int] = ()
+    start: int, end: int, read_through: int, links: Links, clocks: Clocks, page: Page, open_slots: Collection[int] = ()
 ) -> Spans:
-    """Where the true copies are of what these far clocks put in a range: whole slots, which it would not read in full.
-
-    An alias that a slow one put anywhere earlier applies too. Aliases are read up to the last of these slots,
-    which therefore reaches its true copy.
-    """
+    """Where a range's far copies are: whole slots, which it would not otherwise read in full."""
     settings = page.settings
-    errors = [each.error for each in clocks if each.touches(start, end, settings.at(end).horizon_s)]
-    errors = [one for at, one in enumerate(errors) if all(abs(one - other) > AGREE_S for other in errors[:at])]
-    spans, since = (true_slots(start, end, error, settings) for error in errors), look_back(start, end, settings)
+    since, until = look_back(start, end, settings), look_ahead(end, read_through, settings)
     readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
-    until = look_ahead(end, read_through, settings)
     usual = range(-(-since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
+    spans = (settings.slots(*span) for span in far_spans(start, end, links, clocks, settings.at(end).horizon_s))
     found = {slot for span in spans for slot in span if slot in readable or slot in open_slots}
-    horizon_s = settings.at(end).horizon_s
-    true_ends = (min(end, each.last + horizon_s) - each.error for each in clocks if each.first - horizon_s < end)
-    if (last := settings.slot(max(true_ends, default=0) + FAR_SLACK_S)) >= usual.stop:
-        found.add(max([min(last, readable.stop - 1), *(slot for slot in open_slots if slot <= last)]))
     slots = sorted(found.difference(usual))
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
@@ -124,7 +107,7 @@ class Reading(Generic[T, E]):
 
     `nearby` has what `load_nearby` made of each other source that may hold copies from before or after it. `late` has
     the records of either kind that wait in open windows. `drafts` are the seals that are still to be confirmed.
-    It `needs_vote` if any of those records may show a wrong clock that the stored findings lack.
+    It `is_unmeasured` if any of those records may show a wrong clock that the stored table lacks.
     """
 
     parts: list[T] = field(default_factory=list)
@@ -134,7 +117,7 @@ class Reading(Generic[T, E]):
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
     drafts: list[Seal] = field(default_factory=list)
-    needs_vote: bool = False
+    is_unmeasured: bool = False
 
 
 def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
@@ -232,7 +215,7 @@ class Reader:
                     if not source.is_late:
                         await take(source)
                 late_sources.extend(its_late)
-                reading.needs_vote |= bool(sources) and slot * settings.window_s >= scope.voted_to
+                reading.is_unmeasured |= bool(sources) and slot * settings.window_s >= scope.measured_to
                 reading.aliases += aliases
                 reading.drafts += [seal] * is_draft
                 return seal
@@ -251,7 +234,7 @@ class Reader:
                 reading.windows.append(self._covered(window, None))
             elif any(late):
                 reading.late.append(late)
-                reading.needs_vote = True
+                reading.is_unmeasured = True
                 reading.aliases += late.aliases
                 records = blobs.count([late.blob]) + len(late.aliases)
                 reading.windows.append(replace(self._covered(window, None), state="open", records=records))

@@ -27,9 +27,9 @@ def sit(
     team.seconds["seal and read"] = reading_s
     own = team.hand_over(readings)
     scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
-    # What a query finds is stored nowhere, so it votes only until the lead has, and then agrees with the versions.
+    # What a query finds is stored nowhere, so it measures only until the lead has, and then agrees with the versions.
     with team.phase("coverage", "counts"):
-        votes = job.kind != "query" or settings.single_use or team.agree(any(r.needs_vote for r in readings), any)
+        measures = job.kind != "query" or settings.single_use or team.agree(any(r.is_unmeasured for r in readings), any)
     holdings = Holdings(
         tables=[erased.from_table(part.table) for part in own.parts],
         aliases=own.aliases,
@@ -38,8 +38,7 @@ def sit(
         nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
-        votes=votes,
-        suspects=job.suspects,
+        measures_from=job.measures_from if measures else None,
     )
     result = examine(holdings, job.question, settings, team, job.unless)
     if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed

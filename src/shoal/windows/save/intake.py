@@ -11,7 +11,7 @@ import numpy as np
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.marks import MARKED_LEVEL
+from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.parse import Parsed
 from shoal.records.receipt import Receipt, RejectedLine
 from shoal.records.record import Heard, encode
@@ -98,7 +98,7 @@ class Intake:
         settings = self._calendar.settings
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
-        level = MARKED_LEVEL
+        level = self._calendar.page.level
         hands, sighted = parsed.deal(lanes, slots, level=level)
 
         def count_lines() -> dict[str | None, int]:
@@ -107,7 +107,7 @@ class Intake:
         heard, notes = self._heard.news(sighted, count_lines), defaultdict[tuple[int, int], list[bytes]](list)
         for lane, slot, relay in heard:
             notes[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
-        for row, stamp in self._sampler.stamps(parsed):
+        for row, stamp in self._sampler.stamps(parsed) if level < SIGHTED_LEVEL else ():
             if self._heard.is_recorded(slots.item(row), stamp.relay):
                 notes[lanes.item(row), slots.item(row)].append(encode(stamp))
         for row, note in notes_on(parsed):

@@ -1,6 +1,4 @@
-"""Wrong clocks that the vote misses. The README lists both."""
-
-import pytest
+"""Wrong clocks that no range shows at first sight."""
 
 import shoal
 from tests.identity.test_far_clocks import NOON
@@ -9,7 +7,6 @@ from tests.support.scripted import START, sighting
 from tests.support.shift import read
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The vote comes before names are resolved.")
 def test_a_relay_that_knows_everybody_by_another_name_is_outvoted():
     lines = [{"user": "guest", "same_as": "ann", "ts": START}]
     for n in range(20):
@@ -19,7 +16,6 @@ def test_a_relay_that_knows_everybody_by_another_name_is_outvoted():
     assert shoal.analyze(lines).coverage.wrong_clocks == {"bridge": [-30]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its finding has lapsed, and its copies lie elsewhere.")
 def test_a_query_allows_for_a_far_clock_that_returns_from_a_silence():
     def sighted(start):
         talk = [sighting(f"m{start}-{n}", start + 10 + n) for n in range(20)]

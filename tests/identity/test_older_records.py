@@ -1,23 +1,21 @@
-"""In heavy traffic most copies have no stamp, and only their marks say which relay sent them."""
+"""Messages of format level 4. In heavy traffic most have no stamp, and only one mark says which relay sent them."""
 
-from types import SimpleNamespace
+import random
 
 import numpy as np
 import pytest
 
-from shoal.casework.excerpts import Excerpt, Excerpts
 from shoal.collectives.team import Team
 from shoal.identity.clocks import WrongClock
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
-from shoal.records.marks import mark_for, mark_in, unmarked
+from shoal.records.marks import mark_for, unmarked
 from shoal.records.parse import parse
-from shoal.records.reported import packed_relays, plain
 from shoal.records.seconds import first_in_each_second
+from shoal.records.sightings import Sightings
 from shoal.records.table import Table
-from shoal.windows.settings import Settings
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
 from tests.support.cluster import json_lines, rig
@@ -73,29 +71,13 @@ def test_a_slow_clocks_rename_takes_no_message_of_the_names_last_holder(relay, p
     assert count([(relay, 140, LONG)], (SLOW,), aliases)[0][0].split()[0] == person
 
 
-async def test_evidence_inside_a_room_knows_of_that_holder_from_another_room():
-    lines = [sighting("m", 130, "b", room="#other", relay="right"), sighting("n", 140, "b", room="#a", relay="slow")]
-    aliases = by("right", renames(160, "a", "b")) + by("slow", renames(160, "a", "b"), -40)
-
-    async def ask(names, _, rooms, with_messages):
-        records = [saved([each]) for each in lines if "b" in names and (not rooms or each["room"] in rooms)]
-        own = [each for each in aliases if each.user in names]
-        return [Excerpt(records, plain(own), [], list(map(packed_relays, own)))] if names else []
-
-    excerpts = SimpleNamespace(_ask=ask, _calendar=SimpleNamespace(settings=Settings(lanes=1)))
-    coverage = SimpleNamespace(clocks=(SLOW,), copies_elsewhere=())
-    result = SimpleNamespace(start=100, end=200, since=100, read_through=300, coverage=coverage)
-    sighted, count_them = await Excerpts.to_count(excerpts, {"b"}, result, ("#a",))
-    assert count_them(sighted).names == ["b"]
-
-
 def test_copies_merge_whatever_their_marks():
     lines = [sighting("m", START + 0.5, "ann") | {"relay": relay} for relay in ("", *"abcd")]
     [bare] = set(blobs.split(saved(lines, is_marked=False)))
     assert set(map(unmarked, blobs.split(saved(lines)))) == {bare}
     assert distinct(saved(lines)) == saved(lines[:1])
     [kept] = {blobs.ordered(saved(some)) for some in (lines, lines[::-1])}
-    assert (unmarked(kept), mark_in(kept)) == (bare, min(map(mark_for, "abcd")))
+    assert (unmarked(kept), Sightings.of([kept]).mark[0]) == (bare, min(map(mark_for, "abcd")))
     (known := RecordSet()).add(bare)
     assert not known.lacking(saved(lines))
     in_one_second = saved(line | {"ts": START + n / 10} for n, line in enumerate(lines))
@@ -122,32 +104,26 @@ def test_a_cluster_counts_heavy_traffic_beside_a_slow_relay_that_cuts_and_a_fast
         assert not any("mark" in each for each in cluster.messages(START, END))
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like an edit that has the mark of a relay that lags at times")
-def test_a_right_relays_cut_copy_counts_once_beside_only_a_fast_relays_whole_one():
-    assert len(count([("right", 110, LONG[:19]), ("fast", 150, LONG)], (FAST,))) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a shortening edit just after that clock was corrected")
-def test_a_right_relays_cut_copy_counts_once_beside_only_a_slow_relays_whole_one():
-    assert len(count([("slow", 110, LONG), ("right", 150, LONG[:19])], (WrongClock("slow", -40, -40),))) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a right copy beside a lagging one")
-def test_a_relay_too_small_to_be_sampled_gives_way_with_an_error_of_its_own():
-    assert count([("small", 110, LONG), ("right", 150, LONG)], ()) == [("b", 150, LONG)]
-
-
 def test_a_loud_names_sample_does_not_depend_on_its_marks():
     lines = [sighting("m", START + n // 400, "ann", f"word{n:04}", relay=f"r{n % 7}") for n in range(4000)]
     tables = [Table.of_blob(saved(lines, is_marked)) for is_marked in (False, True)]
     assert len({(each.text.tobytes(), each.within_rate().within_caps.tobytes()) for each in tables}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like an edit just after that clock was corrected")
-def test_a_slow_relays_cut_copy_counts_once_though_the_sample_has_never_shown_it_to_cut():
-    assert len(count([("slow", 110, LONG[:19]), ("right", 150, LONG)], (WrongClock("slow", -40, -40),))) == 1
+def test_the_marks_of_a_seconds_later_copies_change_no_count():
+    """Some readers drop those copies before counting, and some do not."""
 
+    def count(blob):
+        return rows([counted([Table.of_blob(blob)], (), QUESTION, 1000, Team.solo(), Nearby(100, 300, clocks=clocks))])
 
-@pytest.mark.xfail(strict=True, reason="it looks like a small relay that shares the error")
-def test_a_copy_that_lags_by_just_another_relays_error_gives_no_message_its_time():
-    assert count([("right", 110, LONG), ("laggy", 150, LONG)], (WrongClock("slow", -40, -40),)) == [("b", 110, LONG)]
+    draw, wrong = random.Random(0), (SLOW, FAST, WrongClock("laggy", 3, 120, alters=True))
+    relays = "right", "other", *(each.relay for each in wrong)
+    times = [second + fraction for second in (110, 150, 190) for fraction in (0.1, 0.4, 0.7)]
+    for _ in range(400):
+        clocks = tuple(draw.sample(wrong, draw.randint(1, 3)))
+        lines = [
+            sighting("m", draw.choice(times), "b", draw.choice([LONG, LONG[:19]]), relay=draw.choice(relays))
+            for _ in range(draw.randint(3, 7))
+        ]
+        blob = blobs.ordered(saved(lines))
+        assert count(blob) == count(first_in_each_second(blob)), (lines, clocks)

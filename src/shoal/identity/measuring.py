@@ -1,0 +1,177 @@
+"""Rule 1: measures each relay's clock in each slot, from every message that it shares with another relay.
+
+Relays that share an error are the majority of some messages, and must not outvote a right one there. So in a close vote
+a relay weighs more the more relays it has agreed with, and the vote is counted again with less weight for the relays
+that were often off. A quiet range may show none of that, so a relay also weighs less where it has the very error that
+it had before the range.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import chain, groupby
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shoal.arrays import Array
+from shoal.arrays.runs import distinct, firsts
+from shoal.collectives.team import Team
+from shoal.identity.clock_table import updated
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, blaming, by_mark, is_named, nameless
+from shoal.identity.verdicts import verdict_on
+from shoal.identity.votes import MOST_SLOT, Kind, Tally, Votes, outcome_of
+from shoal.records.marks import NO_RELAY
+from shoal.records.sightings import Sightings, names_by_mark
+
+RECOUNTS = 2
+MOST_PARTNERS = 8  # a relay that has agreed with so many is as well supported as any
+TRUSTED_SHARE = 0.7  # a relay that is in time so often has its full weight
+DISTRUSTED_SHARE = 0.3  # and one that is so less often sets no message's time
+KNOWN_TRUST = 0.3  # so that three relays with a known error weigh less than one without
+_EVERYONE, _WEIGHT_STEPS = np.uint64(2**64 - 1), 1000
+
+
+class Measuring(NamedTuple):
+    """The times to measure. Unless it `adopts` what it finds, a range only says which relays could be compared."""
+
+    start: int
+    end: int
+    window_s: int
+    horizon_s: int
+    adopts: bool = True
+
+    def slots(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
+        """Numbered from 1, with 0 for the times outside."""
+        slots = np.minimum(ts // self.window_s - self.start // self.window_s + 1, MOST_SLOT)
+        return np.where((ts >= self.start) & (ts < self.end), slots, 0).astype(np.int64)
+
+    def start_of(self, slot: int) -> int:
+        return min(max((self.start // self.window_s + slot - 1) * self.window_s, self.start), self.end)
+
+
+class FirstWord(NamedTuple):
+    """What the seats tell each other of clocks in any case. Relays are given by their marks, in order.
+
+    The `compared` ones shared some message. Each has its `partners`, with a bit for every relay that it agreed with.
+    Some were `off` in a clear vote, and some were in a `close` one.
+    """
+
+    compared: NDArray[np.uint32] = np.empty(0, np.uint32)
+    partners: NDArray[np.uint64] = np.empty(0, np.uint64)
+    off: NDArray[np.uint32] = np.empty(0, np.uint32)
+    close: NDArray[np.uint32] = np.empty(0, np.uint32)
+
+    @classmethod
+    def joined(cls, parts: Iterable[Sequence[Array]]) -> "FirstWord":
+        compared, partners, off, close = map(np.concatenate, zip(*parts, strict=True))
+        starts = np.flatnonzero(firsts(compared[order := np.argsort(compared)]))
+        return cls(
+            compared[order[starts]], np.bitwise_or.reduceat(partners[order], starts), *map(distinct, (off, close))
+        )
+
+    def partners_of(self, mark: Array) -> NDArray[np.uint64]:
+        return self.partners[np.searchsorted(self.compared, mark)]
+
+
+def _bits(mark: Array) -> NDArray[np.uint64]:
+    return np.uint64(1) << mark.astype(np.uint64) % np.uint64(64)
+
+
+class Evidence:
+    """What one seat, or one reader of many lanes, has seen of clocks. Only the close votes are kept whole."""
+
+    def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
+        self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
+        self._settled, self._close = Tally.joined([]), list[Votes]()
+
+    def add_many(self, mark: Array, slot: int, count: Array) -> None:
+        """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree."""
+        mark, count = mark[mark != NO_RELAY], count[mark != NO_RELAY]
+        self._add(Tally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
+
+    def add_few(self, sightings: Sightings) -> None:
+        """Of messages whose relays all agree."""
+        starts, mark, ts = sightings
+        if len(mark):
+            bits, lengths = _bits(mark) * (mark != NO_RELAY), np.diff(starts)
+            greatest = np.maximum.reduceat(mark * (mark != NO_RELAY), starts[:-1])
+            kept = np.repeat(np.minimum.reduceat(mark, starts[:-1]) < greatest, lengths) & (mark != NO_RELAY)
+            partners = np.repeat(np.bitwise_or.reduceat(bits, starts[:-1]), lengths)[kept]
+            self._add(Tally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
+
+    def add(self, votes: Votes) -> None:
+        if not len(votes.ts):
+            return
+        outcome = outcome_of(votes, np.ones(len(votes.ts), np.int64))
+        tally = Tally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear, outcome)
+        partners = np.bitwise_or.reduceat(_bits(votes.mark), np.flatnonzero(firsts(outcome.side)))[outcome.side - 1]
+        self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
+        self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
+
+    def _add(self, tally: Tally, word: FirstWord) -> None:
+        self._settled, self.first_word = Tally.joined([self._settled, tally]), FirstWord.joined([self.first_word, word])
+
+    def table(self, stored: Clocks, word: FirstWord, team: Team) -> Clocks:
+        """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
+
+        It needs no hop unless some relay is off, or the table lists one that could be compared.
+        """
+        listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
+        if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
+            return stored
+        settled, tally, wanted = self._settled.of_relays(suspects), Tally.joined([]), set(suspects.tolist())
+        relays = [relay for mark, own in names_by_mark(self.relays).items() if mark in wanted for relay in own]
+        holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
+        before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
+        for _ in range(1 + RECOUNTS * bool(len(word.close))):
+            own = Tally.joined([settled, *(self._weighed(votes, word, tally, before) for votes in self._close)])
+            rows, relays = team.agree((own.rows, relays), _joined)
+            tally = Tally(rows)
+        names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
+
+        def name_of(mark: int) -> str:
+            return names[mark][0] if len(names.get(mark, ())) == 1 else nameless(mark)
+
+        in_league, measuring = _in_league(tally, word), self.measuring
+        in_range = groupby((each for each in tally.entries() if each.slot), attrgetter("mark"))
+        kept = ((mark, [e for e in own if e.kind & Kind.OFF or mark not in in_league]) for mark, own in in_range)
+        verdicts = ((mark, verdict_on(own, name_of, measuring.start_of)) for mark, own in kept)
+        found = {mark: each for mark, each in verdicts if each}
+        return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s)
+
+    def _weighed(self, votes: Votes, word: FirstWord, last: Tally, before: KnownClocks) -> Tally:
+        """A relay is trusted by how often it was in time at the `last` count: in its slot, and else in the range."""
+        slots = self.measuring.slots(votes.ts)
+        in_time, in_all = last.decided(votes.mark)
+        usual = (in_time + 0.5) / (in_all + 1)
+        in_time, in_all = last.decided(votes.mark, slots)
+        share = (in_time + 2 * usual) / (in_all + 2)
+        trust = np.minimum(share / TRUSTED_SHARE, 1)
+        partners = np.minimum(np.bitwise_count(word.partners_of(votes.mark)), MOST_PARTNERS).astype(np.int64)
+        trust = np.where(_are_as_before(votes, before), np.minimum(trust, KNOWN_TRUST), trust)
+        outcome = outcome_of(votes, np.ceil(_WEIGHT_STEPS * trust * trust * trust).astype(np.int64) * partners**2)
+        is_trusted = np.bincount(outcome.centre, (outcome.kind & Kind.OFF == 0) & (share > DISTRUSTED_SHARE)) > 0
+        return Tally.of(votes.mark, slots, is_trusted[outcome.centre], outcome)
+
+
+def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
+    """Whether each vote agrees with another, once its relay's earlier error is taken off."""
+    errors = np.nan_to_num(before.errors(votes.mark, votes.ts))
+    times, true = votes.message + 1j * votes.ts, votes.message + 1j * (votes.ts - errors)
+    agrees = np.searchsorted(times, true - 1j * AGREE_S) < np.searchsorted(times, true + 1j * AGREE_S, "right")
+    return np.asarray(agrees & (errors != 0))
+
+
+def _joined(parts: list[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
+    names = sorted(set(chain.from_iterable(some for _, some in parts)))
+    return Tally.joined([Tally(rows) for rows, _ in parts]).rows, names
+
+
+def _in_league(tally: Tally, word: FirstWord) -> set[int]:
+    """The relays that are often off, and agree only with others that are. Their agreeing shows nothing."""
+    marks = distinct(tally.marks)
+    in_time, in_all = tally.decided(marks)
+    marks = marks[in_time < TRUSTED_SHARE * in_all]
+    return set(marks[word.partners_of(marks) & ~np.bitwise_or.reduce(_bits(marks)) == 0].tolist())

@@ -1,0 +1,258 @@
+"""Rule 4: puts one seat's rows under their people, and moves each to the seat of the name that its person began under.
+
+A name is resolved at its message's time. If only wrong clocks saw the message, their error is taken off first.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.collectives.team import Team
+from shoal.identity import borderline
+from shoal.identity.aliases import Aliases, Holder, Spoken, contested
+from shoal.identity.borderline import Claim
+from shoal.identity.clocks import AGREE_S, KnownClocks
+from shoal.identity.copies import Copies, Rows, among, in_turns, message_keys, repeated
+from shoal.identity.nearby import Nearby, Outside, reaches
+from shoal.identity.repeats import standing
+from shoal.records.lifetime import Lifetime
+from shoal.records.marks import NO_RELAY
+from shoal.records.question import Question
+from shoal.records.record import Alias, Stamp, decode_stub, stable_hash, stable_hashes
+from shoal.records.sightings import Sightings
+from shoal.records.stamps import Witnesses
+from shoal.records.stubs import Stubs
+from shoal.records.table import Stack, Table
+
+
+class _Arrival(msgspec.Struct, array_like=True):
+    """Records under one name, for a holder's seat: those in the range, those outside, and their stamps.
+
+    The `borderline` ones are somebody else's unless they are claimed. Each has the time that would make it theirs.
+    """
+
+    holder: Holder
+    name: str
+    inside: list[bytes] = []
+    outside: list[bytes] = []
+    borderline: list[tuple[bytes, float]] = []
+    stamps: list[Stamp] = []
+
+
+class _Aliased(NamedTuple):
+    """Rows of names that have aliases, first of the stack and then from outside, and when each was said."""
+
+    now: Rows
+    around: Rows
+    user: NDArray[np.int32]
+    said: NDArray[np.float64]
+
+
+class SeatRows:
+    """`inside` marks the rows of the stack that reach into the range, and are still this seat's.
+
+    Making it is a collective operation. Each seat passes the messages, aliases and nearby records of its own lanes.
+    """
+
+    def __init__(
+        self,
+        tables: Sequence[Table],
+        aliases: Sequence[Alias],
+        question: Question,
+        life: Lifetime | int,
+        team: Team,
+        nearby: Nearby,
+    ) -> None:
+        self.question, self.nearby, self.known = question, nearby, KnownClocks(nearby.clocks)
+        self.stack, self.stamps = Stack(tables), nearby.all_stamps()
+        self.inside = self.stack.each(lambda part: reaches(part.ts, part.summary().last, question))
+        self.outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], self.stack, nearby, question)
+        self.other_names, self.claims = defaultdict[str, set[str]](set), list[Claim]()
+
+        earliest, until = Lifetime.of(life).oldest_at(nearby.since), nearby.aliases_until
+        true = standing((each for each in aliases if earliest <= each.ts < until), self.known)
+        # A later giving says whose the later copies are. A later freeing would change what the range calls people.
+        true = [each for each in true if each.ts < (question.end if each.user == each.same_as else until)]
+        self.aliased = self._said({alias.user for alias in true})
+        self.contested = contested(true)
+        self.aliases = Aliases(true, life, self._spoken())
+        self.holders = self._put_under_people(team)
+
+    def witnesses(self) -> Witnesses:
+        return Witnesses(lambda: self.stamps)
+
+    def copies(self, now: Rows, around: Rows, user: NDArray[np.int32]) -> Iterator[tuple[Rows, Copies]]:
+        """Some of these rows at a time, with their places among them. `user` has the number of each."""
+        stack, outside, witnesses = self.stack, self.outside, self.witnesses()
+        keys = message_keys(user, np.append(stack.at("id", now), outside.id[around]))
+        is_far = np.append(np.zeros(len(now), np.bool_), self.nearby.is_far(outside.ts[around], outside.last[around]))
+        for places in in_turns(np.arange(len(keys)), keys):
+            yield places, Copies(user[places].tolist(), self.records(now, around, places), witnesses, is_far[places])
+
+    def records(self, now: Rows, around: Rows, places: Rows) -> list[bytes]:
+        """At these places among the rows, which must ascend."""
+        own, others = now[places[places < len(now)]], around[places[places >= len(now)] - len(now)]
+        return [*self.stack.records(own), *self.outside.records(others)]
+
+    def _said(self, names: set[str]) -> _Aliased:
+        """Copies may lie on both sides of a rename, so all that surely repeat a message go by its time."""
+        stack, outside = self.stack, self.outside
+        has_alias = np.zeros(len(stack.numbers), np.bool_)
+        has_alias[[stack.numbers[name] for name in names if name in stack.numbers]] = True
+        now, around = np.flatnonzero(has_alias[stack.user] & self.inside), np.flatnonzero(has_alias[outside.user])
+        user, said = (
+            np.append(stack.user[now], outside.user[around]),
+            np.append(stack.at("ts", now), outside.ts[around]),
+        )
+        if not len(user):
+            return _Aliased(now, around, user, said)
+        summary, keys = stack.summary(), message_keys(user, np.append(stack.at("id", now), outside.id[around]))
+        last, count = (
+            np.append(summary.last[now], outside.last[around]),
+            np.append(summary.count[now], outside.count[around]),
+        )
+        is_doubtful = (last - said > AGREE_S) | (count <= 2 * self.known.relays)  # or else a right relay saw it
+        some = among(keys, np.append(repeated(keys), keys[is_doubtful]))
+        own, others = now[some[some < len(now)]], around[some[some >= len(now)] - len(now)]
+        for places, copies in self.copies(own, others, user[some]):
+            messages = copies.messages(self.known)
+            said[some[places[messages.is_sure]]] = messages.said[messages.of_row[messages.is_sure]]
+        return _Aliased(now, around, user, said)
+
+    def _spoken(self) -> Spoken:
+        numbers = {self.stack.numbers[name]: name for name in self.contested if name in self.stack.numbers}
+        _, _, user, said = self.aliased
+        rows = np.isin(user, list(numbers)) & (said >= self.nearby.since) & (said < self.question.end)
+        speeches = zip(map(numbers.__getitem__, user[rows].tolist()), said[rows].tolist(), strict=True)
+        return Spoken.of(self.nearby.since, speeches)
+
+    def _put_under_people(self, team: Team) -> dict[Alias, Holder]:
+        stack, outside, end = self.stack, self.outside, self.question.end
+        now, around, _, _ = self.aliased
+        in_force, places, which, close = self._applying()
+        holders = self.aliases.people([*in_force, *self.aliases.retakings(end)], team)
+        seats = team.seats_of(stable_hashes([holders[alias].name for alias in in_force]))
+        stays = seats == team.seat
+        people = [
+            self.aliases.shown(holders[a], holders, end) if here else ""
+            for a, here in zip(in_force, stays, strict=True)
+        ]
+        numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
+        is_now = places < len(now)
+        stack.user[now[places[is_now]]] = numbers[which[is_now]]
+        outside.user[around[places[~is_now] - len(now)]] = numbers[which[~is_now]]
+        for number in np.unique(which[is_now & stays[which]]).tolist():
+            self.other_names[people[number]].add(in_force[number].user)
+
+        goes = ~stays[which]
+        self.inside[now[places[is_now & goes]]] = False
+        going = {n: _Arrival(holders[in_force[n]], in_force[n].user) for n in {*which[goes].tolist(), *close}}
+        records = self.records(now, around, places[goes])
+        for number, is_inside, record in zip(which[goes].tolist(), is_now[goes].tolist(), records, strict=True):
+            (going[number].inside if is_inside else going[number].outside).append(record)
+        for number, some in close.items():
+            going[number].borderline = some
+        self._add_stamps(list(going.values()))
+        leaving = defaultdict[int, list[_Arrival]](list)
+        for number, each in going.items():
+            leaving[int(seats[number])].append(each)
+        arrived = msgspec.convert(team.exchange(leaving), list[_Arrival])
+        self._take_in(arrived, [self.aliases.shown(each.holder, holders, end) for each in arrived])
+        return holders
+
+    def _applying(self) -> tuple[list[Alias], Rows, Rows, dict[int, list[tuple[bytes, float]]]]:
+        """Some aliases, the places of the aliased rows that any applies to, and for each the number of that one.
+
+        Last, by such a number, are the records to which that alias would apply if they were 2 s earlier or later.
+        """
+        now, around, user, said = self.aliased
+        known = self.aliases.of_names(self.stack.numbers)
+        owners, times = (
+            self.stack.numbered([alias.user for alias in known]),
+            said + np.array([[0], [-AGREE_S], [AGREE_S]]),
+        )
+        applying = self.aliases.applying(known, owners, np.tile(user, 3), times.ravel()).reshape(3, -1)
+        places = np.flatnonzero(applying[0] >= 0)
+        used, which = np.unique(applying[0, places], return_inverse=True)
+        numbers = {known[place]: number for number, place in enumerate(used.tolist())}
+        close, near = (
+            defaultdict[int, list[tuple[bytes, float]]](list),
+            np.flatnonzero((applying != applying[0]).any(0)),
+        )
+        for place, record in zip(near.tolist(), self.records(now, around, near), strict=True):
+            if NO_RELAY not in Sightings.of_blob(record).mark:
+                name, others = decode_stub(record).user, dict(zip(applying[1:, place], times[1:, place], strict=True))
+                for other in others.keys() - {applying[0, place]}:
+                    alias = known[other] if other >= 0 else Alias(name, inf, name)
+                    close[numbers.setdefault(alias, len(numbers))].append((record, float(others[other])))
+        return list(numbers), places, which, close
+
+    def _add_stamps(self, going: list[_Arrival]) -> None:
+        wanted = set(stable_hashes(each.name for each in going).tolist()) if self.stamps else set()
+        stamps = defaultdict[tuple[int, int], list[Stamp]](list)
+        for stamp in self.stamps if wanted else ():
+            if stamp.name_hash in wanted:
+                stamps[stamp.name_hash, int(stamp.ts)].append(stamp)
+        for each in going if stamps else ():
+            seconds = {int(decode_stub(record).ts) for record in (*each.inside, *each.outside)}
+            each.stamps = [stamp for second in seconds for stamp in stamps.get((stable_hash(each.name), second), ())]
+
+    def _take_in(self, arrived: list[_Arrival], people: list[str]) -> None:
+        if not arrived:
+            return
+        for person, each in zip(people, arrived, strict=True):
+            self.stamps += each.stamps
+            if each.inside:
+                self.other_names[person].add(each.name)
+        numbers = self.stack.numbered(people)
+        self.add([r for each in arrived for r in each.inside], np.repeat(numbers, [len(e.inside) for e in arrived]))
+        stubs = Stubs.of([record for each in arrived for record in each.outside])
+        user = np.repeat(np.arange(len(people), dtype=np.int32), [len(each.outside) for each in arrived])
+        self.outside.extend([stubs._replace(names=people, user=user)])
+        self._claim([(people[n], numbers[n], *one) for n, each in enumerate(arrived) for one in each.borderline])
+
+    def add(self, records: list[bytes], people: NDArray[np.int32]) -> Rows:
+        """Returns their rows in the stack."""
+        if records:
+            self.stack.extend([Table.of(records)], people)
+            self.inside = np.append(self.inside, np.ones(len(records), np.bool_))
+        return np.arange(len(self.inside) - len(records), len(self.inside))
+
+    def _claim(self, close: list[tuple[str, int, bytes, float]]) -> None:
+        if not close:
+            return
+        stack, outside, stubs = self.stack, self.outside, [decode_stub(record) for _, _, record, _ in close]
+        wanted = message_keys(np.array([each[1] for each in close], np.int32), stable_hashes(each.id for each in stubs))
+        ours, theirs = (
+            message_keys(stack.user, stack.each(lambda part: part.id)),
+            message_keys(outside.user, outside.id),
+        )
+        now, around, own = among(ours, wanted), among(theirs, wanted), defaultdict[int, list[bytes]](list)
+        now, witnesses = now[self.inside[now]], self.witnesses()
+        records = [*stack.records(now), *outside.records(around)]
+        for key, record in zip(np.append(ours[now], theirs[around]).tolist(), records, strict=True):
+            own[key].append(record)
+        for key, stub, (person, _, record, said) in zip(wanted.tolist(), stubs, close, strict=True):
+            if key in own and (claim := borderline.claim_to(record, said, own[key], witnesses, self.known)):
+                self.claims.append(claim)
+                self.other_names[person].add(stub.user)
+
+    def drop(self, claims: Sequence[Claim]) -> bool:
+        """Lets go of the rows that other people have claimed. Whether there were any."""
+        if not claims:
+            return False
+        stack, outside = self.stack, self.outside
+        ids, claimed = np.array([each.id for each in claims], np.uint64), {each.record for each in claims}
+
+        def dropped(rows: Rows, records: list[bytes]) -> Rows:
+            return rows[np.array([borderline.hash_of(each) in claimed for each in records], np.bool_)]
+
+        now, around = among(stack.each(lambda part: part.id), ids), among(outside.id, ids)
+        now, around = dropped(now, stack.records(now)), dropped(around, outside.records(around))
+        self.inside[now], outside.user[around] = False, stack.numbers[""]
+        return bool(len(now) or len(around))

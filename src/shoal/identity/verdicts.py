@@ -1,0 +1,141 @@
+"""Rule 1, for one relay: in which slots its clock was wrong, and by how much.
+
+It is wrong in a slot if over a tenth of its sightings are over 2 s off, there or with the slots on each side. The
+nearest measured slot stands in for an unmeasured one.
+
+An altered text at another time may be an edit. So it tells only against a relay that alters texts when it is in time,
+that is never in time, or that has much the same error in other messages.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from shoal.identity.clock_table import Measured
+from shoal.identity.clocks import FOREVER, WrongClock, spanning
+from shoal.identity.votes import Entry, Kind
+
+T = TypeVar("T")
+
+MOST_OFF = 1 / 10
+LEAST_BLAMING = 2  # messages, since one odd message blames nobody
+LEAST_STEADY = 3  # messages with one error, which edits seldom have
+USUAL_SHARE = 3 / 4  # of the messages that are off, past which one steady error is all that a relay has
+WIDER = 1.25  # times the errors of either, up to which two slots are one entry
+_SIDES = Kind.SLOW, Kind.FAST
+
+
+class _Slot:
+    """One relay's votes. Those that are `unopposed` were in time, or on the side of a tie that set the time."""
+
+    def __init__(self) -> None:
+        self.in_time, self.unopposed, self.off = 0, 0, list[Entry]()
+
+
+def verdict_on(
+    entries: Sequence[Entry], name_of: Callable[[int], str], start_of: Callable[[int], int]
+) -> Measured | None:
+    """From one relay's entries, or None if they show nothing. `start_of` gives a slot's first time in the range."""
+    slots = defaultdict[int, _Slot](_Slot)
+    for each in entries:
+        if each.kind & Kind.OFF:
+            slots[each.slot].off.append(each)
+        else:
+            slots[each.slot].unopposed += each.votes
+            slots[each.slot].in_time += 0 if each.kind & Kind.TIED else each.votes
+    is_ever_right = any(each.unopposed for each in slots.values())
+    is_altering = _votes(each for each in entries if each.kind == Kind.ALTERED) >= LEAST_STEADY
+    off = {at: _telling(own, _around(slots, at), is_ever_right, is_altering) for at, own in sorted(slots.items())}
+    if usual := _steady([each for own in off.values() for each in own]):
+        off = {at: [each for each in own if not _is_odd(each, own, usual)] for at, own in off.items()}
+    if not (measured := [at for at in off if slots[at].in_time or off[at]]):
+        return None
+    decided = [each for own in off.values() for each in own if not each.kind & Kind.TIED]
+    blamed = [_errors(some) for side in _SIDES if _votes(some := _on(side, decided)) >= LEAST_BLAMING]
+    alters = any(each.kind & Kind.ALTERED for own in off.values() for each in own)
+
+    edges = [0, *((one + other + 2) // 2 for one, other in pairwise(measured)), FOREVER]
+    relay, wrong = name_of(entries[0].mark), list[WrongClock]()
+    for at, (since, until) in zip(measured, pairwise(map(start_of, edges)), strict=True):
+        own, near = _votes(off[at]), sum(map(_votes, _around(off, at)))
+        right = sum(each.unopposed for each in _around(slots, at))
+        if own > MOST_OFF * (own + slots[at].unopposed) or near > MOST_OFF * (near + right):
+            for some in filter(None, (_on(side, off[at]) for side in _SIDES)):
+                errors, at_times = _errors(some), slots[at].unopposed > own
+                against = "" if any(map(errors.is_near, blamed)) else name_of(min(each.other for each in some))
+                wrong.append(WrongClock(relay, errors.least, errors.most, since, until, alters, against, at_times))
+    return Measured(min([start_of(measured[0]), *(each.since for each in wrong)]), list(_runs(wrong)))
+
+
+def _around(slots: Mapping[int, T], at: int) -> list[T]:
+    return [slots[each] for each in (at - 1, at, at + 1) if each in slots]
+
+
+def _votes(entries: Iterable[Entry]) -> int:
+    return sum(each.votes for each in entries)
+
+
+def _on(side: int, entries: Iterable[Entry]) -> list[Entry]:
+    return [each for each in entries if each.kind & side]
+
+
+def _errors(entries: Sequence[Entry]) -> WrongClock:
+    return WrongClock("", min(each.least for each in entries), max(each.most for each in entries))
+
+
+def _modes(entries: Iterable[Entry]) -> list[list[Entry]]:
+    """Runs of entries whose errors lie together."""
+    modes, reach = list[list[Entry]](), -FOREVER
+    for each in sorted(entries, key=lambda each: each.least):
+        if each.least > reach + 1:
+            modes.append([])
+        modes[-1].append(each)
+        reach = max(reach, each.most)
+    return modes
+
+
+def _steady(entries: list[Entry]) -> WrongClock | None:
+    """The error that nearly all of them have, if there is one."""
+    usual = max(_modes(entries), key=_votes, default=[])
+    is_usual = _votes(usual) >= max(LEAST_STEADY, USUAL_SHARE * _votes(entries))
+    return _errors(usual) if is_usual and _errors(usual).is_steady else None
+
+
+def _is_odd(entry: Entry, in_slot: list[Entry], usual: WrongClock) -> bool:
+    """Whether it is rather an edit than another error."""
+    others = [each for each in in_slot if not usual.is_near(_errors([each]))]
+    return entry in others and bool(entry.kind & Kind.ALTERED) and _votes(others) < LEAST_STEADY
+
+
+def _telling(own: _Slot, around: list[_Slot], is_ever_right: bool, is_altering: bool) -> list[Entry]:
+    """Those of the slot's entries that show an error. Beside a steady one, a few odd messages show no other."""
+    seen = [each for slot in around for each in slot.off]
+    sure = [each for slot in around for each in slot.off if not (each.kind & Kind.ALTERED and slot.unopposed)]
+    sure = seen if is_altering else sure
+    if usual := _steady(sure):
+        return [each for each in own.off if usual.is_near(_errors([each]))]
+
+    def is_shown(side: int) -> bool:
+        is_often = is_altering and _votes(_on(side, own.off)) >= LEAST_STEADY
+        return is_often or not is_ever_right or any(not each.kind & Kind.ALTERED for each in _on(side, seen))
+
+    return [each for side in filter(is_shown, _SIDES) for each in _on(side, own.off)]
+
+
+def _runs(wrong: list[WrongClock]) -> Iterator[WrongClock]:
+    """Neighbouring slots with much the same errors are one entry."""
+    last = None
+    for each in sorted(wrong, key=lambda each: (each.most < 0, each.since)):
+        if last and (last.until, last.at_times, not last.against) == (each.since, each.at_times, not each.against):
+            both, widest = spanning([last, each]), max(one.most - one.least for one in (last, each))
+            if last.is_near(each) and (both.is_steady or both.most - both.least <= WIDER * widest):
+                last = replace(both, against=min(last.against, each.against))
+                continue
+        if last:
+            yield last
+        last = each
+    if last:
+        yield last

@@ -1,0 +1,173 @@
+"""Rule 1, for one message: which of its relays were in time, and by how much the others were off.
+
+The true time is that of the weightiest set of relays that agree. Where no side prevails, the gap is put down to the
+later one. A tally sums such votes up by relay and slot, and tallies add up the same way in any order.
+"""
+
+from collections.abc import Iterator, Sequence
+from enum import IntFlag
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts, runs
+from shoal.identity.clocks import AGREE_S
+from shoal.records.marks import NO_RELAY
+
+CLEAR_RELAYS, CLEAR_RATIO = 5, 4  # so many that agree, and so many times the others, settle a vote whatever they weigh
+LEAD = 1.4  # times the next side's weight, which three relays have over two
+ZONE_S, LEAST_ZONE_S = 900, 1800
+MOST_SLOT = 2**21 - 1
+_AGREE_MS = round(1000 * AGREE_S)
+_KEY, _COUNT, _LEAST, _MOST, _OTHER = range(5)
+_KIND_BITS, _SIZE_BITS = 4, 6
+_SLOT_SHIFT = _KIND_BITS + _SIZE_BITS
+_MARK_SHIFT = _SLOT_SHIFT + MOST_SLOT.bit_length()
+
+
+class Kind(IntFlag):
+    """What a vote showed. It is `TIED` if no side prevailed.
+
+    It is `ALTERED` if it was off and nobody in time has its text, or if it was in time and most of those have another.
+    """
+
+    SLOW = 1
+    FAST = 2
+    ALTERED = 4
+    TIED = 8
+    OFF = SLOW | FAST
+
+
+class Votes(NamedTuple):
+    """One for each relay of each message, by message and then time. Equal numbers in `text` read the same."""
+
+    message: NDArray[np.intp]
+    mark: NDArray[np.uint32]
+    ts: NDArray[np.float64]
+    text: NDArray[np.intp]
+
+    def only(self, keep: NDArray[np.bool_]) -> "Votes":
+        return Votes(self.message[keep], self.mark[keep], self.ts[keep], self.text[keep])
+
+
+class Outcome(NamedTuple):
+    """For each vote: its `kind`, its `error`, and the mark of an `other` relay that was in time.
+
+    `side` is the same for the votes of one message that agree, and `centre` is the place of one that set the time.
+    """
+
+    kind: Array
+    error: Array
+    other: Array
+    side: Array
+    centre: Array
+    is_clear: NDArray[np.bool_]
+
+
+def outcome_of(votes: Votes, weight: Array) -> Outcome:
+    starts, lengths = runs(votes.message)
+    message, ts = np.repeat(np.arange(len(starts)), lengths), votes.ts
+    # On this axis, times keep their distance only while they agree, and messages are always apart.
+    steps = np.minimum(np.diff(np.round(1000 * ts), prepend=0), _AGREE_MS + 1)
+    steps[starts] = _AGREE_MS + 1
+    axis = np.cumsum(steps.astype(np.int64))
+    low, high = np.searchsorted(axis, axis - _AGREE_MS), np.searchsorted(axis, axis + _AGREE_MS, "right")
+
+    def support(weight: Array) -> Array:
+        sums = np.append(0, np.cumsum(weight))
+        return np.asarray(sums[high] - sums[low])
+
+    def best(score: Array) -> Array:
+        tops = np.flatnonzero(score == np.maximum.reduceat(score, starts)[message])
+        return tops[firsts(message[tops])]
+
+    def median_around(centre: Array) -> Array:
+        return np.asarray(((low[centre] + high[centre] - 1) // 2)[message])
+
+    centre = best(ours := support(weight))
+    is_off = np.abs(ts - ts[median_around(centre)]) > AGREE_S
+    rival = best(theirs := support(weight * is_off) * is_off)
+    is_tied = ours[centre] < LEAD * theirs[rival]
+    earlier, later = np.minimum(centre, rival), np.maximum(centre, rival)
+    # A cluster refuses times that are far ahead. So of two that differ by time zones, the earlier is the wrong one.
+    apart = ts[later] - ts[earlier] + 2 * AGREE_S
+    is_zone = (apart >= LEAST_ZONE_S) & (apart % ZONE_S <= 4 * AGREE_S)
+    centre = median_around(np.where(is_tied, np.where(is_zone, later, earlier), centre))
+    is_off = np.abs(gaps := ts - ts[centre]) > AGREE_S
+
+    off, alike = np.add.reduceat(is_off, starts, dtype=np.int64), np.bincount(votes.text, ~is_off)[votes.text]
+    is_altered = np.where(is_off, alike == 0, 2 * alike <= (lengths - off)[message])
+    kind = is_off * np.where(gaps < 0, Kind.SLOW, Kind.FAST) | is_altered * Kind.ALTERED | is_tied[message] * Kind.TIED
+    other = np.minimum.reduceat(np.where(is_off, NO_RELAY, votes.mark), starts)[message]
+    is_clear = (off == 0) | (lengths - off >= np.maximum(CLEAR_RELAYS, CLEAR_RATIO * off))
+    return Outcome(
+        kind, np.round(gaps * is_off), other * is_off, np.cumsum(steps > _AGREE_MS), centre, is_clear[message]
+    )
+
+
+class Entry(NamedTuple):
+    """So many of a relay's votes in one slot are of one kind, with errors of much the same size."""
+
+    mark: int
+    slot: int
+    kind: int
+    votes: int
+    least: int
+    most: int
+    other: int
+
+
+class Tally(NamedTuple):
+    """A row for each `Entry`, in order. It is an array so that it travels between seats as one."""
+
+    rows: NDArray[np.int64]
+
+    @classmethod
+    def of(cls, mark: Array, slot: Array | int, count: Array | int, outcome: Outcome | None = None) -> "Tally":
+        """Without an outcome, all were in time."""
+        rows = np.zeros((len(mark), 5), np.int64)
+        rows[:, _KEY], rows[:, _COUNT] = _keys(mark, slot), count
+        if outcome:
+            size = np.minimum(2 * np.log2(np.abs(outcome.error) + 1), 2**_SIZE_BITS - 1).astype(np.int64)
+            rows[:, _KEY] |= size << _KIND_BITS | outcome.kind
+            rows[:, _LEAST], rows[:, _MOST], rows[:, _OTHER] = outcome.error, outcome.error, outcome.other
+        return cls.joined([cls(rows[(rows[:, _COUNT] > 0) & (mark != NO_RELAY)])])
+
+    @classmethod
+    def joined(cls, parts: Sequence["Tally"]) -> "Tally":
+        if not len(rows := np.concatenate([np.empty((0, 5), np.int64), *(each.rows for each in parts)])):
+            return cls(rows)
+        rows = rows[np.argsort(rows[:, _KEY])]
+        starts, ways = np.flatnonzero(firsts(rows[:, _KEY])), (np.minimum, np.add, np.minimum, np.maximum, np.minimum)
+        return cls(np.column_stack([way.reduceat(column, starts) for way, column in zip(ways, rows.T, strict=True)]))
+
+    @property
+    def marks(self) -> NDArray[np.uint32]:
+        return (self.rows[:, _KEY] >> _MARK_SHIFT).astype(np.uint32)
+
+    @property
+    def is_off(self) -> NDArray[np.bool_]:
+        return np.asarray(self.rows[:, _KEY] & Kind.OFF > 0)
+
+    def of_relays(self, marks: Array) -> "Tally":
+        return Tally(self.rows[np.isin(self.marks, marks)])
+
+    def decided(self, mark: Array, slot: Array | None = None) -> tuple[Array, Array]:
+        """How often each relay was in time, and how often it voted with no tie: in its slot, or else in all."""
+        keys = self.rows[:, _KEY]
+        counts = self.rows[:, _COUNT] * (keys & Kind.TIED == 0)
+        sums = np.cumsum(np.pad([counts * ~self.is_off, counts], ((0, 0), (1, 0))), axis=1)
+        first, last = (_keys(mark, 0), _keys(mark, MOST_SLOT)) if slot is None else (_keys(mark, slot),) * 2
+        after = np.searchsorted(keys, last | (1 << _SLOT_SHIFT) - 1, "right")
+        in_time, in_all = sums[:, after] - sums[:, np.searchsorted(keys, first)]
+        return in_time, in_all
+
+    def entries(self) -> Iterator[Entry]:
+        for key, *rest in self.rows.tolist():
+            yield Entry(key >> _MARK_SHIFT, key >> _SLOT_SHIFT & MOST_SLOT, key % (1 << _KIND_BITS), *rest)
+
+
+def _keys(mark: Array, slot: Array | int) -> Array:
+    return mark.astype(np.int64) << _MARK_SHIFT | slot << _SLOT_SHIFT

@@ -1,0 +1,96 @@
+"""Copies that lie over a horizon apart."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from shoal.identity.twins import MOST_LINKS, Keys, Link, are_capped, joined, links_for, twins_between
+from shoal.refresh.work.reading import look_elsewhere
+from shoal.windows.settings import Settings
+from tests.identity.scenes import Saved
+from tests.identity.test_far_clocks import NOON, newest
+from tests.support.cluster import rig, shoal_json, wait_for
+from tests.support.scripted import START, chatter, sighting
+
+
+def twins(*sightings, level=5):
+    """From (relays, ts, text)."""
+    lines = [sighting("m", ts, text=text, relay=relay) for relays, ts, text in sightings for relay in relays]
+    keys = Keys.of(Saved(lines, level).table, 150)
+    return set(twins_between(keys, [keys], 6))
+
+
+@pytest.mark.parametrize("level", [4, 5])
+@pytest.mark.parametrize("text", ["Hello there ", "HELLO THERE", "\x0304Hello there", "Hello th", "*Hello* there"])
+def test_a_twin_is_found_though_its_relay_alters_the_text(text, level):
+    assert twins(("abc", 5000, "Hello there"), ("z", 1400, text), level=level) == {(33, 9)}
+
+
+@pytest.mark.parametrize(
+    "other", [("abc", 1400, "Hello"), ("z", 1400, "Goodbye"), ("z", 4500, "Hello"), ([None], 1400, "Hello")]
+)
+def test_a_repeat_by_the_same_relays_another_text_a_near_copy_and_one_with_no_relay_are_no_twins(other):
+    assert twins(("abc", 5000, "Hello"), other) == set()
+
+
+def test_a_steady_error_and_a_backlog_need_one_link_each():
+    steady = [(slot, slot - gap) for slot in range(100, 676) for gap in (24, 25)]
+    backlog = [(700, slot) for slot in range(650, 690)]
+    links = joined(links_for(Counter(steady + backlog), 150, 10_000), 150)
+    assert links == (Link(15_000, 101_400, 3600, 3750), Link(105_000, 105_150, 1650, 7500))
+    assert list(links[0].across(90_000, 90_900)) == [(86_250, 87_300), (93_600, 94_650)]
+    assert list(links[1].across(99_000, 99_900)) == [(105_000, 105_150)]
+
+
+def test_twins_that_find_no_room_are_reported():
+    few = joined(links_for(Counter({(100, 10): 9, (101, 50): 1}), 150, most_slots=1), 150)
+    assert (few[0], are_capped(few, 15_000, 15_150), are_capped(few, 15_150, 15_300)) == (
+        Link(15_000, 15_150, 13_500, 13_500),
+        False,
+        True,
+    )
+    many = joined((Link(9000 + 300 * n, 9150 + 300 * n, 900, 900) for n in range(2 * MOST_LINKS)), 150)
+    assert (len(many), are_capped(many, 9000, 9150), are_capped(many, many[-1].since, many[-1].until)) == (
+        MOST_LINKS,
+        True,
+        False,
+    )
+
+
+def test_a_range_that_ends_inside_a_slot_seeks_copies_in_the_rest_of_its_last():
+    page = SimpleNamespace(settings=Settings(lanes=1), floor=0)
+    assert look_elsewhere(10, 5410, 12_000, (Link(6300, 9150, 3600, 3600),), (), page) == ((6300, 9150),)
+
+
+def counts(cluster):
+    return {start: each["messages"] for start, each in newest(cluster).items() if each["messages"]}
+
+
+def test_a_backlog_that_is_stamped_when_it_is_sent_counts_once_and_a_real_repeat_twice():
+    talk, later = chatter(20, NOON, NOON + 900), NOON + 7200
+    repeat = [sighting("again", ts, "bot", relay=relay) for ts in (NOON + 1, later + 1) for relay in "ab"]
+    with rig(3, clock=float(NOON)) as cluster:
+        cluster.save([*(each | {"relay": relay} for each in talk for relay in "ab"), *repeat[:2]])
+        cluster.close_through(later)
+        cluster.latest()
+        cluster.save([*(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(talk)), *repeat[2:]])
+        cluster.close_through(later + 150)
+        assert cluster.query(later, later + 150)["messages"] == 1, "before the lead has looked"
+        assert [each["id"] for each in cluster.messages(later, later + 150)] == ["again"]
+        cluster.close_through(later + 900)
+        wait_for(lambda: counts(cluster) == {NOON: len(talk) + 1, later: 1}, "each message to count once")
+        assert shoal_json("verify", "--cluster", cluster.directory, "--version", newest(cluster)[later]["version"])[
+            "ok"
+        ]
+
+
+def test_there_may_be_more_far_errors_than_the_world_has_zones():
+    now, errors = START + 23 * 3600, [-1000 - 310 * n for n in range(47)]
+    talk = [sighting(n, now + 10 * n, f"user{n}") for n in range(len(errors))]
+    with rig(1, clock=float(now)) as cluster:
+        cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+        cluster.save(each | {"relay": f"z{e}", "ts": each["ts"] + e} for each, e in zip(talk, errors, strict=True))
+        cluster.close_through(now + 900)
+        wait_for(lambda: len(newest(cluster)) > 16 and counts(cluster) == {now: len(talk)}, "each to count once")
+        assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
