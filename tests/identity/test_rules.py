@@ -103,3 +103,10 @@ def test_relays_that_find_no_room_in_the_table_still_have_their_cut_copies_count
         ]
     result = shoal.analyze(lines)
     assert (result.messages, result.coverage.clocks_capped) == (len(relays), True)
+
+
+def test_a_cut_copy_from_a_relay_that_is_seconds_off_counts_once_though_nothing_else_shows_its_error():
+    lines = [sighting(1, START + 160, "bob", LONG), sighting(1, START + 165, "bob", CUT, relay="r1")]
+    lines += [sighting(2, START + 310 + at, "cy", relay=f"r{at}") for at in (0, 1)]
+    result = shoal.analyze(lines)
+    assert (result.messages, result.coverage.doubts.joined, result.coverage.wrong_clocks) == (2, 1, {})

@@ -4,7 +4,7 @@ It is wrong in a slot if over a tenth of its sightings are over 2 s off, there o
 nearest measured slot stands in for an unmeasured one.
 
 An altered text at another time may be an edit. So it tells only against a relay that alters texts when it is in time,
-that is never in time, or that has much the same error in other messages.
+that is hardly ever in time, or that has much the same error in other messages.
 """
 
 from collections import defaultdict
@@ -46,9 +46,9 @@ def verdict_on(
         else:
             slots[each.slot].unopposed += each.votes
             slots[each.slot].in_time += 0 if each.kind & Kind.TIED else each.votes
-    is_ever_right = any(each.unopposed for each in slots.values())
+    unopposed = sum(each.unopposed for each in slots.values())
     is_altering = _votes(each for each in entries if each.kind == Kind.ALTERED) >= LEAST_STEADY
-    off = {at: _telling(own, _around(slots, at), is_ever_right, is_altering) for at, own in sorted(slots.items())}
+    off = {at: _telling(own, _around(slots, at), unopposed, is_altering) for at, own in sorted(slots.items())}
     if usual := _steady([each for own in off.values() for each in own]):
         off = {at: [each for each in own if not _is_odd(each, own, usual)] for at, own in off.items()}
     if not (measured := [at for at in off if slots[at].in_time or off[at]]):
@@ -110,8 +110,11 @@ def _is_odd(entry: Entry, in_slot: list[Entry], usual: WrongClock) -> bool:
     return entry in others and bool(entry.kind & Kind.ALTERED) and _votes(others) < LEAST_STEADY
 
 
-def _telling(own: _Slot, around: list[_Slot], is_ever_right: bool, is_altering: bool) -> list[Entry]:
-    """Those of the slot's entries that show an error. Beside a steady one, a few odd messages show no other."""
+def _telling(own: _Slot, around: list[_Slot], unopposed: int, is_altering: bool) -> list[Entry]:
+    """Those of the slot's entries that show an error. Beside a steady one, a few odd messages show no other.
+
+    The relay was `unopposed` so often in the whole range.
+    """
     seen = [each for slot in around for each in slot.off]
     sure = [each for slot in around for each in slot.off if not (each.kind & Kind.ALTERED and slot.unopposed)]
     sure = seen if is_altering else sure
@@ -120,7 +123,9 @@ def _telling(own: _Slot, around: list[_Slot], is_ever_right: bool, is_altering: 
 
     def is_shown(side: int) -> bool:
         is_often = is_altering and _votes(_on(side, own.off)) >= LEAST_STEADY
-        return is_often or not is_ever_right or any(not each.kind & Kind.ALTERED for each in _on(side, seen))
+        is_tied = all(each.kind & Kind.TIED for each in _on(side, own.off))
+        is_right = own.unopposed or unopposed >= (LEAST_STEADY if is_tied else 1)
+        return is_often or not is_right or any(not each.kind & Kind.ALTERED for each in _on(side, seen))
 
     return [each for side in filter(is_shown, _SIDES) for each in _on(side, own.off)]
 

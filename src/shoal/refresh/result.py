@@ -15,7 +15,10 @@ from shoal.windows.settings import Settings, Window
 
 
 class CoveredWindow(msgspec.Struct, frozen=True, gc=False):
-    """`records` counts the window's distinct messages and aliases. A missing window has no digest.
+    """`records` counts what the window stores: its aliases, and each text of each message with all its relays.
+
+    So a message that was also reported in another slot, late or with another text, is in `records` more than once.
+    A missing window has no digest.
 
     A window is `down` if it is empty because the cluster was. Of an `open` one, only the late records are counted.
     """
