@@ -3,7 +3,7 @@
 import numpy as np
 
 from shoal.collectives.threads import run_team
-from shoal.identity.measuring import Evidence, Measuring
+from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.native import blobs
@@ -41,8 +41,8 @@ class Saved:
             aliases = [each for each in self.aliases if team.seat_of(stable_hash(each.user)) == team.seat]
             stamps = [each for each in self.stamps if team.seat_of(each.name_hash) == team.seat]
             nearby = Nearby(max(start - HORIZON_S, 0), end + HORIZON_S, clocks=clocks, stamps=stamps)
-            evidence = Evidence(Measuring(start, end, WINDOW_S, HORIZON_S), self.relays) if measures else None
-            return counted([table], aliases, Question(start, end), 86_400, team, nearby, evidence)
+            readings = ClockReadings(Measuring(start, end, WINDOW_S, HORIZON_S), self.relays) if measures else None
+            return counted([table], aliases, Question(start, end), 86_400, team, nearby, readings)
 
         return run_team(seats, work)
 

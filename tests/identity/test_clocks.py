@@ -10,7 +10,7 @@ from shoal.identity.clock_table import Measured, changes, is_capped, merged, upd
 from shoal.identity.clocks import FOREVER, KnownClocks, WrongClock, errors_in
 from shoal.records.marks import mark_for
 from shoal.records.record import Heard
-from shoal.refresh.work.hearing import Hearing, Relays
+from shoal.refresh.work.hearing import RelayHearing, Relays
 from tests.identity.scenes import Saved
 from tests.support.scripted import sighting
 
@@ -128,7 +128,7 @@ def test_lagging_relays_leave_room_for_a_slow_clock_and_the_cap_is_reported():
 
 def test_any_team_lists_the_same_relays_when_there_are_too_many():
     def relays(team):
-        (hearing := Hearing(heard[team.seat :: team.size], starts, team)).agree(True, all)
+        (hearing := RelayHearing(heard[team.seat :: team.size], starts, team)).agree(True, all)
         return hearing.relays
 
     draw, starts = random.Random(1), [0, 150, 300]

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.identity.twins import MOST_LINKS, Keys, Link, are_capped, joined, links_for, twins_between
+from shoal.identity.twins import MOST_LINKS, Keys, TwinLink, are_capped, joined, links_for, twins_between
 from shoal.refresh.work.reading import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved
@@ -38,7 +38,7 @@ def test_a_steady_error_and_a_backlog_need_one_link_each():
     steady = [(slot, slot - gap) for slot in range(100, 676) for gap in (24, 25)]
     backlog = [(700, slot) for slot in range(650, 690)]
     links = joined(links_for(Counter(steady + backlog), 150, 10_000), 150)
-    assert links == (Link(15_000, 101_400, 3600, 3750), Link(105_000, 105_150, 1650, 7500))
+    assert links == (TwinLink(15_000, 101_400, 3600, 3750), TwinLink(105_000, 105_150, 1650, 7500))
     assert list(links[0].across(90_000, 90_900)) == [(86_250, 87_300), (93_600, 94_650)]
     assert list(links[1].across(99_000, 99_900)) == [(105_000, 105_150)]
 
@@ -46,11 +46,11 @@ def test_a_steady_error_and_a_backlog_need_one_link_each():
 def test_twins_that_find_no_room_are_reported():
     few = joined(links_for(Counter({(100, 10): 9, (101, 50): 1}), 150, most_slots=1), 150)
     assert (few[0], are_capped(few, 15_000, 15_150), are_capped(few, 15_150, 15_300)) == (
-        Link(15_000, 15_150, 13_500, 13_500),
+        TwinLink(15_000, 15_150, 13_500, 13_500),
         False,
         True,
     )
-    many = joined((Link(9000 + 300 * n, 9150 + 300 * n, 900, 900) for n in range(2 * MOST_LINKS)), 150)
+    many = joined((TwinLink(9000 + 300 * n, 9150 + 300 * n, 900, 900) for n in range(2 * MOST_LINKS)), 150)
     assert (len(many), are_capped(many, 9000, 9150), are_capped(many, many[-1].since, many[-1].until)) == (
         MOST_LINKS,
         True,
@@ -60,7 +60,7 @@ def test_twins_that_find_no_room_are_reported():
 
 def test_a_range_that_ends_inside_a_slot_seeks_copies_in_the_rest_of_its_last():
     page = SimpleNamespace(settings=Settings(lanes=1), floor=0)
-    assert look_elsewhere(10, 5410, 12_000, (Link(6300, 9150, 3600, 3600),), (), page) == ((6300, 9150),)
+    assert look_elsewhere(10, 5410, 12_000, (TwinLink(6300, 9150, 3600, 3600),), (), page) == ((6300, 9150),)
 
 
 def counts(cluster):

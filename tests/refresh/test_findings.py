@@ -43,7 +43,7 @@ async def reissued(head, meanwhile=None):
 async def test_a_finding_that_changes_no_count_is_stored_without_a_new_version(monkeypatch):
     longer = replace(OLD, until=1000)
     monkeypatch.setattr(
-        examining.Evidence, "table", lambda self, stored, *_: (longer,) if self.measuring.adopts else stored
+        examining.ClockReadings, "table", lambda self, stored, *_: (longer,) if self.measuring.adopts else stored
     )
     head = await reissued(Head(version=2, done=1800, stale=(900,), clocks=(OLD,)))
     assert (head.version, head.clocks, head.stale) == (2, (longer,), (1800,))
@@ -53,7 +53,7 @@ async def test_a_range_whose_measurements_keep_changing_stops_changing_the_table
     def table(self, stored, *_):
         return (replace(stored[0], least=stored[0].least - 9),) if self.measuring.adopts else stored
 
-    monkeypatch.setattr(examining.Evidence, "table", table)
+    monkeypatch.setattr(examining.ClockReadings, "table", table)
     heads = [Head(version=2, done=1800, clocks=(OLD,))]
     for _ in range(MOST_MEASURES + 1):
         heads.append(await reissued(replace(heads[-1], stale=(900,))))

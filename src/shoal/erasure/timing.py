@@ -6,7 +6,7 @@ from typing import NamedTuple
 from shoal.collectives.team import Team
 from shoal.erasure.holders import Utterance
 from shoal.identity.clocks import FOREVER, Clocks, KnownClocks
-from shoal.identity.measuring import Evidence, Measuring
+from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import observe, times_said
 from shoal.identity.repeats import standing
@@ -30,9 +30,11 @@ class TrueTiming(NamedTuple):
         if self.measured_to >= self.end:
             return self
         settings, tables = self.settings, [Table.without_words(b"".join(records))]
-        evidence = Evidence(Measuring(self.measured_to, self.end, settings.window_s, settings.at(self.end).horizon_s))
-        observe(tables, list(saved), Question(0, FOREVER), settings.alias_life, self._nearby(stamps), evidence)
-        return self._replace(clocks=evidence.table(self.clocks, evidence.first_word, Team.solo()))
+        readings = ClockReadings(
+            Measuring(self.measured_to, self.end, settings.window_s, settings.at(self.end).horizon_s)
+        )
+        observe(tables, list(saved), Question(0, FOREVER), settings.alias_life, self._nearby(stamps), readings)
+        return self._replace(clocks=readings.table(self.clocks, readings.first_word, Team.solo()))
 
     def _nearby(self, stamps: Sequence[Stamp]) -> Nearby:
         return Nearby(0, FOREVER, clocks=self.clocks, stamps=stamps)

@@ -21,7 +21,7 @@ from shoal.collectives.team import Team
 from shoal.identity.clock_table import updated
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, blaming, by_mark, is_named, nameless
 from shoal.identity.verdicts import verdict_on
-from shoal.identity.votes import MOST_SLOT, Kind, Tally, Votes, outcome_of
+from shoal.identity.votes import MOST_SLOT, VoteKind, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
 from shoal.records.sightings import Sightings, names_by_mark
 
@@ -79,17 +79,17 @@ def _bits(mark: Array) -> NDArray[np.uint64]:
     return np.uint64(1) << mark.astype(np.uint64) % np.uint64(64)
 
 
-class Evidence:
+class ClockReadings:
     """What one seat, or one reader of many lanes, has seen of clocks. Only the close votes are kept whole."""
 
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
         self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
-        self._settled, self._close = Tally.joined([]), list[Votes]()
+        self._settled, self._close = VoteTally.joined([]), list[Votes]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
         """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree."""
         mark, count = mark[mark != NO_RELAY], count[mark != NO_RELAY]
-        self._add(Tally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
+        self._add(VoteTally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
 
     def add_few(self, sightings: Sightings) -> None:
         """Of messages whose relays all agree."""
@@ -99,19 +99,22 @@ class Evidence:
             greatest = np.maximum.reduceat(mark * (mark != NO_RELAY), starts[:-1])
             kept = np.repeat(np.minimum.reduceat(mark, starts[:-1]) < greatest, lengths) & (mark != NO_RELAY)
             partners = np.repeat(np.bitwise_or.reduceat(bits, starts[:-1]), lengths)[kept]
-            self._add(Tally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
+            self._add(VoteTally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
 
     def add(self, votes: Votes) -> None:
         if not len(votes.ts):
             return
         outcome = outcome_of(votes, np.ones(len(votes.ts), np.int64))
-        tally = Tally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear, outcome)
+        tally = VoteTally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear, outcome)
         partners = np.bitwise_or.reduceat(_bits(votes.mark), np.flatnonzero(firsts(outcome.side)))[outcome.side - 1]
         self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
         self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
 
-    def _add(self, tally: Tally, word: FirstWord) -> None:
-        self._settled, self.first_word = Tally.joined([self._settled, tally]), FirstWord.joined([self.first_word, word])
+    def _add(self, tally: VoteTally, word: FirstWord) -> None:
+        self._settled, self.first_word = (
+            VoteTally.joined([self._settled, tally]),
+            FirstWord.joined([self.first_word, word]),
+        )
 
     def table(self, stored: Clocks, word: FirstWord, team: Team) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
@@ -121,14 +124,14 @@ class Evidence:
         listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
         if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
             return stored
-        settled, tally, wanted = self._settled.of_relays(suspects), Tally.joined([]), set(suspects.tolist())
+        settled, tally, wanted = self._settled.of_relays(suspects), VoteTally.joined([]), set(suspects.tolist())
         relays = [relay for mark, own in names_by_mark(self.relays).items() if mark in wanted for relay in own]
         holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
         before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
         for _ in range(1 + RECOUNTS * bool(len(word.close))):
-            own = Tally.joined([settled, *(self._weighed(votes, word, tally, before) for votes in self._close)])
+            own = VoteTally.joined([settled, *(self._weighed(votes, word, tally, before) for votes in self._close)])
             rows, relays = team.agree((own.rows, relays), _joined)
-            tally = Tally(rows)
+            tally = VoteTally(rows)
         names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
 
         def name_of(mark: int) -> str:
@@ -136,12 +139,12 @@ class Evidence:
 
         in_league, measuring = _in_league(tally, word), self.measuring
         in_range = groupby((each for each in tally.entries() if each.slot), attrgetter("mark"))
-        kept = ((mark, [e for e in own if e.kind & Kind.OFF or mark not in in_league]) for mark, own in in_range)
+        kept = ((mark, [e for e in own if e.kind & VoteKind.OFF or mark not in in_league]) for mark, own in in_range)
         verdicts = ((mark, verdict_on(own, name_of, measuring.start_of)) for mark, own in kept)
         found = {mark: each for mark, each in verdicts if each}
         return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s)
 
-    def _weighed(self, votes: Votes, word: FirstWord, last: Tally, before: KnownClocks) -> Tally:
+    def _weighed(self, votes: Votes, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
         """A relay is trusted by how often it was in time at the `last` count: in its slot, and else in the range."""
         slots = self.measuring.slots(votes.ts)
         in_time, in_all = last.decided(votes.mark)
@@ -152,8 +155,8 @@ class Evidence:
         partners = np.minimum(np.bitwise_count(word.partners_of(votes.mark)), MOST_PARTNERS).astype(np.int64)
         trust = np.where(_are_as_before(votes, before), np.minimum(trust, KNOWN_TRUST), trust)
         outcome = outcome_of(votes, np.ceil(_WEIGHT_STEPS * trust * trust * trust).astype(np.int64) * partners**2)
-        is_trusted = np.bincount(outcome.centre, (outcome.kind & Kind.OFF == 0) & (share > DISTRUSTED_SHARE)) > 0
-        return Tally.of(votes.mark, slots, is_trusted[outcome.centre], outcome)
+        is_trusted = np.bincount(outcome.centre, (outcome.kind & VoteKind.OFF == 0) & (share > DISTRUSTED_SHARE)) > 0
+        return VoteTally.of(votes.mark, slots, is_trusted[outcome.centre], outcome)
 
 
 def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
@@ -166,10 +169,10 @@ def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
 
 def _joined(parts: list[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
     names = sorted(set(chain.from_iterable(some for _, some in parts)))
-    return Tally.joined([Tally(rows) for rows, _ in parts]).rows, names
+    return VoteTally.joined([VoteTally(rows) for rows, _ in parts]).rows, names
 
 
-def _in_league(tally: Tally, word: FirstWord) -> set[int]:
+def _in_league(tally: VoteTally, word: FirstWord) -> set[int]:
     """The relays that are often off, and agree only with others that are. Their agreeing shows nothing."""
     marks = distinct(tally.marks)
     in_time, in_all = tally.decided(marks)

@@ -17,7 +17,7 @@ from shoal.identity.clock_table import changes
 from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
 from shoal.identity.copies import Rows, among, message_keys, repeated
 from shoal.identity.doubts import Doubts
-from shoal.identity.measuring import MOST_PARTNERS, Evidence, FirstWord
+from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord
 from shoal.identity.nearby import Nearby
 from shoal.identity.seat_rows import SeatRows
 from shoal.records.lifetime import Lifetime
@@ -63,23 +63,23 @@ def counted(
     alias_life: Lifetime | int,
     team: Team,
     nearby: Nearby | None = None,
-    evidence: Evidence | None = None,
+    readings: ClockReadings | None = None,
     agree: Agree | None = None,
 ) -> Counted:
     """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation.
 
-    With `evidence`, it first measures the clocks, and counts by the table of `nearby` with that added.
+    With `readings`, it first measures the clocks, and counts by the table of `nearby` with that added.
     """
     nearby = nearby or Nearby(question.start, question.end)
     seated = partial(SeatRows, tables, aliases, question, alias_life, team)
     with team.phase("people", "aliases"):
         doubtful = _Doubtful(seat := seated(nearby))
-        if evidence:
-            doubtful.show(evidence)
+        if readings:
+            doubtful.show(readings)
     with team.phase("coverage", "counts"):
-        own = evidence.first_word if evidence else FirstWord()
+        own = readings.first_word if readings else FirstWord()
         word, claims = (agree or team.agree)((own, seat.claims), _joined)
-        clocks = evidence.table(nearby.clocks, word, team) if evidence else nearby.clocks
+        clocks = readings.table(nearby.clocks, word, team) if readings else nearby.clocks
     with team.phase("people", "aliases"):
         if changes(nearby.clocks, clocks):  # which may change whose a message is
             doubtful = _Doubtful(seat := seated(nearby._replace(clocks=clocks)))
@@ -95,10 +95,10 @@ def observe(
     question: Question,
     alias_life: Lifetime | int,
     nearby: Nearby,
-    evidence: Evidence,
+    readings: ClockReadings,
 ) -> None:
     """Adds what some people's records show of clocks, for a reader that cannot hold everybody's at once."""
-    _Doubtful(SeatRows(tables, aliases, question, alias_life, Team.solo(), nearby)).show(evidence)
+    _Doubtful(SeatRows(tables, aliases, question, alias_life, Team.solo(), nearby)).show(readings)
 
 
 def times_said(records: Sequence[bytes], aliases: Sequence[Alias], life: Lifetime, nearby: Nearby) -> list[float]:
@@ -139,18 +139,18 @@ class _Doubtful:
         self._user = np.append(stack.user[self._now], outside.user[self._around])
         self._turns = list(seat.copies(self._now, self._around, self._user))
 
-    def show(self, evidence: Evidence) -> None:
-        seat, measuring = self._seat, evidence.measuring
+    def show(self, readings: ClockReadings) -> None:
+        seat, measuring = self._seat, readings.measuring
         count = self._summary.count * seat.inside
         count[self._now] = 0
         slots = measuring.slots(self._ts[many := np.flatnonzero(count > MOST_PARTNERS)])
         for slot in distinct(slots).tolist():
             marks, counts = seat.stack.relay_counts(many[slots == slot])
-            evidence.add_many(marks, slot, counts)
-        evidence.add_few(seat.stack.sightings(np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))))
-        evidence.add_few(older.in_time(seat.stamps))
+            readings.add_many(marks, slot, counts)
+        readings.add_few(seat.stack.sightings(np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))))
+        readings.add_few(older.in_time(seat.stamps))
         for _, copies in self._turns:
-            evidence.add(copies.votes())
+            readings.add(copies.votes())
 
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""

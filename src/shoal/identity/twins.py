@@ -97,7 +97,7 @@ def taking_part(
     return takes_part
 
 
-class Link(msgspec.Struct, frozen=True, order=True, array_like=True):
+class TwinLink(msgspec.Struct, frozen=True, order=True, array_like=True):
     """Messages from `since` to `until` have twins `least` to `most` seconds earlier.
 
     With no such gap, it says that they have twins which found no room.
@@ -117,42 +117,42 @@ class Link(msgspec.Struct, frozen=True, order=True, array_like=True):
         if self.most and later[0] < later[1]:
             yield later
 
-    def covers(self, other: "Link") -> bool:
+    def covers(self, other: "TwinLink") -> bool:
         return (
             self.since <= other.since < other.until <= self.until
             and self.least <= other.least <= other.most <= self.most
         )
 
 
-Links = tuple[Link, ...]
+TwinLinks = tuple[TwinLink, ...]
 
 
-def links_for(twins: Counter[tuple[int, int]], window_s: int, most_slots: int) -> list[Link]:
+def links_for(twins: Counter[tuple[int, int]], window_s: int, most_slots: int) -> list[TwinLink]:
     """Those with the most twins come first, as far as they have a range read `most_slots` more."""
-    links, slots = list[Link](), set[int]()
+    links, slots = list[TwinLink](), set[int]()
     for (later, earlier), _ in sorted(twins.items(), key=lambda each: (-each[1], each[0])):
         if len(slots) < most_slots:
             slots.add(earlier)
         gap = (later - earlier) * window_s if earlier in slots else 0
-        links.append(Link(later * window_s, (later + 1) * window_s, gap, gap))
+        links.append(TwinLink(later * window_s, (later + 1) * window_s, gap, gap))
     return links
 
 
-def joined(links: Iterable[Link], window_s: int) -> Links:
+def joined(links: Iterable[TwinLink], window_s: int) -> TwinLinks:
     """A steady error's are one, and so are those of a backlog that was stamped in one slot."""
-    wide, long = list[Link](), list[Link]()
+    wide, long = list[TwinLink](), list[TwinLink]()
     for each in sorted(set(links)):
-        last = wide[-1] if wide else Link(0, 0)
+        last = wide[-1] if wide else TwinLink(0, 0)
         if (last.since, last.until) == (each.since, each.until) and 0 < last.most >= each.least - window_s:
             wide[-1] = replace(last, most=max(last.most, each.most))
         else:
             wide.append(each)
-    ongoing = list[Link]()
+    ongoing = list[TwinLink]()
     for each in wide:
         long += (other for other in ongoing if other.until < each.since)
         ongoing = [other for other in ongoing if other.until >= each.since]
         for at, other in enumerate(ongoing):
-            both = Link(
+            both = TwinLink(
                 other.since, max(other.until, each.until), min(other.least, each.least), max(other.most, each.most)
             )
             if other.covers(each) or (both.most - both.least <= window_s and bool(both.least) == bool(both.most)):
@@ -162,15 +162,15 @@ def joined(links: Iterable[Link], window_s: int) -> Links:
             ongoing.append(each)
     long = sorted(chain(long, ongoing), key=lambda each: (each.until, each))
     if lost := long[: -MOST_LINKS + 1] * (len(long) > MOST_LINKS):
-        long[: len(lost)] = [Link(min(each.since - each.most for each in lost), lost[-1].until)]
+        long[: len(lost)] = [TwinLink(min(each.since - each.most for each in lost), lost[-1].until)]
     return tuple(long)
 
 
-def are_capped(links: Links, start: int, end: int) -> bool:
+def are_capped(links: TwinLinks, start: int, end: int) -> bool:
     return any(not each.most and each.since < end and start < each.until for each in links)
 
 
-def far_spans(start: int, end: int, links: Links, clocks: Clocks, horizon_s: int) -> Iterator[tuple[int, int]]:
+def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s: int) -> Iterator[tuple[int, int]]:
     """Where a range's far copies are: across its links, and where a far clock's known error points.
 
     That also finds the copies under another of a person's names, and those in windows that are still open.

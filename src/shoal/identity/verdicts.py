@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from shoal.identity.clock_table import Measured
 from shoal.identity.clocks import FOREVER, WrongClock, spanning
-from shoal.identity.votes import Entry, Kind
+from shoal.identity.votes import VoteCount, VoteKind
 
 T = TypeVar("T")
 
@@ -25,37 +25,37 @@ LEAST_BLAMING = 2  # messages, since one odd message blames nobody
 LEAST_STEADY = 3  # messages with one error, which edits seldom have
 USUAL_SHARE = 3 / 4  # of the messages that are off, past which one steady error is all that a relay has
 WIDER = 1.25  # times the errors of either, up to which two slots are one entry
-_SIDES = Kind.SLOW, Kind.FAST
+_SIDES = VoteKind.SLOW, VoteKind.FAST
 
 
 class _Slot:
     """One relay's votes. Those that are `unopposed` were in time, or on the side of a tie that set the time."""
 
     def __init__(self) -> None:
-        self.in_time, self.unopposed, self.off = 0, 0, list[Entry]()
+        self.in_time, self.unopposed, self.off = 0, 0, list[VoteCount]()
 
 
 def verdict_on(
-    entries: Sequence[Entry], name_of: Callable[[int], str], start_of: Callable[[int], int]
+    entries: Sequence[VoteCount], name_of: Callable[[int], str], start_of: Callable[[int], int]
 ) -> Measured | None:
     """From one relay's entries, or None if they show nothing. `start_of` gives a slot's first time in the range."""
     slots = defaultdict[int, _Slot](_Slot)
     for each in entries:
-        if each.kind & Kind.OFF:
+        if each.kind & VoteKind.OFF:
             slots[each.slot].off.append(each)
         else:
             slots[each.slot].unopposed += each.votes
-            slots[each.slot].in_time += 0 if each.kind & Kind.TIED else each.votes
+            slots[each.slot].in_time += 0 if each.kind & VoteKind.TIED else each.votes
     unopposed = sum(each.unopposed for each in slots.values())
-    is_altering = _votes(each for each in entries if each.kind == Kind.ALTERED) >= LEAST_STEADY
+    is_altering = _votes(each for each in entries if each.kind == VoteKind.ALTERED) >= LEAST_STEADY
     off = {at: _telling(own, _around(slots, at), unopposed, is_altering) for at, own in sorted(slots.items())}
     if usual := _steady([each for own in off.values() for each in own]):
         off = {at: [each for each in own if not _is_odd(each, own, usual)] for at, own in off.items()}
     if not (measured := [at for at in off if slots[at].in_time or off[at]]):
         return None
-    decided = [each for own in off.values() for each in own if not each.kind & Kind.TIED]
+    decided = [each for own in off.values() for each in own if not each.kind & VoteKind.TIED]
     blamed = [_errors(some) for side in _SIDES if _votes(some := _on(side, decided)) >= LEAST_BLAMING]
-    alters = any(each.kind & Kind.ALTERED for own in off.values() for each in own)
+    alters = any(each.kind & VoteKind.ALTERED for own in off.values() for each in own)
 
     edges = [0, *((one + other + 2) // 2 for one, other in pairwise(measured)), FOREVER]
     relay, wrong = name_of(entries[0].mark), list[WrongClock]()
@@ -74,21 +74,21 @@ def _around(slots: Mapping[int, T], at: int) -> list[T]:
     return [slots[each] for each in (at - 1, at, at + 1) if each in slots]
 
 
-def _votes(entries: Iterable[Entry]) -> int:
+def _votes(entries: Iterable[VoteCount]) -> int:
     return sum(each.votes for each in entries)
 
 
-def _on(side: int, entries: Iterable[Entry]) -> list[Entry]:
+def _on(side: int, entries: Iterable[VoteCount]) -> list[VoteCount]:
     return [each for each in entries if each.kind & side]
 
 
-def _errors(entries: Sequence[Entry]) -> WrongClock:
+def _errors(entries: Sequence[VoteCount]) -> WrongClock:
     return WrongClock("", min(each.least for each in entries), max(each.most for each in entries))
 
 
-def _modes(entries: Iterable[Entry]) -> list[list[Entry]]:
+def _modes(entries: Iterable[VoteCount]) -> list[list[VoteCount]]:
     """Runs of entries whose errors lie together."""
-    modes, reach = list[list[Entry]](), -FOREVER
+    modes, reach = list[list[VoteCount]](), -FOREVER
     for each in sorted(entries, key=lambda each: each.least):
         if each.least > reach + 1:
             modes.append([])
@@ -97,35 +97,35 @@ def _modes(entries: Iterable[Entry]) -> list[list[Entry]]:
     return modes
 
 
-def _steady(entries: list[Entry]) -> WrongClock | None:
+def _steady(entries: list[VoteCount]) -> WrongClock | None:
     """The error that nearly all of them have, if there is one."""
     usual = max(_modes(entries), key=_votes, default=[])
     is_usual = _votes(usual) >= max(LEAST_STEADY, USUAL_SHARE * _votes(entries))
     return _errors(usual) if is_usual and _errors(usual).is_steady else None
 
 
-def _is_odd(entry: Entry, in_slot: list[Entry], usual: WrongClock) -> bool:
+def _is_odd(entry: VoteCount, in_slot: list[VoteCount], usual: WrongClock) -> bool:
     """Whether it is rather an edit than another error."""
     others = [each for each in in_slot if not usual.is_near(_errors([each]))]
-    return entry in others and bool(entry.kind & Kind.ALTERED) and _votes(others) < LEAST_STEADY
+    return entry in others and bool(entry.kind & VoteKind.ALTERED) and _votes(others) < LEAST_STEADY
 
 
-def _telling(own: _Slot, around: list[_Slot], unopposed: int, is_altering: bool) -> list[Entry]:
+def _telling(own: _Slot, around: list[_Slot], unopposed: int, is_altering: bool) -> list[VoteCount]:
     """Those of the slot's entries that show an error. Beside a steady one, a few odd messages show no other.
 
     The relay was `unopposed` so often in the whole range.
     """
     seen = [each for slot in around for each in slot.off]
-    sure = [each for slot in around for each in slot.off if not (each.kind & Kind.ALTERED and slot.unopposed)]
+    sure = [each for slot in around for each in slot.off if not (each.kind & VoteKind.ALTERED and slot.unopposed)]
     sure = seen if is_altering else sure
     if usual := _steady(sure):
         return [each for each in own.off if usual.is_near(_errors([each]))]
 
     def is_shown(side: int) -> bool:
         is_often = is_altering and _votes(_on(side, own.off)) >= LEAST_STEADY
-        is_tied = all(each.kind & Kind.TIED for each in _on(side, own.off))
+        is_tied = all(each.kind & VoteKind.TIED for each in _on(side, own.off))
         is_right = own.unopposed or unopposed >= (LEAST_STEADY if is_tied else 1)
-        return is_often or not is_right or any(not each.kind & Kind.ALTERED for each in _on(side, seen))
+        return is_often or not is_right or any(not each.kind & VoteKind.ALTERED for each in _on(side, seen))
 
     return [each for side in filter(is_shown, _SIDES) for each in _on(side, own.off)]
 

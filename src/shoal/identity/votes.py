@@ -27,7 +27,7 @@ _SLOT_SHIFT = _KIND_BITS + _SIZE_BITS
 _MARK_SHIFT = _SLOT_SHIFT + MOST_SLOT.bit_length()
 
 
-class Kind(IntFlag):
+class VoteKind(IntFlag):
     """What a vote showed. It is `TIED` if no side prevailed.
 
     It is `ALTERED` if it was off and nobody in time has its text, or if it was in time and most of those have another.
@@ -52,7 +52,7 @@ class Votes(NamedTuple):
         return Votes(self.message[keep], self.mark[keep], self.ts[keep], self.text[keep])
 
 
-class Outcome(NamedTuple):
+class VoteOutcome(NamedTuple):
     """For each vote: its `kind`, its `error`, and the mark of an `other` relay that was in time.
 
     `side` is the same for the votes of one message that agree, and `centre` is the place of one that set the time.
@@ -66,7 +66,7 @@ class Outcome(NamedTuple):
     is_clear: NDArray[np.bool_]
 
 
-def outcome_of(votes: Votes, weight: Array) -> Outcome:
+def outcome_of(votes: Votes, weight: Array) -> VoteOutcome:
     starts, lengths = runs(votes.message)
     message, ts = np.repeat(np.arange(len(starts)), lengths), votes.ts
     # On this axis, times keep their distance only while they agree, and messages are always apart.
@@ -99,15 +99,19 @@ def outcome_of(votes: Votes, weight: Array) -> Outcome:
 
     off, alike = np.add.reduceat(is_off, starts, dtype=np.int64), np.bincount(votes.text, ~is_off)[votes.text]
     is_altered = np.where(is_off, alike == 0, 2 * alike <= (lengths - off)[message])
-    kind = is_off * np.where(gaps < 0, Kind.SLOW, Kind.FAST) | is_altered * Kind.ALTERED | is_tied[message] * Kind.TIED
+    kind = (
+        is_off * np.where(gaps < 0, VoteKind.SLOW, VoteKind.FAST)
+        | is_altered * VoteKind.ALTERED
+        | is_tied[message] * VoteKind.TIED
+    )
     other = np.minimum.reduceat(np.where(is_off, NO_RELAY, votes.mark), starts)[message]
     is_clear = (off == 0) | (lengths - off >= np.maximum(CLEAR_RELAYS, CLEAR_RATIO * off))
-    return Outcome(
+    return VoteOutcome(
         kind, np.round(gaps * is_off), other * is_off, np.cumsum(steps > _AGREE_MS), centre, is_clear[message]
     )
 
 
-class Entry(NamedTuple):
+class VoteCount(NamedTuple):
     """So many of a relay's votes in one slot are of one kind, with errors of much the same size."""
 
     mark: int
@@ -119,13 +123,13 @@ class Entry(NamedTuple):
     other: int
 
 
-class Tally(NamedTuple):
-    """A row for each `Entry`, in order. It is an array so that it travels between seats as one."""
+class VoteTally(NamedTuple):
+    """A row for each `VoteCount`, in order. It is an array so that it travels between seats as one."""
 
     rows: NDArray[np.int64]
 
     @classmethod
-    def of(cls, mark: Array, slot: Array | int, count: Array | int, outcome: Outcome | None = None) -> "Tally":
+    def of(cls, mark: Array, slot: Array | int, count: Array | int, outcome: VoteOutcome | None = None) -> "VoteTally":
         """Without an outcome, all were in time."""
         rows = np.zeros((len(mark), 5), np.int64)
         rows[:, _KEY], rows[:, _COUNT] = _keys(mark, slot), count
@@ -136,7 +140,7 @@ class Tally(NamedTuple):
         return cls.joined([cls(rows[(rows[:, _COUNT] > 0) & (mark != NO_RELAY)])])
 
     @classmethod
-    def joined(cls, parts: Sequence["Tally"]) -> "Tally":
+    def joined(cls, parts: Sequence["VoteTally"]) -> "VoteTally":
         if not len(rows := np.concatenate([np.empty((0, 5), np.int64), *(each.rows for each in parts)])):
             return cls(rows)
         rows = rows[np.argsort(rows[:, _KEY])]
@@ -149,24 +153,24 @@ class Tally(NamedTuple):
 
     @property
     def is_off(self) -> NDArray[np.bool_]:
-        return np.asarray(self.rows[:, _KEY] & Kind.OFF > 0)
+        return np.asarray(self.rows[:, _KEY] & VoteKind.OFF > 0)
 
-    def of_relays(self, marks: Array) -> "Tally":
-        return Tally(self.rows[np.isin(self.marks, marks)])
+    def of_relays(self, marks: Array) -> "VoteTally":
+        return VoteTally(self.rows[np.isin(self.marks, marks)])
 
     def decided(self, mark: Array, slot: Array | None = None) -> tuple[Array, Array]:
         """How often each relay was in time, and how often it voted with no tie: in its slot, or else in all."""
         keys = self.rows[:, _KEY]
-        counts = self.rows[:, _COUNT] * (keys & Kind.TIED == 0)
+        counts = self.rows[:, _COUNT] * (keys & VoteKind.TIED == 0)
         sums = np.cumsum(np.pad([counts * ~self.is_off, counts], ((0, 0), (1, 0))), axis=1)
         first, last = (_keys(mark, 0), _keys(mark, MOST_SLOT)) if slot is None else (_keys(mark, slot),) * 2
         after = np.searchsorted(keys, last | (1 << _SLOT_SHIFT) - 1, "right")
         in_time, in_all = sums[:, after] - sums[:, np.searchsorted(keys, first)]
         return in_time, in_all
 
-    def entries(self) -> Iterator[Entry]:
+    def entries(self) -> Iterator[VoteCount]:
         for key, *rest in self.rows.tolist():
-            yield Entry(key >> _MARK_SHIFT, key >> _SLOT_SHIFT & MOST_SLOT, key % (1 << _KIND_BITS), *rest)
+            yield VoteCount(key >> _MARK_SHIFT, key >> _SLOT_SHIFT & MOST_SLOT, key % (1 << _KIND_BITS), *rest)
 
 
 def _keys(mark: Array, slot: Array | int) -> Array:

@@ -12,7 +12,7 @@ import zstandard
 from msgspec.structs import asdict
 
 from shoal.collectives.team import Team
-from shoal.identity.measuring import Evidence
+from shoal.identity.measuring import ClockReadings
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted, observe
 from shoal.native.blobs import count as count_of
@@ -76,7 +76,7 @@ async def lines(
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)
     aliased_hashes, waiting = stable_hashes(aliased), list[Contents]()
-    evidence = Evidence(measuring(question, scope.start, settings))
+    readings = ClockReadings(measuring(question, scope.start, settings))
 
     sources = [source for lane in lanes for source in lane.nearby + lane.parts]
     cut = settings.lanes_in(min((source.slot for source in sources), default=settings.slot(scope.start)))
@@ -122,7 +122,7 @@ async def lines(
     def measure(lane: int, blobs: list[bytes]) -> None:
         plain, rest = parted(lane, blobs)
         waiting.append(rest)
-        observe(*arguments([plain], []), nearby([plain]), evidence)
+        observe(*arguments([plain], []), nearby([plain]), readings)
 
     def kept_of(lane: int, blobs: list[bytes]) -> int:
         blob = parted(lane, blobs)[1].blob
@@ -146,8 +146,8 @@ async def lines(
         async for each in in_turn():
             memory.need(memory_for(*each) + kept)
             await _in_thread(partial(measure, *each))
-        await _in_thread(lambda: observe(*arguments(waiting, aliases), nearby(waiting), evidence))
-        clocks = await _in_thread(lambda: evidence.table(scope.clocks, evidence.first_word, Team.solo()))
+        await _in_thread(lambda: observe(*arguments(waiting, aliases), nearby(waiting), readings))
+        clocks = await _in_thread(lambda: readings.table(scope.clocks, readings.first_word, Team.solo()))
         around = around._replace(clocks=clocks)
         waiting.clear()
     async for each in in_turn():

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.identity.twins import Keys, Link, links_for, twins_between
+from shoal.identity.twins import Keys, TwinLink, links_for, twins_between
 from shoal.records.table import Table
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.memory import memory_limit
@@ -50,14 +50,14 @@ class FindTwins(Call[list[_Found]]):
     must_seal: bool
 
 
-class Searched(NamedTuple):
+class FoundLinks(NamedTuple):
     """It `is_whole` if every lane answered in time."""
 
-    links: list[Link]
+    links: list[TwinLink]
     is_whole: bool
 
 
-class _Lane:
+class _LaneKeys:
     def __init__(self) -> None:
         self.keys = dict[tuple[object, ...], Keys]()
         self.twins = dict[tuple[Hashable, ...], Counter[tuple[int, int]]]()  # by the objects that were asked about
@@ -78,12 +78,12 @@ class TwinSearch:
         self._objects, self._seals, self._sealer = objects, seals, sealer
         self.handlers: Handlers = {FindTwins: self._find}
         self.in_child: Callable[[Callable[[], Keys]], Awaitable[Keys]] = asyncio.to_thread
-        self._lanes, self._searches = dict[int, _Lane](), Once[tuple[int, bool, tuple[int, ...]], _Found]()
+        self._lanes, self._searches = dict[int, _LaneKeys](), Once[tuple[int, bool, tuple[int, ...]], _Found]()
 
-    async def links(self, slots: Sequence[int], must_seal: bool = False) -> Searched:
+    async def links(self, slots: Sequence[int], must_seal: bool = False) -> FoundLinks:
         """Those that the windows of these slots add. Unless it `must_seal` them, it passes over unsealed ones."""
         if not slots:
-            return Searched([], is_whole=True)
+            return FoundLinks([], is_whole=True)
         settings = self._calendar.settings
         route = Route.from_node(self._name, self._calendar)
         found = await self._find(FindTwins(route, sorted(set(slots))[-SEARCHED_SLOTS:], must_seal))
@@ -91,7 +91,7 @@ class TwinSearch:
         for each in found:
             twins.update({(later, earlier): count for later, earlier, count in each.twins})
         most_slots = MOST_FAR_RECORDS // max([1, *(each.records for each in found)])
-        return Searched(
+        return FoundLinks(
             links_for(twins, settings.window_s, most_slots), len({each.lane for each in found}) >= settings.lanes
         )
 
@@ -107,7 +107,7 @@ class TwinSearch:
         """Each lane is searched by the first of its crew that is not away."""
         away, crews = self._calendar.page.away, self._calendar.placement().crews
         lanes = [lane for lane, crew in enumerate(crews) if min(crew, key=away.__contains__) == self._name]
-        self._lanes = {lane: self._lanes.get(lane) or _Lane() for lane in lanes}
+        self._lanes = {lane: self._lanes.get(lane) or _LaneKeys() for lane in lanes}
         searches = [
             self._searches.start((lane, call.must_seal, tuple(call.slots)), partial(self._search, lane, own, call))
             for lane, own in self._lanes.items()
@@ -115,7 +115,7 @@ class TwinSearch:
         done = (await asyncio.wait(searches, timeout=PATIENCE_S))[0] if searches else ()
         return [each.result() for each in done if not each.cancelled() and not each.exception()]
 
-    async def _search(self, lane: int, own: _Lane, call: FindTwins) -> _Found:
+    async def _search(self, lane: int, own: _LaneKeys, call: FindTwins) -> _Found:
         page, asked = self._calendar.page, set(call.slots)
         sources = await self._sources(lane, page, call)
         new = [each for each in sources if each.slot in asked]

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from shoal.identity.names import founding_name
 from shoal.ledger.interface import Ledger
 from shoal.native import blobs
+from shoal.records import reported
 from shoal.records.record import (
     STAMP_PREFIX,
     Alias,
@@ -28,6 +29,7 @@ from shoal.records.record import (
     stable_hash,
     stable_hashes,
 )
+from shoal.records.reported import packed_relays, with_relays
 from shoal.records.sightings import Sightings, only
 from shoal.records.table import Table
 from shoal.runtime.tasks import keep_trying
@@ -150,11 +152,12 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     def stand_in_for(self, alias: Alias) -> Alias | None:
         """What takes the place of their alias of a shared name. Without it, the holder before would get the name back.
 
-        Its person sorts before ordinary names, so it wins any tie that theirs did.
+        Its person sorts before ordinary names, so it wins any tie that theirs did. It keeps their relays, by which a
+        wrong clock's report is known.
         """
         user = stable_hash(alias.user)
         is_needed = self.made(alias) and user not in self.own and (self.held(user, alias.ts) or self.is_news(alias))
-        return Alias(alias.user, alias.ts, self.stand_in) if is_needed else None
+        return with_relays(Alias(alias.user, alias.ts, self.stand_in), packed_relays(alias)) if is_needed else None
 
     def is_person(self, name: str, since: float, until: float) -> bool:
         """Whether they are the one who began under the name between those freeings of it, by the aliases that stay."""
@@ -284,7 +287,8 @@ class Erased:
         """The other records, in their order, then any that have lost some sightings, and then any stand-ins."""
         if not (self.each and (remains := self._remains(blob, rows := rows_of(blob)))):
             return blob
-        aliases = aliases_in(blob, rows[places := list(remains)]).values()
+        gone = rows[places := list(remains)]
+        aliases = reported.aliases_in(joined(blob, gone[tags_of(blob, gone) == ALIAS_TAG]))
         stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
         kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
         return b"".join([kept, *remains.values(), *map(encode, dict.fromkeys(filter(None, stand_ins)))])

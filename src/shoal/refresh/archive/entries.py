@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.identity.clocks import Clocks, blaming, is_named
-from shoal.identity.twins import Links
+from shoal.identity.twins import TwinLinks
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -84,7 +84,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     clocks: Clocks = ()
     has_clocks: bool = msgspec.field(default=False, name="has_voted")
     remeasured: tuple[int, ...] = ()
-    links: Links = ()
+    links: TwinLinks = ()
     unsearched: int | None = None
 
     def number_after(self, version: int) -> int:

@@ -10,7 +10,7 @@ import xxhash
 from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.long_range import detect_in_range
-from shoal.identity.measuring import Evidence, Measuring
+from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
@@ -19,7 +19,7 @@ from shoal.records.record import Alias, Heard, Stamp, fold
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
 from shoal.refresh.work.census import Census
-from shoal.refresh.work.hearing import Hearing
+from shoal.refresh.work.hearing import RelayHearing
 from shoal.windows.settings import Settings
 
 
@@ -54,10 +54,12 @@ def examine(
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
     """
     starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
-    nearby, hearing = holdings.nearby._replace(stamps=holdings.stamps), Hearing(holdings.heard, starts, team)
-    evidence = Evidence(measuring(question, holdings.measures_from, settings), (each.relay for each in holdings.heard))
+    nearby, hearing = holdings.nearby._replace(stamps=holdings.stamps), RelayHearing(holdings.heard, starts, team)
+    readings = ClockReadings(
+        measuring(question, holdings.measures_from, settings), (each.relay for each in holdings.heard)
+    )
     people = counted(
-        holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby, evidence, hearing.agree
+        holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby, readings, hearing.agree
     )
     with team.phase("coverage", "counts"):
         own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
@@ -67,7 +69,7 @@ def examine(
                 return None
     members = set[str]()
     findings = detect_in_range(people.table, question, team, members)
-    with team.phase("names", "evidence"):
+    with team.phase("names", "readings"):
         other_names = _other_names(people, members)
     with team.phase("coverage", "counts"):  # these climb the tree right behind the groups, so they add no hop
         census = own.collected(team)

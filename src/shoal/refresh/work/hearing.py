@@ -39,7 +39,7 @@ class Relays(msgspec.Struct, array_like=True):
         ]
 
 
-class Hearing:
+class RelayHearing:
     """Each seat passes what its own lanes hold, and `starts` are the range's slots.
 
     Once the seats `agree` on something, each relay is in one seat's `relays`, with all its slots.

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER, Clocks, Spans
-from shoal.identity.twins import Links, far_spans
+from shoal.identity.twins import TwinLinks, far_spans
 from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
@@ -82,7 +82,13 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
 
 
 def look_elsewhere(
-    start: int, end: int, read_through: int, links: Links, clocks: Clocks, page: Page, open_slots: Collection[int] = ()
+    start: int,
+    end: int,
+    read_through: int,
+    links: TwinLinks,
+    clocks: Clocks,
+    page: Page,
+    open_slots: Collection[int] = (),
 ) -> Spans:
     """Where a range's far copies are: whole slots, which it would not otherwise read in full."""
     settings = page.settings
