@@ -100,9 +100,9 @@ class Altered:
                 messages.setdefault(home, _Message()).add(some)
         cut = {(altered, home) for altered, origin in self._cuts for home in homes[origin]}
         found = Sorted([homes[place] for place in range(len(homes))], [])
-        for place, own in enumerate(found.homes):
-            whole = place if place in own else next((home for home in own if (place, home) not in cut), None)
-            found.is_whole.append([home == whole for home in own])  # of one message at most, so a row counts once
+        for place, its in enumerate(found.homes):
+            whole = place if place in its else next((home for home in its if (place, home) not in cut), None)
+            found.is_whole.append([home == whole for home in its])  # of one message at most, so a row counts once
         return found
 
 

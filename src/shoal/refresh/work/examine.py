@@ -69,7 +69,7 @@ def examine(
                 return None
     members = set[str]()
     findings = detect_in_range(people.table, question, team, members)
-    with team.phase("names", "readings"):
+    with team.phase("names", "evidence"):
         other_names = _other_names(people, members)
     with team.phase("coverage", "counts"):  # these climb the tree right behind the groups, so they add no hop
         census = own.collected(team)
