@@ -81,7 +81,8 @@ def event(at, name="ana"):
 
 async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_parts, "MOST_EVENTS", 3 * PART_EVENTS)
-    calendar = SimpleNamespace(erased=Erased(), placement=lambda: SimpleNamespace(crews=[("n0",)]))
+    layout, page = SimpleNamespace(crews=[("n0",)]), SimpleNamespace(last_used=0)
+    calendar = SimpleNamespace(erased=Erased(), page=page, placement=lambda _=None: layout)
     async with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger:
         log = AuditLog("n0", calendar, ledger, Objects())
         async with Audit(ledger).writing() as one, Audit(ledger).writing() as other:
