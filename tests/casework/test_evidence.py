@@ -1,17 +1,22 @@
 """Every count in a group's evidence, against a recount of what was sent."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
-from shoal.casework.evidence import EvidenceTally
+from shoal.casework.evidence import EvidenceTally, Said
+from shoal.casework.reporters import reporters_of
 from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
 from shoal.records.record import Message, encode, stable_hash
+from shoal.records.sightings import sighted
 from shoal.records.table import Table
+from shoal.refresh.lead.failures import uncounted
+from shoal.refresh.result import CoveredRelays
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
-from tests.support.cluster import rig, wait_for
+from shoal.windows.settings import Settings
+from tests.support.cluster import json_lines, rig, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
 from tests.support.shift import alias, group_of, read, recount
 from tests.support.traffic import made
@@ -19,7 +24,7 @@ from tests.support.traffic import made
 A, B, C = bot_names(0)[:3]
 
 
-def check(cluster, result, records, node="n0", relays=True, **source):
+def check(cluster, result, records, node="n0", **source):
     """Checks every group of the result, and returns their evidence by id."""
     people = recount(records, result["from"], result["to"])
     if rooms := source.get("room"):
@@ -28,7 +33,7 @@ def check(cluster, result, records, node="n0", relays=True, **source):
     everyone = Counter(word for messages in people.values() for m in messages for word in set(keywords(m["text"])))
     sent_by, found = {}, {}
     for record in records:
-        sent_by.setdefault((record["user"].lower(), record["ts"]), set()).add(record["relay"])
+        sent_by.setdefault((record.get("id"), record["ts"], record.get("text")), set()).add(record["relay"])
     for group in result["groups"]:
         evidence = read(cluster, "/v1/evidence", node, group=group["id"], **source or {"version": result["version"]})
         check_counts(evidence, group, {name: people[name] for name in group["members"]})
@@ -40,8 +45,7 @@ def check(cluster, result, records, node="n0", relays=True, **source):
         for sample in evidence["samples"]:
             (message,) = (m for m in people[sample["user"]] if m["id"] == sample["id"])
             assert [sample[key] for key in ("ts", "room", "text")] == [message[key] for key in ("ts", "room", "text")]
-            senders = sent_by[sample["name"], sample["ts"]]
-            assert set(sample["relays"]) == senders if relays else set(sample["relays"]) <= senders
+            assert set(sample["relays"]) == sent_by[sample["id"], sample["ts"], sample["text"]]
         found[group["id"]] = evidence
     return found
 
@@ -114,8 +118,8 @@ def test_evidence_follows_aliases_copies_and_late_records_and_outlives_a_node():
         check(cluster, first, records, "n1")
 
         cluster.kill("n0")
-        check(cluster, first, records, "n2", relays=False)
-        check(cluster, again, records + late, "n3", relays=False)
+        check(cluster, first, records, "n2")
+        check(cluster, again, records + late, "n3")
 
 
 def test_evidence_of_generated_traffic_with_netsplits_and_of_a_query_inside_rooms():
@@ -152,11 +156,45 @@ def test_a_version_that_missed_windows_still_leaves_them_out_after_they_return()
         cluster.latest(lambda result: result["messages"] == len(records))
         lane = {record["user"]: stable_hash(record["user"]) % 12 for record in records}
         counted = [record for record in records if (lane[record["user"]], record["ts"] // 150 * 150) not in missing]
-        for evidence in check(cluster, gapped, counted, relays=False).values():
+        for evidence in check(cluster, gapped, counted).values():
             lanes = Counter(lane[member["name"]] for member in evidence["members"])
             assert {(w["lane"], w["start"], w["members"]) for w in evidence["missing"]} == {
                 (*window, lanes[window[0]]) for window in missing
             }
+
+
+def test_samples_name_every_relay_whatever_its_clock_and_whichever_node_is_down():
+    records = made(Network(Scenario(users=1500, seed=3, outages="none", own_times=True)), START, END)
+    with rig(3, clock=float(START)) as cluster:
+        for first in range(0, len(records), 20_000):
+            cluster.call("POST", "/v1/records", json_lines(records[first : first + 20_000]).encode(), node="n1")
+        cluster.close_through(END)
+        result, sent_by = cluster.latest(), defaultdict(set)
+        cluster.kill("n1")
+        for record in records:
+            sent_by[record["id"]].add(record["relay"])
+        samples = [
+            each for group in result["groups"] for each in read(cluster, "/v1/evidence", group=group["id"])["samples"]
+        ]
+        assert [set(each["relays"]) for each in samples] == [sent_by[each["id"]] for each in samples]
+        assert any(result["coverage"]["wrong_clocks"].keys() & each["relays"] for each in samples)
+
+
+def test_an_edit_has_its_own_relays_and_an_older_copy_is_looked_up():
+    first, cut, edit = (Message("ann", "1", START + 5.0, "#a", text) for text in ("Hello all", "hello", "bye"))
+    saved = Table.of(
+        [
+            sighted(first, [("a", START + 5), ("slow", START - 25), ("unlisted", START + 5), (None, START + 5)]),
+            sighted(cut, [("cuts", START + 6)]),
+            sighted(edit, [("edited", START + 60)]),
+            sighted(Message("bob", "1", 0.0, "#a", first.text), [("edited", START + 5)]),
+            encode(first),
+        ]
+    )
+    result = uncounted(END, Settings(lanes=1))
+    result.coverage.relays = [CoveredRelays(START, ["a", "cuts", "edited", "slow"], [])]
+    said = [Said("ann", "ann", None, "1", START + ts, "#a", text) for ts, text in ((5, first.text), (60, edit.text))]
+    assert reporters_of(said, saved, result) == [({"a", "cuts", "slow"}, [("ann", START + 5)]), ({"edited"}, [])]
 
 
 def test_a_result_outlives_its_messages():
@@ -165,7 +203,9 @@ def test_a_result_outlives_its_messages():
         cluster.close_through(END)
         id = cluster.latest()["groups"][0]["id"]
         path, folder = f"/v1/evidence?version=1&group={id}", cluster.directory / "n0" / "sightings"
-        assert cluster.call("GET", path).status == 200 and list(folder.iterdir())
+        assert cluster.call("GET", path).status == 200 and not folder.exists()
+        folder.mkdir()
+        (folder / f"{START // 150}-1").touch()  # as one from before an upgrade was finished
         cluster.close_through(END + 900)
         wait_for(lambda: cluster.call("GET", path).status == 410, "the messages to expire")
         cluster.close_through(END + 1800)  # they stay on disk for one more horizon

@@ -196,6 +196,9 @@ async def test_only_their_sightings_leave_the_files(tmp_path):
         class settings:
             window_s = 150
 
+        class page:
+            level = 4
+
     sightings = SightingLog("n0", Calendar, None, tmp_path)
     parsed = parse(
         json_lines(sighting(n, 1_767_225_600 + 50 * n, "ann" if n % 2 else "bob") for n in range(8)).encode()

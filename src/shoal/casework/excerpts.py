@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -73,6 +74,13 @@ class ReadEveryAlias(ReadNames):
     """The same, with all of the lane's aliases."""
 
 
+class Recounted(NamedTuple):
+    """Some people's messages, and the saved copies that they were `counted` from."""
+
+    counted: Table
+    saved: Table
+
+
 class Excerpts:
     def __init__(
         self,
@@ -91,7 +99,7 @@ class Excerpts:
         self._reader, self._tables = reader, tables
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
-    async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Table:
+    async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Recounted:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
         asked = {
             *map(founding_name, people),
@@ -99,7 +107,7 @@ class Excerpts:
         }
         sighted, count = await self.to_count(asked, result, rooms)
         table = await asyncio.to_thread(count, sighted)
-        return await asyncio.to_thread(lambda: table.take(is_of(table, set(people))))
+        return Recounted(await asyncio.to_thread(lambda: table.take(is_of(table, set(people)))), sighted)
 
     async def to_count(
         self, names: Set[str], result: Result, rooms: tuple[str, ...] | None

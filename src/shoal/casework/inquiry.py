@@ -18,7 +18,8 @@ from shoal.casework.evidence import (
     is_active,
     marks_in,
 )
-from shoal.casework.excerpts import Excerpts
+from shoal.casework.excerpts import Excerpts, Recounted
+from shoal.casework.reporters import Reporters, reporters_of
 from shoal.casework.sightings import SightingLog
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
@@ -37,8 +38,8 @@ _IN_ORDER = attrgetter("ts", "user", "id")
 class Inquiry:
     def __init__(self, excerpts: Excerpts, sightings: SightingLog, calendar: Calendar) -> None:
         self._excerpts, self._sightings, self._calendar = excerpts, sightings, calendar
-        self._cache = OrderedDict[Hashable, Table]()
-        self._fetching = Once[Hashable, Table]()
+        self._cache = OrderedDict[Hashable, Recounted]()
+        self._fetching = Once[Hashable, Recounted]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
 
     async def evidence(
@@ -55,22 +56,22 @@ class Inquiry:
         """The ids of the groups that are active in the room."""
         people = sorted({name for group in result.groups for name in group.members})
         async with self._room:
-            table = await self._messages(result, people, (room,))
+            table, _ = await self._messages(result, people, (room,))
             return await asyncio.to_thread(lambda: {group.id for group in result.groups if is_active(table, group)})
 
     async def messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> list[Said]:
         """Every counted message of the members, oldest first."""
         async with self._room:
-            table = await self._messages(result, group.members, rooms)
+            table, _ = await self._messages(result, group.members, rooms)
             return await asyncio.to_thread(sorted, (Said.of(table, row) for row in range(len(table))), key=_IN_ORDER)
 
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
-        table = await self._messages(result, group.members, rooms)
+        table, saved = await self._messages(result, group.members, rooms)
         tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end)
         members, (samples, carriers) = await asyncio.gather(
-            asyncio.to_thread(tally.members, result), self._samples(tally, result, member)
+            asyncio.to_thread(tally.members, result), self._samples(tally, saved, result, member)
         )
         return Evidence(
             version=result.version,
@@ -90,12 +91,12 @@ class Inquiry:
             outages=result.coverage.outages,
         )
 
-    async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> Table:
-        async def fetch() -> Table:
-            self._cache[key] = table = await self._excerpts.messages_of(people, result, rooms)
+    async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> Recounted:
+        async def fetch() -> Recounted:
+            self._cache[key] = found = await self._excerpts.messages_of(people, result, rooms)
             if len(self._cache) > MOST_CACHED:
                 self._cache.popitem(last=False)
-            return table
+            return found
 
         await self._excerpts.require_retained(result)
         people = tuple(members)
@@ -103,18 +104,28 @@ class Inquiry:
         key = result.signature, result.start, result.end, result.read_through, rooms, people, step
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
 
-    async def _samples(self, tally: EvidenceTally, result: Result, member: str | None) -> tuple[list[Sample], set[str]]:
+    async def _samples(
+        self, tally: EvidenceTally, saved: Table, result: Result, member: str | None
+    ) -> tuple[list[Sample], set[str]]:
         """Also the relays that carry members, which are traced further only when some relay was silent."""
         table, rows = tally.table, tally.sampled(member).tolist()
         traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []
         messages = [Said.of(table, row) for row in rows + traced]
-        relays = await self._sightings.relays_of(stable_hashes(m.name for m in messages), table.ts[rows + traced])
+        relays = await self._relays_of(await asyncio.to_thread(reporters_of, messages, saved, result))
         weakest = set() if member else set(tally.weakest.tolist())
         samples = [
             Sample(**asdict(message), relays=sent, marks=marks_in(message.text, tally.group), is_weakest=row in weakest)
             for row, message, sent in zip(rows, messages, relays, strict=False)
         ]
         return sorted(samples, key=_IN_ORDER), {relay for sent in relays for relay in sent}
+
+    async def _relays_of(self, reporters: list[Reporters]) -> list[list[str]]:
+        """The other relays of a copy from before level 5 are known only to the nodes that took it in."""
+        older = [(each, *copy) for each in reporters for copy in each.older]
+        names, times = stable_hashes(name for _, name, _ in older), np.array([ts for *_, ts in older], np.float64)
+        for (each, *_), relays in zip(older, await self._sightings.relays_of(names, times), strict=True):
+            each.relays.update(relays)
+        return [sorted(each.relays) for each in reporters]
 
     def _missing(self, result: Result, group: Group) -> list[MissingWindow]:
         settings = self._calendar.settings

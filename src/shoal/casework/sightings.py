@@ -1,4 +1,4 @@
-"""Which relays sighted a message. Saved messages do not say, since their copies are merged on arrival.
+"""Which relays sighted a message that was saved before level 5. Its copies were merged on arrival, so it does not say.
 
 The node that takes a request keeps eight bytes for each sighting in it, on its own disk and with no sync. So a relay
 that is listed did send that name at that instant, but the list lacks whatever a node that is down had taken in.
@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
+from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.parse import Parsed
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
@@ -71,7 +72,7 @@ class SightingLog:
 
     def note(self, parsed: Parsed, rejected: Sequence[RejectedLine]) -> None:
         """For records that have been saved."""
-        if not 1 < len(parsed.relay_names) <= 1 << RELAY_BITS:
+        if self._calendar.page.level >= SIGHTED_LEVEL or not 1 < len(parsed.relay_names) <= 1 << RELAY_BITS:
             return
         if rejected:
             parsed = parsed.only(~np.isin(parsed.rows["line"], [rejection.line for rejection in rejected]))
