@@ -88,6 +88,17 @@ def test_a_lasting_split_changes_the_view_once_and_is_asked_about_less_and_less(
     perform(script, nodes=12)
 
 
+def test_a_node_that_cannot_be_called_stays_away_and_says_so_but_passes_records_on():
+    async def script(world, machines, relays):
+        node = machines[0].node
+        with in_force(world.weather.firewalls, set(product(machines[1:], machines[:1]))):
+            await asyncio.sleep(30)
+            assert away(world) == machines[:1] and await relays.send(node, PROMPT_S)
+            assert "cut off" in (await world.ask(node, node.keeper.lack)).doing
+
+    perform(script, nodes=5)
+
+
 def test_the_smaller_side_takes_over_once_the_larger_has_died():
     async def script(world, machines, relays):
         with split(world, machines[:3], machines[3:]):

@@ -188,7 +188,7 @@ class Keeper:
         windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
         copies = await self._inventory.lacking()
         if self.name in self.calendar.page.away:
-            return Lack(copies, "cut off from some of the others" if self.view.is_aside else "returning")
+            return Lack(copies, self.view.why_away)
         if windows != 0:
             return Lack(copies, "catching up on unsealed windows")
         return Lack(copies, None if self.repair.has_read_all.is_set() else "checking stored objects")

@@ -41,6 +41,7 @@ LAST_ANSWER_S = LISTEN_S + 2.0
 STALE_AFTER_S = 10.0  # of a roll, for a caller that was paused or lost the ledger
 ROLL_GAP_S = LISTEN_S + 1.0
 MOST_GAPS_WHEN_AWAY, MOST_GAPS = 4, 16  # between the rolls that a node calls for the same complaint
+RETURNS_WITHIN_ROLLS = 2
 WRITABLE_FOR_S = 10.0  # a disk that has just been given room may soon be full again
 MOST_NAMED = 20
 
@@ -95,7 +96,8 @@ class View:
         self._disk, self._liveness, self._wall, self._is_stuck = disk, liveness, wall, is_stuck
         self._loop = asyncio.get_running_loop()
         self._roll, self._roll_revision, self._rolled_at, self._rolls = Roll(), 0, -math.inf, Signal()
-        self._answer_revision = 0
+        self._roll_wanted = Signal()
+        self._answer_revision = self._rolls_while_away = 0
         self._silent_since: dict[str, float] = {}  # the present peers whose links are down
         self._unwritable_at = -math.inf
 
@@ -104,6 +106,12 @@ class View:
         """Whether the others go on without this node, and it cannot reach them."""
         away = self._calendar.page.away
         return self._name in away and any(name not in away for name in self._silent_since)
+
+    @property
+    def why_away(self) -> str:
+        """A node that only its peers cannot call can still pass records on, so it does not stand aside."""
+        is_kept_out = self.is_aside or self._rolls_while_away > RETURNS_WITHIN_ROLLS
+        return "cut off from some of the others" if is_kept_out else "returning"
 
     async def until_given_up(self) -> None:
         """Until the others go on without this node while its disk hangs. Whoever still waits for it waits in vain."""
@@ -116,7 +124,7 @@ class View:
     async def run(self) -> None:
         if entry := await keep_trying(partial(self._ledger.get, ROLL), "read the last roll call"):
             self._learn(entry, age_s=abs(self._wall() - msgspec.json.decode(entry.value, type=Roll).at))
-        await together([self._follow(), self._keep_answering(), self._keep_looking()])
+        await together([self._follow(), self._keep_answering(), self._keep_calling(), self._keep_looking()])
 
     async def _follow(self) -> None:
         while True:
@@ -134,17 +142,20 @@ class View:
     async def _keep_looking(self) -> None:
         """A complaint that rolls do not settle, as on the smaller side of a split, is made less and less often."""
         last, rolls_before = None, 0
-        calling: asyncio.Task[None] | None = None
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                if (complaint := self._complaint()) != last:
-                    last, rolls_before = complaint, self._rolls.count
-                most_gaps = MOST_GAPS_WHEN_AWAY if self._name in self._calendar.page.away else MOST_GAPS
-                gaps = min(max(self._rolls.count - rolls_before - 1, 1) ** 2, most_gaps)
-                is_due = self._loop.time() >= self._rolled_at + gaps * ROLL_GAP_S
-                if complaint and is_due and (calling is None or calling.done()):
-                    calling = tasks.create_task(self._call_roll())
-                await asyncio.sleep(LOOK_EVERY_S)
+        while True:
+            if (complaint := self._complaint()) != last:
+                last, rolls_before = complaint, self._rolls.count
+            most_gaps = MOST_GAPS_WHEN_AWAY if self._name in self._calendar.page.away else MOST_GAPS
+            gaps = min(max(self._rolls.count - rolls_before - 1, 1) ** 2, most_gaps)
+            if complaint and self._loop.time() >= self._rolled_at + gaps * ROLL_GAP_S:
+                self._roll_wanted.fire()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _keep_calling(self) -> None:
+        while True:
+            await self._roll_wanted.after(self._roll_wanted.count)
+            with contextlib.suppress(*PASSING):
+                await self._call_roll()
 
     def _complaint(self) -> _Complaint | None:
         page, disk = self._calendar.page, self._disk_state()
@@ -174,12 +185,11 @@ class View:
     async def _call_roll(self) -> None:
         """Many nodes may have the same complaint. One wins the entry, and the others learn that it has."""
         value = msgspec.json.encode(roll := Roll(self._roll.number + 1, self._wall()))
-        with contextlib.suppress(*PASSING):
-            if revision := await self._ledger.swap(ROLL, self._roll_revision, value):
-                self._learn(Entry(value, revision))
-                await self._gather(roll.number)
-            elif entry := await self._ledger.get(ROLL):
-                self._learn(entry)
+        if revision := await self._ledger.swap(ROLL, self._roll_revision, value):
+            self._learn(Entry(value, revision))
+            await self._gather(roll.number)
+        elif entry := await self._ledger.get(ROLL):
+            self._learn(entry)
 
     async def _gather(self, number: int) -> None:
         """It waits for every node that was heard. A view with no majority may rest on late answers, so it waits too."""
@@ -218,6 +228,7 @@ class View:
         while True:
             await self._rolls.after(answered)
             answered = self._rolls.count
+            self._rolls_while_away = self._rolls_while_away + 1 if self._name in self._calendar.page.away else 0
             with contextlib.suppress(*PASSING):
                 await self._write(await self._answer(self._roll.number))
 
