@@ -208,7 +208,7 @@ async def test_a_case_that_has_made_way_is_not_made_again_but_one_that_failed_is
 
     class Remaking(Keeping):
         def __init__(self):
-            self._calendar = SimpleNamespace(page=SimpleNamespace(erasure_step=0))
+            self._store = SimpleNamespace(erasures_ended=0)
 
         async def listed(self, id=None):
             return [kept[0], *kept[2:-1]]
