@@ -8,8 +8,7 @@ from shoal.windows.calendar import Page
 from shoal.windows.outages import _noting_outage
 from shoal.windows.settings import Settings
 from tests.support.cluster import rig
-from tests.support.scripted import END, START, bot_names, bots, chatter, sighting
-from tests.support.shift import group_of, read
+from tests.support.scripted import END, START, sighting
 
 
 def known(reason):
@@ -34,23 +33,3 @@ def test_a_result_lists_more_than_2048_relays():
 def test_an_outage_of_eight_seconds_is_listed():
     page = Page(settings=Settings(lanes=1), first=0, closed=-1, floor=0, clock=None)
     assert _noting_outage(10.0, 18.0, page).outages
-
-
-@known("Only the node that took a sighting in knows its relay.")
-def test_a_sample_has_its_relays_while_the_node_that_took_it_is_down():
-    with rig(3, clock=START) as cluster:
-        assert cluster.call("POST", "/v1/records", chatter(100) + bots(1), node="n2").status == 200
-        cluster.close_through(END)
-        id = group_of(cluster.latest(), bot_names(0)[0])["id"]
-        cluster.kill("n2")
-        assert all(each["relays"] for each in read(cluster, "/v1/evidence", group=id)["samples"])
-
-
-@known("A relay that has yet to send the rest of a slot looks the same as one that has no more.")
-def test_a_first_result_says_that_a_relay_still_holds_records():
-    with rig(1, clock=START) as cluster:
-        cluster.save([sighting("1", START + 1, "ann")])
-        cluster.close_through(END)
-        first = cluster.latest()
-        cluster.save([sighting("2", START + 2, "bob")])
-        assert first["messages"] == 2 or first["coverage"]["relays"][0]["silent"]

@@ -101,3 +101,22 @@ def test_a_listener_vouches_for_a_quiet_server_but_not_for_the_time_that_it_was_
                 wholes.append(stopped)
             state, gaps = delivered(wholes[0] - 4, wholes[2] - 2)
             assert state == "behind" and [since <= wholes[1] <= before for since, before in gaps] == [True]
+
+
+def test_a_first_result_says_that_a_relay_still_holds_records_and_its_reissue_that_it_does_not():
+    with rig(1, clock=START) as cluster:
+        cluster.save([sighting("1", START + 1, "ann"), sighting("1", START + 1, "ann", relay="mute")])
+        vouch(cluster, {"relay": "r0", "before": START + 2})
+        cluster.close_through(END)
+        first = cluster.latest()
+        assert states(first) == {"r0": ("behind", [[START + 2, END]]), "mute": ("unknown", [])}
+        cluster.save([sighting("2", START + 2, "bob")])
+        vouch(cluster, {"relay": "r0", "before": END})
+        cluster.close_through(END + 900)
+
+        def reissue():
+            answers = (cluster.call("GET", f"/v1/results/{version}") for version in (2, 3))
+            return next((each.json() for each in answers if each.status == 200 and each.json()["to"] == END), None)
+
+        again = wait_for(reissue, "the reissue")
+        assert (first["messages"], again["messages"], states(again)["r0"]) == (1, 2, ("complete", []))
