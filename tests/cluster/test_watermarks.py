@@ -42,6 +42,14 @@ def test_any_client_can_vouch_and_what_it_said_outlives_the_node_that_it_told():
         coverage = library.Client(cluster.directory).result().coverage
         assert [each.relay for each in coverage.relays_that_are("behind")] == ["deaf", "slow"]
 
+        def slow_in_a_query():
+            report = cluster.when_sealed("GET", f"/v1/report?from={START}&to={END}").json()
+            return states(report)["slow"][0]
+
+        assert slow_in_a_query() == "behind"
+        vouch(cluster, {"relay": "slow", "before": END})
+        wait_for(lambda: slow_in_a_query() == "complete", "the same query to say so")
+
 
 def test_files_and_logs_vouch_up_to_their_latest_records_and_a_restart_forgets_nothing(tmp_path):
     def written(relay, *times):

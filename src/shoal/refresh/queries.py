@@ -11,6 +11,7 @@ from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.twin_search import TwinSearch
+from shoal.refresh.watermarks import WithDelivery
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.reading import Scope, doubt_gaps, look_ahead, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
@@ -41,9 +42,11 @@ class Queries:
         twins: TwinSearch,
         overload: Overload,
         run_job: RunJob,
+        with_delivery: WithDelivery,
     ) -> None:
         self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
+        self._with_delivery = with_delivery
 
     async def answer(
         self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool, last: Result | None = None
@@ -62,10 +65,15 @@ class Queries:
             scope.clocks,
             scope.measured_to,
         )
-        if (result := await self._run_job(job)) is None:
-            assert last
+
+        async def run(job: Job) -> Result | None:
+            return await self._run_job(job) or last
+
+        result = await self._with_delivery(run)(job)
+        assert result
+        if result is last:
             await self.confirm(scope, 0)
-            return last
+            return result
         coverage = result.coverage
         if not allow_missing:
             doubt_gaps(self._liveness, coverage, started)

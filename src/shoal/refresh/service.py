@@ -17,7 +17,7 @@ from shoal.refresh.lead.review import Review
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.twin_search import TwinSearch
-from shoal.refresh.watermarks import WatermarkBoard
+from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
@@ -33,7 +33,7 @@ from shoal.windows.keeper import Keeper
 class Results:
     """All but the analysis, which `run_job` does: reading windows, leading, the archive and queries."""
 
-    def __init__(self, keeper: Keeper, run_job: RunJob) -> None:
+    def __init__(self, keeper: Keeper, run_job: RunJob, with_delivery: WithDelivery = lambda run: run) -> None:
         name, calendar, network, liveness = keeper.name, keeper.calendar, keeper.network, keeper.liveness
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
@@ -44,7 +44,7 @@ class Results:
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
-        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, run_job, errors)
+        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, with_delivery(run_job), errors)
         self.lead = Lead(
             name,
             calendar,
@@ -58,7 +58,7 @@ class Results:
             lambda: keeper.is_shedding,
         )
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
-        self.queries = Queries(calendar, liveness, archive, self.twins, self._overload, run_job)
+        self.queries = Queries(calendar, liveness, archive, self.twins, self._overload, run_job, with_delivery)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
 
@@ -79,7 +79,7 @@ class Refresher(Results):
         attempts = Attempts(name, calendar, network, planner, releases, lambda: self.churn.unsteady_nodes())
         self.watermarks = WatermarkBoard(name, calendar, network)
         keeper.intake.on_late = self.watermarks.note_late
-        super().__init__(keeper, self.watermarks.around(attempts.run))
+        super().__init__(keeper, attempts.run, self.watermarks.around)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.tables = Tables(

@@ -8,7 +8,7 @@ or unknown until its sender speaks again, so none of it is synced, or kept in th
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -17,6 +17,7 @@ import numpy as np
 from shoal.records.parse import Parsed
 from shoal.records.watermark import LONGEST_RELAY, MOST_RELAYS
 from shoal.refresh.delivery import Stretch, Vouched, deliveries, with_unknown
+from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.runtime.network import Call, Handlers, Messenger
@@ -29,6 +30,7 @@ PASS_ON_WAIT_S = 1.0
 ASK_EVERY_S = 0.5
 
 Known = dict[str, Vouched]
+WithDelivery = Callable[[RunJob], RunJob]
 
 
 class ShareWatermarks(Call[Known]):
@@ -56,9 +58,10 @@ class WatermarkBoard:
         """For lines that were saved in later slots than their own. One that has been vouched for is a repeat."""
         window_s, late = self._calendar.settings.window_s, Known()
         rows = parsed.rows[np.isin(parsed.spans(window_s), list(saved_in))]
-        for place in np.unique(rows["relay"])[:MOST_RELAYS].tolist():
+        rows = rows[np.argsort(rows["relay"])]
+        places, firsts = np.unique(rows["relay"], return_index=True)
+        for place, ts in zip(places[:MOST_RELAYS].tolist(), np.split(rows["ts"], firsts[1:]), strict=False):
             if (relay := parsed.relay_names[place]) and len(relay) <= LONGEST_RELAY:
-                ts = rows["ts"][rows["relay"] == place]
                 for since, before in self._known.get(relay, Vouched()).spans:
                     ts = ts[(ts < since) | (ts >= before)]
                 if len(ts):
@@ -67,7 +70,7 @@ class WatermarkBoard:
         if news := self._learn(late):
             spawn(self._pass_on(news))
 
-    def around(self, run_job: Callable[[Job], Awaitable[Result | None]]) -> Callable[[Job], Awaitable[Result | None]]:
+    def around(self, run_job: RunJob) -> RunJob:
         """The same, but each result says how far its relays had been delivered."""
 
         async def run(job: Job) -> Result | None:
@@ -77,10 +80,11 @@ class WatermarkBoard:
             askers = [spawn(self._keep_asking(name, heard, only_once=is_query)) for name in self._crew()]
             try:
                 result = await run_job(job)
+                has_asked = any(asker.done() for asker in askers)
             finally:
                 for asker in askers:
                     asker.cancel()
-            if result:
+            if result and (has_asked or not result.coverage.delivery):  # a query's earlier answer keeps what it had
                 first_unread = math.inf if is_query else self._calendar.settings.slot(result.read_through)
                 named = (relay for slot in result.coverage.relays for relay in (*slot.heard, *slot.silent))
                 result.coverage.delivery = with_unknown(
@@ -116,20 +120,17 @@ class WatermarkBoard:
     def _learn(self, more: Known) -> Known:
         """Returns what is now known of the relays for which it may change an answer."""
         window_s, news = self._calendar.settings.window_s, Known()
+        if len(self._known) >= MOST_RELAYS and any(each.spans and r not in self._known for r, each in more.items()):
+            # A sender may name a new relay on every late line, and those must not keep out relays with watermarks.
+            self._known = {relay: each for relay, each in self._known.items() if each.spans}
         for relay, vouched in more.items():
             before = self._known.get(relay)
-            if before == vouched or (before is None and not self._make_room(for_spans=bool(vouched.spans))):
+            if before == vouched or (before is None and len(self._known) >= MOST_RELAYS):
                 continue
             after = self._known[relay] = vouched.joined(before or Vouched())
             if before is None or after.in_slots(window_s) != before.in_slots(window_s):
                 news[relay] = after
         return news
-
-    def _make_room(self, for_spans: bool) -> bool:
-        """A sender may name a new relay on every late line, and those must not keep out relays with watermarks."""
-        if len(self._known) >= MOST_RELAYS and for_spans:
-            self._known = {relay: each for relay, each in self._known.items() if each.spans}
-        return len(self._known) < MOST_RELAYS
 
     def _crew(self) -> Iterable[str]:
         crews = self._calendar.placement().crews
