@@ -4,6 +4,8 @@ import json
 
 import zstandard
 
+from shoal.records.sightings import Sightings
+from shoal.windows.seal.contents import messages_among, unpack
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 
@@ -77,3 +79,24 @@ def test_a_late_record_counts_against_the_quota_of_its_own_time():
             assert cluster.query(START, START + 10)["messages"] == 42
             receipt = cluster.save([*pastes(START, [42]), *pastes(START + 30, [end])])
             assert (receipt["saved"], [each["line"] for each in receipt["rejected"]]) == (1, [1])
+
+
+def test_further_sightings_of_late_records_reach_a_query_an_erasure_and_the_seal():
+    def sightings_of(user):
+        blobs = (cluster.request("GET", f"/v1/objects/{part['digest']}?holders={','.join(seal['holders'])}")
+                 for seal in seals(cluster, END, END + 150) for part in seal["parts"])  # fmt: skip
+        return [len(Sightings.of([each]).ts) for blob in blobs for each in messages_among(unpack(blob).messages, user)]
+
+    with rig(3, lanes=2, clock=START) as cluster:
+        cluster.close_through(END)
+        for relay, ts in enumerate((30.0, 60.2, 60.0, 60.4)):  # the first clock is slow
+            cluster.save(
+                [sighting("1", START + ts, user, f"said by {user}", relay=f"r{relay}") for user in ("ann", "bob")]
+            )
+        assert [cluster.query(START + a, START + b)["messages"] for a, b in ((0, 45), (45, 61), (61, 150))] == [0, 2, 0]
+        shoal_json("erase", "ann", "--cluster", cluster.directory)
+        cluster.save([sighting("1", START + 60.1, "bob", "said by bob", relay="r4")])
+        assert not is_on_disk(cluster, "said by ann") and is_on_disk(cluster, "said by bob")
+        cluster.close_through(END + 150)
+        wait_for(lambda: len(seals(cluster, END, END + 150)) == 2, "the window's seals")
+        assert (sightings_of("ann"), sightings_of("bob")) == ([], [5])
