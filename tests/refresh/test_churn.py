@@ -1,9 +1,15 @@
 """Refreshes while real nodes stop and start."""
 
+import contextlib
 import signal
+from types import SimpleNamespace
 
 import pytest
 
+from shoal.refresh.churn import Churn
+from shoal.runtime.network import RetryLater
+from shoal.windows.placement import Placement, Roster
+from shoal.windows.settings import Member
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import END, START, chatter
 
@@ -84,3 +90,22 @@ def test_a_node_that_has_just_started_sits_out_the_next_attempt_if_enough_others
         (folder / "go").touch()
         assert cluster.latest(node=LEAD)["messages"] == saved
         assert seated(folder, 1) == set(cluster.names) - ({OTHER} if all_are_new else {OTHER, THIRD})
+
+
+@pytest.mark.parametrize(
+    ("nodes", "uptime_s", "absent", "away", "waits"),
+    [
+        (100, 5, range(60, 100), (), True),
+        (100, 5, (1, 2, 3), (), True),
+        (100, 5, (1, 55, 66), (), False),
+        (100, 5, range(60, 100), range(60, 100), False),
+        (100, 60, range(60, 100), (), False),
+        (12, 5, range(8, 12), (), False),
+    ],
+    ids=["many", "many of its peers", "a few", "marked away", "long after the start", "one row"],
+)
+def test_a_lead_waits_for_nodes_that_may_still_be_starting(nodes, uptime_s, absent, away, waits):
+    layout = Placement(Roster.founded([Member(f"n{n}", f"http://n{n}") for n in range(nodes)], nodes), ())
+    calendar = SimpleNamespace(placement=lambda: layout, page=SimpleNamespace(avoided={f"n{n}" for n in away}))
+    with pytest.raises(RetryLater) if waits else contextlib.nullcontext():
+        Churn("n0", calendar, None, lambda: uptime_s).require_started({*layout.names} - {f"n{n}" for n in absent})

@@ -6,7 +6,7 @@ begins no other. And once an attempt has been lost, the next does without the no
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from shoal.runtime.tasks import Signal, first_done, or_none, together
 from shoal.windows.calendar import Calendar
 
 JUST_STARTED_S = 30.0  # `shoal host` starts a node that keeps crashing at least this often
+MOST_STILL_STARTING = 0.1  # of the nodes
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +55,17 @@ class Churn:
         if self._unfinished:
             log.info("This node will stop when the result that it is working on is made, or at a second signal.")
             await first_done(self._finished.after(self._finished.count), timeout_s=FINISH_WITHIN_S)
+
+    def require_started(self, fit: Set[str]) -> None:
+        """Raises RetryLater if this node has just started, and many that are not `fit` may be starting too.
+
+        Others would fill their seats, and dial all those seats' peers. On a grid of one row those are linked anyway.
+        """
+        layout, page = self._calendar.placement(), self._calendar.page
+        if self._uptime_s() < JUST_STARTED_S and layout.grid.width < layout.grid.size:
+            for some in (layout.peers_of(self._name), layout.names):
+                if len(set(some) - fit - page.avoided) > max(MOST_STILL_STARTING * len(some), 1):
+                    raise RetryLater("many nodes have yet to start")
 
     async def unsteady_nodes(self) -> list[str]:
         return await self._who_is_unsteady(WhoIsUnsteady(Route.from_node(self._name, self._calendar)))

@@ -76,10 +76,10 @@ class Refresher(Results):
         name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
         planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
-        attempts = Attempts(name, calendar, network, planner, releases, lambda: self.churn.unsteady_nodes())
         self.watermarks = WatermarkBoard(name, calendar, network)
         keeper.intake.on_late = self.watermarks.note_late
-        super().__init__(keeper, attempts.run, self.watermarks.around)
+        super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around)
+        attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.tables = Tables(

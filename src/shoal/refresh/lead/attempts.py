@@ -10,10 +10,11 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from shoal.refresh.churn import Churn
 from shoal.refresh.everyone import Route
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.result import Result
@@ -29,6 +30,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.settings import Settings
 
 MOST_ATTEMPTS = 5
+MOST_UNSTEADY = 0.25  # of the nodes; to do without more would cost the rest too much work, and too many new links
 MOST_ERRORS = 2  # the first may be the node's own fault
 LEAST_PATIENCE_S = 300  # fifty times what a refresh takes at full size
 PATIENCE_WITH_WAITS = 1.25  # times a seat's, so that a seat which holds up the others says so first
@@ -51,10 +53,10 @@ class Attempts:
         network: Messenger,
         planner: Planner,
         releases: Releases,
-        unsteady_nodes: Callable[[], Awaitable[list[str]]],
+        churn: Churn,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._planner, self._releases, self._unsteady_nodes = planner, releases, unsteady_nodes
+        self._planner, self._releases, self._churn = planner, releases, churn
         self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
@@ -68,8 +70,11 @@ class Attempts:
                 dropped -= {node for node in present if present[node] != release}
             unfit = {*calendar.page.avoided, *filter(network.is_down, present)} - {name} | dropped
             fit = present.keys() - unfit
-            steady = fit - (unsteady - {name})
-            plan = self._planned(job, {node: present[node] for node in (steady if 2 * len(steady) > len(fit) else fit)})
+            if job.kind != "query":
+                self._churn.require_started(fit)
+            if len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
+                fit -= unsteady - {name}
+            plan = self._planned(job, {node: present[node] for node in fit})
             outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
@@ -114,7 +119,7 @@ class Attempts:
 
     async def _survey(self, unsteady: set[str]) -> Outcome:
         """It never ends the attempt."""
-        unsteady.update(await self._unsteady_nodes())
+        unsteady.update(await self._churn.unsteady_nodes())
         return await asyncio.Future()
 
     async def _time_limit(self, plan: Plan) -> Outcome:

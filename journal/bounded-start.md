@@ -1,0 +1,34 @@
+# Starting without dialling everybody
+
+## The problem
+
+A start of 996 machines under live relays never came up, with half of a node's time in TLS handshakes. On one machine, a single batch made an early node of
+100 dial all 97 absent peers. A batch whose hub and corners did not answer went straight to each owner, and then to the owner's mates. Failed links were dialled again every 0.3 s.
+
+## Routes
+
+| Option | Outcome |
+|---|---|
+| Drop the straight route, and keep the owner's two corners | Reasoned. With a third of the nodes lost, one route in nine has both corners dead, and a batch needs all its routes. |
+| A budget of links off the grid | Reasoned. It would be spent on dead nodes in a fault's first seconds, and be empty when a live one was needed. |
+| The corners of all three owners, and then a third hop through any peer | The early node dialled 19 nodes. But with 9 of 18 nodes away, the simulator found lanes stuck for minutes, since the peer often had no route either. |
+| The same six corners, and straight to the crew once the view has all six away | Chosen. It is less code, and that seed passes. |
+
+Any node may act as an owner, so a corner tries only the owners that it has links to. The straight route needs marks, and a crew that is present. If a share p of the nodes is
+present, a node takes it to about p(1 - p)^6 of them, which is at most 6%.
+
+## Redials
+
+Plain exponential back-off would leave a node that has been down for a minute unreachable for seconds after its return, while the operator stops the next. So the pause grows only to the
+link's share of ten dials a second. Up to three failed links are dialled as often as before, and sixty every 6 s. A peer's own call ends the pause. Its gain was not measured apart from the routes'.
+
+## What else leaves the grid
+
+`benchmarks/starting.py` counts dials in the firewall. Its first relays sent each batch in a request of its own, and their retries alone swamped 25 nodes on four cores. They now
+join up what has had to wait, as Shoal's feeds do.
+
+With records on the grid, 64 nodes of 14 peers each dialled 17 nodes at the median, but five dialled up to 37. We had expected the roll call. It was the first refresh:
+an early lead planned around the nodes that were still starting, and each node that filled their seats dialled those seats' rows and columns. Such a lead now stands back.
+
+A few links off the grid remain on every node, whatever the cluster's size: to its ring neighbours, the lead, and the crews that keep a result or the watermarks. A status
+still dials every node of a column whose first node does not answer, but only from the node that was asked.
