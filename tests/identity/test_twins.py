@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.identity.twins import MOST_LINKS, Keys, TwinLink, are_capped, joined, links_for, twins_between
+from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, joined, keys_of, links_for, twins_between
 from shoal.refresh.work.reading import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved
@@ -17,7 +17,7 @@ from tests.support.scripted import START, chatter, sighting
 def twins(*sightings, level=5):
     """From (relays, ts, text)."""
     lines = [sighting("m", ts, text=text, relay=relay) for relays, ts, text in sightings for relay in relays]
-    keys = Keys.of(Saved(lines, level).table, 150)
+    keys, _ = keys_of(Saved(lines, level).table, 150)
     return set(twins_between(keys, [keys], 6))
 
 

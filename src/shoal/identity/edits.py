@@ -10,7 +10,7 @@ one of theirs is. What is left in doubt counts once.
 """
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -44,9 +44,9 @@ class _Message:
         self.sightings, self.by_relay = list[Sighting](), defaultdict[int, list[float]](list)
 
     def add(self, sightings: Sequence[Sighting]) -> None:
-        self.sightings = sorted([*self.sightings, *sightings])
         for each in sightings:
-            self.by_relay[each.mark].append(each.ts)
+            insort(self.sightings, each)
+            insort(self.by_relay[each.mark], each.ts)
 
     def nearest(self, ts: float) -> Sighting:
         after = bisect_left(self.sightings, (ts,))
@@ -136,7 +136,8 @@ def _by_own_relay(sighting: Sighting, message: _Message) -> float | None:
     """None if the relay did not report the other text."""
     if sighting.mark == NO_RELAY or not (times := message.by_relay.get(sighting.mark)):
         return None
-    gap = min(abs(ts - sighting.ts) for ts in times)
+    after = bisect_left(times, sighting.ts)
+    gap = min(abs(ts - sighting.ts) for ts in times[max(after - 1, 0) : after + 1])
     return gap if gap <= AGREE_S else math.inf
 
 

@@ -4,9 +4,10 @@ Such *twins* have the same name, id, room and first keyword, and no relay in com
 What the rows there are copies of is left to the other rules.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, groupby, islice
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -14,36 +15,29 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shoal.arrays.runs import firsts, ranges
+from shoal.arrays import Array
+from shoal.arrays.runs import distinct, firsts, ranges
 from shoal.identity.clocks import AGREE_S, Clocks
 from shoal.records.marks import NO_RELAY
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 
 MOST_LINKS = 1024  # in the head. A steady error needs one, however long it lasts
+STRAYS_A_RELAY, MOST_STRAYS = 4, 1024  # in a slot, and in one search
 _SLACK_S = round(4 * AGREE_S)
 _LOW = np.uint32(2**16 - 1)
 
 
 class Keys(NamedTuple):
-    """For each of an object's messages in each slot, by `key`: some bits of its least and of its greatest mark."""
+    """For each of an object's messages in each slot, by `key`: some bits of its least and of its greatest mark.
+
+    `bare` is a key without the name.
+    """
 
     key: NDArray[np.uint64]
     slot: NDArray[np.uint32]
     marks: NDArray[np.uint32]
-
-    @classmethod
-    def of(cls, table: Table, window_s: int) -> "Keys":
-        starts, mark, _ = table.sightings(np.arange(len(table)))
-        least, greatest = mark[starts[:-1]], mark[starts[1:] - 1]
-        first_word = np.append(table.words, np.uint64(0))[table.word_starts[:-1]] * (np.diff(table.word_starts) > 0)
-        key = stable_hashes(table.names)[table.user]
-        for column in table.id, table.room, first_word:
-            key = mixed(key) + column
-        slot, named = (table.ts // window_s).astype(np.uint32), np.flatnonzero(least != NO_RELAY)
-        keys = cls(mixed(key), slot, least << np.uint32(16) | greatest & _LOW)
-        keys = keys.at(named[np.lexsort((keys.marks[named], slot[named], keys.key[named]))])
-        return keys.at(np.flatnonzero(firsts(keys.key) | firsts(keys.slot)))
+    bare: NDArray[np.uint32]
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> "Keys":
@@ -51,29 +45,92 @@ class Keys(NamedTuple):
         return keys.at(np.argsort(keys.key))
 
     def at(self, places: NDArray[np.intp]) -> "Keys":
-        return Keys(self.key[places], self.slot[places], self.marks[places])
+        return Keys(self.key[places], self.slot[places], self.marks[places], self.bare[places])
 
     def thinned(self, most: int) -> "Keys":
         """The lowest, so that different objects keep the same messages."""
         return self.at(np.arange(most)) if most < len(self.key) else self
 
 
+class Stray(NamedTuple):
+    """A message of a relay that shares none with another here. It may know everybody by another name than they do."""
+
+    marks: int
+    bare: int
+    slot: int
+
+
+def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
+    sightings = table.sightings(np.arange(len(table)))
+    least, greatest = sightings.mark[sightings.starts[:-1]], sightings.mark[sightings.starts[1:] - 1]
+    first_word = np.append(table.words, np.uint64(0))[table.word_starts[:-1]] * (np.diff(table.word_starts) > 0)
+    bare = mixed(mixed(mixed(table.id) + table.room) + first_word)
+    key, slot = mixed(bare + stable_hashes(table.names)[table.user]), (table.ts // window_s).astype(np.uint32)
+    keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW, bare.astype(np.uint32))
+
+    named = np.flatnonzero(least != NO_RELAY)
+    alone = named[~np.isin(least[named], distinct(sightings.mark[(least != greatest)[sightings.owner]]))]
+    strays = keys.at(alone[np.argsort(keys.bare[alone])[: STRAYS_A_RELAY * MOST_STRAYS]])
+    keys = keys.at(named[np.lexsort((keys.marks[named], slot[named], key[named]))])
+    own = map(Stray, strays.marks.tolist(), strays.bare.tolist(), strays.slot.tolist())
+    return keys.at(np.flatnonzero(firsts(keys.key) | firsts(keys.slot))), few_of(own, MOST_STRAYS // 32)
+
+
+def few_of(strays: Iterable[Stray], most: int = MOST_STRAYS) -> list[Stray]:
+    """Some of each relay in each slot, and those in turn."""
+    groups = groupby(sorted(set(strays), key=attrgetter("marks", "slot", "bare")), attrgetter("marks", "slot"))
+    ranked = sorted(each for _, own in groups for each in enumerate(islice(own, STRAYS_A_RELAY)))
+    return [stray for _, stray in ranked[:most]]
+
+
+def _are_twins(slot: Array, marks: Array, other: Keys, least_slots: int) -> NDArray[np.bool_]:
+    """Of messages with equal keys. Two sets of relays that have one end in common share a relay."""
+    apart, unlike = np.abs(slot.astype(np.int64) - other.slot), marks ^ other.marks
+    return np.asarray((apart >= least_slots) & (unlike > _LOW) & (unlike & _LOW > 0))
+
+
+def _matches(ordered: Array, others: Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """The places of each pair of equal values."""
+    first = np.searchsorted(ordered, others)
+    if not len(found := np.flatnonzero(ordered.take(first, mode="clip") == others)):
+        return found, found
+    lengths = np.searchsorted(ordered, others[found], "right") - first[found]
+    return ranges(first[found], lengths), np.repeat(found, lengths)
+
+
 def twins_between(new: Keys, retained: Iterable[Keys], least_slots: int) -> Counter[tuple[int, int]]:
-    """How many twins each later and earlier slot have. Two sets of relays with one end in common share a relay."""
+    """How many twins each later and earlier slot have."""
     found = Counter[tuple[int, int]]()
     for old in retained if len(new.key) else ():
-        first = np.searchsorted(new.key, old.key)
-        old, first = old.at(places := np.flatnonzero(new.key.take(first, mode="clip") == old.key)), first[places]
-        lengths = np.searchsorted(new.key, old.key, "right") - first
-        ours, theirs = new.at(ranges(first, lengths)), old.at(np.repeat(np.arange(len(first)), lengths))
-        later, earlier, unlike = (
-            np.maximum(ours.slot, theirs.slot),
-            np.minimum(ours.slot, theirs.slot),
-            ours.marks ^ theirs.marks,
-        )
-        are_twins = (later - earlier >= least_slots) & (unlike > _LOW) & (unlike & _LOW > 0)
-        found.update(zip(later[are_twins].tolist(), earlier[are_twins].tolist(), strict=True))
+        if len((places := _matches(new.key, old.key))[0]):
+            ours, theirs = new.at(places[0]), old.at(places[1])
+            slots = np.sort([ours.slot, theirs.slot], axis=0)[:, _are_twins(ours.slot, ours.marks, theirs, least_slots)]
+            found.update(zip(slots[1].tolist(), slots[0].tolist(), strict=True))
     return found
+
+
+def homes_of(strays: Sequence[Stray], retained: Iterable[Keys], least_slots: int) -> set[tuple[Stray, int]]:
+    """Each stray with the slot of what would be its twin, but for the name."""
+    strays, found = sorted(strays, key=attrgetter("bare")), set[tuple[Stray, int]]()
+    marks, bare, slot = np.array(strays, np.uint32).reshape(-1, 3).T.copy()
+    for old in retained if strays else ():
+        if len((places := _matches(bare, old.bare))[0]):
+            ours, theirs = places[0], old.at(places[1])
+            are_twins = _are_twins(slot[ours], marks[ours], theirs, least_slots)
+            found.update(
+                zip(map(strays.__getitem__, ours[are_twins].tolist()), theirs.slot[are_twins].tolist(), strict=True)
+            )
+    return found
+
+
+def borne_out(homes: Iterable[tuple[Stray, int]]) -> Counter[tuple[int, int]]:
+    """As `twins_between`. Strangers may say one thing under one id, so it takes two of a relay's strays at one gap."""
+    homes, at_gap = set(homes), defaultdict[tuple[int, int], set[int]](set)
+    for stray, slot in homes:
+        for gap in slot - stray.slot, slot - stray.slot + 1:
+            at_gap[stray.marks, gap].add(stray.bare)
+    sure = ((s.slot, slot) for s, slot in homes if any(len(at_gap[s.marks, slot - s.slot + e]) > 1 for e in (0, 1)))
+    return Counter((max(slots), min(slots)) for slots in sure)
 
 
 def taking_part(

@@ -108,7 +108,7 @@ class Queries:
         open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
         first = max(settings.slot(head.reviewed if head.unsearched is None else head.unsearched), page.floor)
-        unsearched = () if settings.single_use else page.opened_in(first, page.closed + 1)
+        unsearched = page.opened_in(first, page.closed + 1)
         links = (*head.links, *(await self._twins.links(list(unsearched), must_seal=True)).links)
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
