@@ -134,6 +134,10 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
     for relay, errors in coverage.wrong_clocks.items():
         worst = max(errors, key=abs)
         yield harmless(f"  The clock of relay {relay} is {abs(worst):,} s {'fast' if worst > 0 else 'slow'}.")
+    if joined := coverage.doubts.joined:
+        yield f"  {counted(joined, 'message')} took in a cut or restyled text, which may have been an edit."
+    if repeated := coverage.doubts.repeated:
+        yield f"  {counted(repeated, 'message')} came from one relay at two times, and counted once."
     if coverage.alias_gaps:
         gaps = counted(len(coverage.alias_gaps), "earlier window")
         yield f"  {gaps} could not be read, and may hold aliases or earlier copies."

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from shoal.collectives.team import Team
 from shoal.erasure.holders import Utterance
-from shoal.identity.clocks import FOREVER, Clocks, KnownClocks
+from shoal.identity.clocks import FOREVER, Clocks, KnownClocks, blaming, by_mark, mark_of
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import observe, times_said
@@ -26,7 +26,7 @@ class TrueTiming(NamedTuple):
     settings: Settings
 
     def measured(self, records: Sequence[bytes], stamps: Sequence[Stamp], saved: Collection[Alias]) -> "TrueTiming":
-        """With what these few records show of those times."""
+        """With what these few records show of the relays that the table lacks. They are too few to overrule it."""
         if self.measured_to >= self.end:
             return self
         settings, tables = self.settings, [Table.without_words(b"".join(records))]
@@ -34,7 +34,10 @@ class TrueTiming(NamedTuple):
             Measuring(self.measured_to, self.end, settings.window_s, settings.at(self.end).horizon_s)
         )
         observe(tables, list(saved), Question(0, FOREVER), settings.alias_life, self._nearby(stamps), readings)
-        return self._replace(clocks=readings.table(self.clocks, readings.first_word, Team.solo()))
+        found, listed = readings.table(self.clocks, readings.first_word, Team.solo()), by_mark(blaming(self.clocks))
+        return self._replace(
+            clocks=tuple(sorted({*self.clocks, *(e for e in found if mark_of(e.relay) not in listed)}))
+        )
 
     def _nearby(self, stamps: Sequence[Stamp]) -> Nearby:
         return Nearby(0, FOREVER, clocks=self.clocks, stamps=stamps)

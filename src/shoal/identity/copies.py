@@ -54,7 +54,7 @@ class _Related(NamedTuple):
 
     altered: Altered
     numbers: list[int]
-    places: list[Rows]
+    places: list[slice]
 
 
 class Copies:
@@ -77,25 +77,31 @@ class Copies:
         self._rank = np.empty(len(messages), np.int64)
         self._rank[sorted(range(len(messages)), key=lambda at: _preference(messages[at]))] = np.arange(len(messages))
         self._related, self._unmeasured = list[_Related](), self._text.copy()
+        self._message, self._is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
+        bounds = np.searchsorted(self._text, np.arange(self._rows + 1)).tolist()
         for some in rivals:
-            self._relate(some)
+            self._relate(
+                {number: wording for number, wording in some.items() if bounds[number] < bounds[number + 1]}, bounds
+            )
+        self._has_joins = bool(self._related) or not np.array_equal(self._unmeasured, self._text)
 
-    def _relate(self, wordings: dict[int, texts.Wording]) -> None:
-        """Most such texts are plainly edits, or share a relay that shows them to be. Those need no second look."""
-        numbers = list(wordings)
-        bounds = zip(*(np.searchsorted(self._text, numbers, side).tolist() for side in ("left", "right")), strict=True)
-        own = {number: slice(*ends) for number, ends in zip(numbers, bounds, strict=True) if ends[0] < ends[1]}
-        some = [wordings[number] for number in own]
-        if not (texts.cut_from(some) or texts.restyled(some, [self._ts[each.start] for each in own.values()])):
+    def _relate(self, wordings: dict[int, texts.Wording], bounds: list[int]) -> None:
+        """Most such texts are plainly edits or plainly copies, whatever the clocks. Those need no second look."""
+        places = [slice(bounds[number], bounds[number + 1]) for number in wordings]
+        if not (kin := texts.Kin.among(list(wordings.values()), [self._ts.item(each.start) for each in places])):
             return
+        marks = [self._mark[each].tolist() for each in places]
+        spread = max(self._ts.item(each.stop - 1) for each in places) - min(self._ts.item(e.start) for e in places)
+        is_plain = spread <= AGREE_S and len(set().union(*marks)) == sum(map(len, marks))
+        taken = [slice(each.start, each.start + 1) for each in places] if is_plain else places
         columns = self._ts, self._mark, self._is_partial
-        sightings = [list(map(Sighting, *(column[each].tolist() for column in columns))) for each in own.values()]
-        related = _Related(Altered(some, sightings), list(own), [np.arange(e.start, e.stop) for e in own.values()])
-        found = related.altered.by_relays_alone()
-        has_unnamed = any(each.mark == NO_RELAY for own in sightings for each in own)
-        if has_unnamed or any(homes[0] != place for place, homes in enumerate(found.homes)):
+        sightings = [list(map(Sighting, *(column[each].tolist() for column in columns))) for each in taken]
+        related = _Related(Altered(kin, sightings), list(wordings), places)
+        _apply(found := related.altered.by_relays_alone(), related, self._unmeasured)
+        if is_plain:
+            _apply(found, related, self._message, self._is_whole)
+        elif any(NO_RELAY in own for own in marks) or any(own[0] != place for place, own in enumerate(found.homes)):
             self._related.append(related)
-            _apply(found, related, self._unmeasured, np.empty(len(self._ts), np.bool_))
 
     def votes(self) -> Votes:
         """The times that named relays gave to each message that several saw, and none of them twice."""
@@ -117,13 +123,13 @@ class Copies:
 
     def _in_order(self, message: Rows, places: Rows) -> Rows:
         """By message and then time. Sightings are in that order already, unless texts were joined."""
-        if not self._related:
+        if not self._has_joins:
             return np.arange(len(places))
         order = np.argsort(self._ts[places])
         return order[_grouping(message[order])]
 
     def messages(self, known: KnownClocks) -> Messages:
-        message, is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
+        message, is_whole = self._message.copy(), self._is_whole.copy()
         for related in self._related:
             _apply(related.altered.by_clocks(known), related, message, is_whole)
         order = self._in_order(message, np.arange(len(message)))
@@ -195,9 +201,11 @@ def _sightings(
     )
 
 
-def _apply(found: Sorted, related: _Related, message: Rows, is_whole: NDArray[np.bool_]) -> None:
+def _apply(found: Sorted, related: _Related, message: Rows, is_whole: NDArray[np.bool_] | None = None) -> None:
     for places, homes, has_it_whole in zip(related.places, found.homes, found.is_whole, strict=True):
-        message[places], is_whole[places] = [related.numbers[home] for home in homes], has_it_whole
+        message[places] = [related.numbers[home] for home in homes]
+        if is_whole is not None:
+            is_whole[places] = has_it_whole
 
 
 def _grouping(numbers: Array) -> Rows:

@@ -64,10 +64,9 @@ _Distance = Callable[[Sighting, _Message], float]
 class Altered:
     """Texts under one person, id and room, of which some may have been made from others. Each has its sightings."""
 
-    def __init__(self, wordings: Sequence[texts.Wording], sightings: Sequence[list[Sighting]]) -> None:
-        self._sightings, self._cuts = sightings, texts.cut_from(wordings)
+    def __init__(self, kin: texts.Kin, sightings: Sequence[list[Sighting]]) -> None:
+        self._sightings, (wordings, self._cuts, restyled) = sightings, kin
         self._origins = defaultdict[int, set[int]](set)
-        restyled = texts.restyled(wordings, [min(own).ts for own in sightings])
         for altered, origin in self._cuts | restyled:
             self._origins[altered].add(origin)
 

@@ -15,14 +15,15 @@ _WORD = re.compile(r"[^\W_]+")
 
 
 class Wording(NamedTuple):
-    """A text without colour codes or extra spaces, and its keywords."""
+    """A text without colour codes or extra spaces. `words` are its letters and digits, parted by single spaces."""
 
     seen: str
     keywords: list[str]
+    words: str
 
     @classmethod
     def of(cls, text: str) -> "Wording":
-        return cls(seen := as_seen(text), keywords(seen))
+        return cls(seen := as_seen(text), keywords(seen), " ".join(_WORD.findall(seen.casefold())))
 
     @property
     def as_read(self) -> str:
@@ -33,18 +34,27 @@ class Wording(NamedTuple):
         return "\0".join((self.seen.casefold(), *self.keywords))
 
     @property
-    def words(self) -> str:
-        """Its letters and digits, with a space for whatever parts them."""
-        return " ".join(_WORD.findall(self.seen.casefold()))
-
-    @property
     def unstyled(self) -> tuple[list[str], list[str]]:
         """Equal for texts that differ in markup, punctuation or a link's parameters. No relay restyles a letter."""
-        styled = (each for each in set(self.seen.casefold()) if unicodedata.normalize("NFKC", each) != each)
-        return self.keywords, [] if self.seen.isascii() else sorted(filter(str.isalnum, styled))
+        letters = () if self.seen.isascii() else filter(str.isalnum, set(self.seen.casefold()))
+        return self.keywords, sorted(each for each in letters if unicodedata.normalize("NFKC", each) != each)
 
 
-def cut_from(wordings: Sequence[Wording]) -> set[tuple[int, int]]:
+class Kin(NamedTuple):
+    """Some texts, with the places of each and of one that it may have been `cut` or `restyled` from."""
+
+    wordings: Sequence[Wording]
+    cut: set[tuple[int, int]]
+    restyled: set[tuple[int, int]]
+
+    @classmethod
+    def among(cls, wordings: Sequence[Wording], times: Sequence[float]) -> "Kin | None":
+        """None if no text can have been made from another."""
+        kin = cls(wordings, _cut_from(wordings), _restyled(wordings, times))
+        return kin if kin.cut or kin.restyled else None
+
+
+def _cut_from(wordings: Sequence[Wording]) -> set[tuple[int, int]]:
     """The places of each text and of a longer one that it starts, whether or not either was also restyled."""
     seen = [each.seen.rstrip(_CUT_MARKS) for each in wordings]
     starts = _starts([each.casefold() for each in seen], wordings)
@@ -65,7 +75,7 @@ def _starts(forms: list[str], wordings: Sequence[Wording]) -> Iterator[tuple[int
             yield place, other
 
 
-def restyled(wordings: Sequence[Wording], times: Sequence[float]) -> set[tuple[int, int]]:
+def _restyled(wordings: Sequence[Wording], times: Sequence[float]) -> set[tuple[int, int]]:
     """The places of texts that have the same keywords, both ways round. Of very many, only neighbours in time."""
     ordered = sorted((each.unstyled, times[place], each.seen, place) for place, each in enumerate(wordings))
     near = ((one, other) for at, one in enumerate(ordered) for other in ordered[at + 1 : at + 1 + MOST_TRIED])
