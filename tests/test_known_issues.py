@@ -1,4 +1,4 @@
-"""Known issues of the README that belong to no other test file. Each test says what should happen, and fails."""
+"""The rows of docs/known-issues.md that belong to no other test file. Each test says what should happen, and fails."""
 
 import pytest
 
