@@ -64,9 +64,11 @@ No roll is called while the view is right. In a lasting split there is one every
 - **That marking a hung node was enough.** Intake moved on, but seals and reads went on waiting for its disk, since its links were alive.
 - **That one bad link could always be tolerated.** If the third member of that crew dies, the other two cannot save. So it is tolerated only while
   everybody is usable.
+- **That a refused batch would be the first sign of a member without the ledger.** Its saves wait for time-out after time-out, and then find the window
+  closed, so none was refused for 30 s. A save that has waited 4 s now calls a roll. Such a roll marks nobody for silence unless some node has a suspect.
 
 ## What stays
 
 - Records that move on are late. If that takes them past the period's end, they are counted by a reissue and not by the first result.
 - A replay that has opened more than three slots ahead with a dead crew still waits for one of that crew.
-- Nodes that lose only the ledger are left out after two rolls. That takes longer than 10 s.
+- Nodes that lose only the ledger are left out after two rolls. That costs about 14 s in the simulator.

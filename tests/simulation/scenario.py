@@ -67,6 +67,11 @@ def _retunings(world, clients, for_s):
         yield _keep_starting(world, clients.backlog_once, 2, for_s + 5)
 
 
+async def _upheaval(world, within_s):
+    await asyncio.sleep(world.random.uniform(0, within_s))
+    await Faults(world, alone=False).upheaval(None)
+
+
 async def _drive_clock(world, clients):
     while True:
         await asyncio.sleep(1)
@@ -78,8 +83,9 @@ async def play(world):
     crowd = max(1, len(world.founders) // 4)  # so that several senders meet at a hub
     if world.settings.clock is not None:
         world.loop.outside.start(_drive_clock(world, clients))
-    for _ in range(random.choice([1, 1, 2]) + world.is_retuned):
+    for number in range(random.choice([1, 1, 2]) + world.is_retuned):
         whom, for_s = random.choices(["one node", "any nodes", "each in turn"], [3, 5, 2])[0], random.uniform(15, 45)
+        whom = "any nodes" if world.has_upheavals and not number else whom
         world.tell(f"a round of faults, on {whom}")
         await asyncio.gather(
             _one_after_another(world, for_s)
@@ -90,6 +96,7 @@ async def play(world):
             _keep_starting(world, clients.own_once, random.choice([0.3, 3]), for_s + 5),
             _keep_starting(world, clients.analyse_once, 1.5, for_s + 5),
             *_retunings(world, clients, for_s),
+            *([_upheaval(world, for_s)] if world.has_upheavals and whom == "any nodes" else []),
         )
         if random.random() < 0.3:
             await Faults(world, alone=False).outage()

@@ -66,7 +66,7 @@ def test_the_promises_hold_when_upheavals_meet_other_faults(first):
         world = world_for(seed)
         world.run(play)
         struck += sum("it strikes" in event for event in world.story)
-    assert struck > 3
+    assert struck >= 10
 
 
 @pytest.mark.parametrize("nodes", [6, 18])

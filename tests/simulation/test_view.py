@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from itertools import pairwise, product
 
+import pytest
 from msgspec.structs import replace
 
 from shoal.windows.calendar import decode_page
@@ -14,7 +15,7 @@ from tests.simulation.weather import Storm, in_force
 from tests.simulation.world import World
 
 
-def perform(script, nodes, window_s=150):
+def perform(script, nodes, window_s=150, seed=0):
     """Runs `script(world, machines, relays)` while relays send."""
 
     async def play(world):
@@ -25,7 +26,7 @@ def perform(script, nodes, window_s=150):
         await script(world, world.listed(), relays)
         sending.cancel()
 
-    World(0, Settings(lanes=nodes, window_s=window_s, every_s=window_s, horizon_s=window_s), nodes).run(play)
+    World(seed, Settings(lanes=nodes, window_s=window_s, every_s=window_s, horizon_s=window_s), nodes).run(play)
 
 
 def writes_of(world, key):
@@ -111,17 +112,20 @@ def test_the_smaller_side_takes_over_once_the_larger_has_died():
     perform(script, nodes=7)
 
 
-def test_neighbours_that_have_lost_only_the_ledger_are_left_out():
+@pytest.mark.parametrize("seed", range(4))
+def test_neighbours_that_have_lost_only_the_ledger_are_left_out(seed):
     async def script(world, machines, relays):
+        began = world.loop.now
         with contextlib.ExitStack() as cuts:
             for machine in machines[1:3]:
                 cuts.enter_context(in_force(world.weather.ledger, Storm(machine, loss=1.0)))
             await asyncio.sleep(40)
             assert away(world) == machines[1:3] and await relays.send(machines[0].node, PROMPT_S)
+            assert relays.silence_s(began) < 2 * LONGEST_SILENCE_S, "it takes two rolls"
         await asyncio.sleep(15)
         assert not away(world)
 
-    perform(script, nodes=6, window_s=10)
+    perform(script, nodes=6, window_s=10, seed=seed)
 
 
 def test_two_full_disks_of_a_crew_make_no_window_missing():

@@ -82,9 +82,7 @@ class Keeper:
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.is_shedding)
-        self.view: View = View(
-            me.name, calendar, ledger, network, disk, self.liveness, wall, lambda: bool(self.rerouting.stuck_lanes())
-        )
+        self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)
         self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(

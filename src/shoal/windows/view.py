@@ -58,13 +58,13 @@ class Roll(msgspec.Struct, frozen=True):
 
 
 class RollAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The peers that a node did not hear in a roll. One that `is_starting` cannot tell them from slow starters."""
+    """The peers that a node did not hear in a roll. It `is_sure` if any of them has been silent for long."""
 
     number: int
     roster: int
     silent: tuple[str, ...] = ()
     disk: DiskState = "well"
-    is_starting: bool = False
+    is_sure: bool = False
 
 
 _decode_answer = msgspec.json.Decoder(RollAnswer).decode
@@ -91,7 +91,7 @@ class View:
         wall: Callable[[], float],
         is_stuck: Callable[[], bool],
     ) -> None:
-        """`is_stuck` says whether records have lately found no crew to save them."""
+        """`is_stuck` says whether records are waiting long for a crew to save them, or have found none."""
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._disk, self._liveness, self._wall, self._is_stuck = disk, liveness, wall, is_stuck
         self._loop = asyncio.get_running_loop()
@@ -243,9 +243,7 @@ class View:
         while self._disk.stalled_s() > PROBE_AGAIN_S and self._loop.time() < until:
             await asyncio.sleep(PROBE_AGAIN_S)
         silent = tuple(name for name, is_heard in zip(peers, heard, strict=True) if not is_heard)
-        disk = self._disk_state()
-        is_starting = self._liveness.uptime_s <= START_UP_S and not self._suspects() and disk != "hung"
-        return RollAnswer(number, page.roster, silent, disk, is_starting)
+        return RollAnswer(number, page.roster, silent, self._disk_state(), is_sure=bool(self._suspects()))
 
     async def _hears(self, name: str, until: float) -> bool:
         while await or_none(self._network.call(name, Probe())) is None:
@@ -287,8 +285,8 @@ class RollFindings:
             full = {name for name, each in self._answers.items() if each.disk == "full"}
             full |= set(page.full).difference(self._answers)
         kept = self._sides.chosen(present, unfit, may_keep_bad_links=not full) or present
-        if all(each.is_starting for each in self._answers.values()):
-            kept = kept | present
+        if not any(each.is_sure for each in self._answers.values()):  # the roll was called for something else
+            kept = kept | (present - unfit)
         return replace(
             page,
             away=tuple(sorted(self._names - kept)),

@@ -14,6 +14,7 @@ from shoal.windows.save.batching import Parcels, Unsaved
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 STUCK_FOR_S = 10.0  # a sender that is refused tries again sooner
+SLOW_SAVE_S = 4.0  # longer than a save takes on a node that sheds work
 
 Submit = Callable[[Parcels], Awaitable[Unsaved]]
 
@@ -27,7 +28,7 @@ class Rerouting:
     def __init__(self, calendar: Calendar, is_aside: Callable[[], bool]) -> None:
         self._is_aside = is_aside
         self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
-        self._under_way: dict[asyncio.Timeout, None] = {}
+        self._under_way: dict[asyncio.Timeout, float] = {}  # with when each began, oldest first
         self._refused_at: dict[int, float] = {}  # by lane
 
     def moves(self, parcels: Iterable[Window], sent: dict[Window, Window]) -> dict[Window, Window]:
@@ -76,7 +77,7 @@ class Rerouting:
         limit = asyncio.timeout(None)
         try:
             async with limit:
-                self._under_way[limit] = None
+                self._under_way[limit] = asyncio.get_running_loop().time()
                 unsaved = await submit(parcels)
         except TimeoutError:
             if not limit.expired():
@@ -104,6 +105,11 @@ class Rerouting:
     def note_refusal(self, unsaved: Unsaved) -> None:
         now = asyncio.get_running_loop().time()
         self._refused_at |= {window.lane: now for window, fate in unsaved.items() if fate == "unknown"}
+
+    def is_stuck(self) -> bool:
+        """A member that has lost only the ledger answers probes, and keeps each save waiting."""
+        now = asyncio.get_running_loop().time()
+        return bool(self.stuck_lanes()) or now > next(iter(self._under_way.values()), now) + SLOW_SAVE_S
 
     def stuck_lanes(self) -> list[int]:
         """Those for which this node has lately had to refuse records, whatever the cause, and has saved none since."""
