@@ -36,6 +36,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 ## Counting
 
 - [Getting every acknowledged message into a result](every-message.md)
+- [Counting by who reported each message](five-rules.md)
 - [When two records are one message, and whose time counts](same-message.md)
 - [Copies: send every one, or offer a hash first](copies.md)
 - [Earlier copies: how far back a range looks](earlier-copies.md)
