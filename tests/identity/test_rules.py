@@ -1,5 +1,7 @@
 """Small scenes beside three right relays. Each says what really happened, and that is what must be counted."""
 
+import random
+
 import pytest
 
 import shoal
@@ -28,7 +30,7 @@ def background(errors=ERRORS):
         pytest.param([("slow", -40, CUT), ("fast", 40, LONG)], [(-40, LONG)], id="only wrong relays saw it"),
         pytest.param([("a", 0, LONG), ("b", 40, LONG)], [(0, LONG)], id="a lag equals another's slowness"),
         pytest.param([("a", 0, LONG), ("b", 0, LONG), ("new", -70, LONG)], [(0, LONG)], id="a tiny slow relay"),
-        pytest.param([("a", 0, LONG), ("new", -70, CUT)], [(0, LONG)], id="which cuts"),
+        pytest.param([("a", 0, LONG), ("b", 0, LONG), ("new", -70, CUT)], [(0, LONG)], id="which cuts"),
         pytest.param(
             [("a", 0, LONG), ("b", 0, LONG[:25]), ("slow", -40, CUT)], [(0, LONG)], id="two relays cut, one is slow"
         ),
@@ -110,3 +112,15 @@ def test_a_cut_copy_from_a_relay_that_is_seconds_off_counts_once_though_nothing_
     lines += [sighting(2, START + 310 + at, "cy", relay=f"r{at}") for at in (0, 1)]
     result = shoal.analyze(lines)
     assert (result.messages, result.coverage.doubts.joined, result.coverage.wrong_clocks) == (2, 1, {})
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_copy_that_another_right_relay_stamps_late_never_gives_a_message_its_time(seed):
+    """Small relays share so few messages that such lags are over a tenth of them."""
+    draw, lines, truth = random.Random(seed), [], {}
+    for n in range(draw.choice([10, 40, 200])):
+        first, second = draw.sample("abcde", 2) if n % 2 else draw.sample("ab", 2)
+        truth[str(n)] = ts = round(draw.uniform(START, END - 10), 3)
+        lag = draw.uniform(2, 8) * (draw.random() < 0.3)
+        lines += [sighting(n, ts, f"u{n}", relay=first), sighting(n, ts + lag, f"u{n}", relay=second)]
+    assert {id: ts for id, _, ts, _ in listed(Saved(lines).count(START, END))} == truth

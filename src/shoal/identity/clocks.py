@@ -4,6 +4,7 @@ The lead stores the table, and every range, query and listing is given the same 
 disagree on whose message a disputed one is. A relay that the table does not list for a time is taken to be right.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
@@ -165,11 +166,18 @@ class KnownClocks:
         return np.isin(mark, np.fromiter(self._by_mark, np.uint32))
 
     def errors(self, mark: NDArray[np.uint32], ts: NDArray[np.float64]) -> NDArray[np.float64]:
-        """`error` of each sighting, but NaN where its relay was right."""
+        """`error` of each sighting, which is negative, if only as -0, where it may be slow. NaN where it was right.
+
+        A gap that only at times makes a relay seem slow casts no doubt on its time, since the other may have lagged.
+        """
+
+        def signed(mark: int, ts: float) -> float:
+            own = [each for each in self.of(mark, ts) if not (each.against and each.at_times and each.most < 0)]
+            return (self.error(mark, ts) or math.copysign(0, min(each.most for each in own))) if own else math.nan
+
         errors, listed = np.full(len(mark), np.nan), np.flatnonzero(self.lists(mark))
         seconds, places = np.unique(mark[listed] + 1j * np.floor(ts[listed]), return_inverse=True)
-        asked = ((int(each.real), each.imag) for each in seconds.tolist())
-        errors[listed] = np.array([self.error(*each) if self.of(*each) else np.nan for each in asked])[places]
+        errors[listed] = np.array([signed(int(each.real), each.imag) for each in seconds.tolist()])[places]
         return errors
 
     @cached_property

@@ -239,15 +239,20 @@ def _errors(
 def _medians(
     message: Rows, voter: Array, ts: NDArray[np.float64], errors: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Each message's, and its error. If only wrong clocks saw a message, it goes by the one that is least wrong."""
-    size = message[-1] + 1 if len(message) else 0
-    median, error = np.full(size, np.nan), np.zeros(size)
-    right = np.flatnonzero(np.isnan(errors))
-    right = right[_first_of_each(message[right], voter[right]) == np.arange(len(right))]
-    starts, lengths = runs(message[right]) if len(right) else (right, right)
-    median[message[right[starts]]] = ts[right[starts + (lengths - 1) // 2]]
-    wrong = np.flatnonzero(np.isnan(median)[message])
-    wrong = wrong[np.lexsort((errors[wrong], ts[wrong], np.abs(errors[wrong]), message[wrong]))]
+    """Each message's, and its error. If only wrong clocks saw a message, it goes by the one that is least wrong.
+
+    A fast clock cannot make a message too early, so it votes where it has the earliest time.
+    """
+    starts, is_right = np.flatnonzero(firsts(message)), np.isnan(errors)
+    median, error = np.full(len(starts), np.nan), np.zeros(len(starts))
+    is_slow, has_right = np.signbit(errors) & ~is_right, np.logical_or.reduceat(is_right, starts)[message]
+    voting = np.flatnonzero(is_right | (has_right & ~is_slow & (ts - ts[starts][message] <= AGREE_S)))
+    voting = voting[_first_of_each(message[voting], voter[voting]) == np.arange(len(voting))]
+    first, lengths = runs(message[voting])
+    median[message[voting[first]]] = ts[voting[first + (lengths - 1) // 2]]
+
+    wrong, badness = np.flatnonzero(~has_right), np.abs(errors) * np.logical_or.reduceat(is_slow, starts)[message]
+    wrong = wrong[np.lexsort((errors[wrong], ts[wrong], badness[wrong], message[wrong]))]
     wrong = wrong[firsts(message[wrong])]
     median[message[wrong]], error[message[wrong]] = ts[wrong], errors[wrong]
     return median, error

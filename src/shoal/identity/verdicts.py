@@ -15,14 +15,15 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from shoal.identity.clock_table import Measured
-from shoal.identity.clocks import FOREVER, WrongClock, spanning
-from shoal.identity.votes import VoteCount, VoteKind
+from shoal.identity.clocks import AGREE_S, FOREVER, WrongClock, spanning
+from shoal.identity.votes import LEAST_ZONE_S, VoteCount, VoteKind
 
 T = TypeVar("T")
 
 MOST_OFF = 1 / 10
 LEAST_BLAMING = 2  # messages, since one odd message blames nobody
 LEAST_STEADY = 3  # messages with one error, which edits seldom have
+LEAST_SLOW = 5  # the same, for a clock that no majority has found slow, since that moves messages
 USUAL_SHARE = 3 / 4  # of the messages that are off, past which one steady error is all that a relay has
 WIDER = 1.25  # times the errors of either, up to which two slots are one entry
 _SIDES = VoteKind.SLOW, VoteKind.FAST
@@ -66,8 +67,15 @@ def verdict_on(
             for some in filter(None, (_on(side, off[at]) for side in _SIDES)):
                 errors, at_times = _errors(some), slots[at].unopposed > own
                 against = "" if any(map(errors.is_near, blamed)) else name_of(min(each.other for each in some))
+                at_times |= bool(against) and _may_be_a_lag(errors, near, right, some)
                 wrong.append(WrongClock(relay, errors.least, errors.most, since, until, alters, against, at_times))
     return Measured(min([start_of(measured[0]), *(each.since for each in wrong)]), list(_runs(wrong)))
+
+
+def _may_be_a_lag(errors: WrongClock, off: int, unopposed: int, entries: list[VoteCount]) -> bool:
+    """Whether a clock that seems slow, but only beside single relays, may rather have been the first to see things."""
+    is_shown = errors.is_steady and (off >= max(LEAST_SLOW, 2 * unopposed) or errors.middle < AGREE_S - LEAST_ZONE_S)
+    return errors.most < 0 and not is_shown and all(each.kind & VoteKind.TIED for each in entries)
 
 
 def _around(slots: Mapping[int, T], at: int) -> list[T]:
