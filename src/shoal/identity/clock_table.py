@@ -56,8 +56,8 @@ def _as_stored(new: WrongClock, stored: list[WrongClock]) -> WrongClock:
     for old in _at(stored, new.since):
         is_within = old.least - 1 <= new.least and new.most <= old.most + 1
         is_same = is_within and (old.is_steady or (new.least <= old.least + 1 and old.most - 1 <= new.most))
-        is_blamed_still = bool(new.against) and not old.against
-        if is_same and (is_blamed_still or (old.at_times, not old.against) == (new.at_times, not new.against)):
+        is_weaker = bool(new.against) and not (old.against and old.at_times)  # a quiet range only bears it out
+        if is_same and (is_weaker or (old.at_times, not old.against) == (new.at_times, not new.against)):
             return replace(old, since=new.since, until=new.until, alters=old.alters or new.alters, stands=False)
     return new
 

@@ -4,7 +4,6 @@ The lead stores the table, and every range, query and listing is given the same 
 disagree on whose message a disputed one is. A relay that the table does not list for a time is taken to be right.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
@@ -30,7 +29,7 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     If no majority shows which of two relays is wrong, one is ahead `against` the other, and neither is blamed.
     An entry that `stands` is the relay's last measurement, and so holds for later times too.
     The relay `alters` texts if some of its mistimed ones were cut or restyled, and errs only `at_times` if most of its
-    sightings were in time.
+    sightings were in time, or too few show the gap. Its times then still count.
     """
 
     relay: str
@@ -136,7 +135,14 @@ class KnownClocks:
         return len(self._by_mark)
 
     def of(self, mark: int, ts: float) -> list[WrongClock]:
-        """The errors that this sighting may have. There are none if its relay was right."""
+        """The errors that this sighting may have, less mere gaps at times. There are none if its relay was right."""
+        return [each for each in self._possible(mark, ts) if not (each.against and each.at_times)]
+
+    def at_all(self, mark: int, ts: float) -> list[WrongClock]:
+        """With those gaps. And where the table was full, any relay may be one of those that it lacks."""
+        return self._possible(mark, ts) or [each for each in self._left_out if each.since <= ts < each.until]
+
+    def _possible(self, mark: int, ts: float) -> list[WrongClock]:
         if mark not in self._by_mark:
             return []
         if (key := (mark, int(ts))) not in self._found:
@@ -144,17 +150,13 @@ class KnownClocks:
             self._found[key] = [*blaming(own)] or [each for each in own if not self._is_the_others(each, ts)]
         return self._found[key]
 
-    def or_left_out(self, mark: int, ts: float) -> list[WrongClock]:
-        """Where the table was full, any relay may be one of those that it lacks."""
-        return self.of(mark, ts) or [each for each in self._left_out if each.since <= ts < each.until]
-
     def _listed(self, mark: int, ts: float) -> list[WrongClock]:
         return [each for each in self._by_mark.get(mark, ()) if each.since <= ts < each.holds_until]
 
     def _is_the_others(self, gap: WrongClock, ts: float) -> bool:
         """Whether a gap between two relays has been put down to the other one: by a majority, or as its time zone."""
         theirs = (e for e in self._listed(mark_of(gap.against), ts - gap.middle) if (e.most < 0) != (gap.most < 0))
-        return any(not each.against or each.most < 0 for each in theirs)
+        return any(not each.against or (each.most < 0 and not each.at_times) for each in theirs)
 
     def error(self, mark: int, ts: float) -> float:
         """The best guess at how far ahead this sighting is."""
@@ -166,18 +168,12 @@ class KnownClocks:
         return np.isin(mark, np.fromiter(self._by_mark, np.uint32))
 
     def errors(self, mark: NDArray[np.uint32], ts: NDArray[np.float64]) -> NDArray[np.float64]:
-        """`error` of each sighting, which is negative, if only as -0, where it may be slow. NaN where it was right.
-
-        A gap that only at times makes a relay seem slow casts no doubt on its time, since the other may have lagged.
-        """
-
-        def signed(mark: int, ts: float) -> float:
-            own = [each for each in self.of(mark, ts) if not (each.against and each.at_times and each.most < 0)]
-            return (self.error(mark, ts) or math.copysign(0, min(each.most for each in own))) if own else math.nan
-
+        """`error` of each sighting, but NaN where its relay was usually right."""
         errors, listed = np.full(len(mark), np.nan), np.flatnonzero(self.lists(mark))
         seconds, places = np.unique(mark[listed] + 1j * np.floor(ts[listed]), return_inverse=True)
-        errors[listed] = np.array([signed(int(each.real), each.imag) for each in seconds.tolist()])[places]
+        errors[listed] = np.array([self.error(int(each.real), each.imag) or np.nan for each in seconds.tolist()])[
+            places
+        ]
         return errors
 
     @cached_property

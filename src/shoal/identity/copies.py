@@ -245,7 +245,7 @@ def _medians(
     """
     starts, is_right = np.flatnonzero(firsts(message)), np.isnan(errors)
     median, error = np.full(len(starts), np.nan), np.zeros(len(starts))
-    is_slow, has_right = np.signbit(errors) & ~is_right, np.logical_or.reduceat(is_right, starts)[message]
+    is_slow, has_right = errors < 0, np.logical_or.reduceat(is_right, starts)[message]
     voting = np.flatnonzero(is_right | (has_right & ~is_slow & (ts - ts[starts][message] <= AGREE_S)))
     voting = voting[_first_of_each(message[voting], voter[voting]) == np.arange(len(voting))]
     first, lengths = runs(message[voting])

@@ -172,7 +172,7 @@ def _by_clocks(sighting: Sighting, message: _Message, known: KnownClocks) -> flo
 def _clocks(sighting: Sighting, known: KnownClocks) -> list[WrongClock]:
     if sighting.mark == NO_RELAY:
         return older.suspects(sighting.ts, known) if sighting.is_partial else []
-    return known.or_left_out(sighting.mark, sighting.ts)
+    return known.at_all(sighting.mark, sighting.ts)
 
 
 _RIGHT = WrongClock("", 0, 0)

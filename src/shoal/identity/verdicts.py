@@ -23,7 +23,8 @@ T = TypeVar("T")
 MOST_OFF = 1 / 10
 LEAST_BLAMING = 2  # messages, since one odd message blames nobody
 LEAST_STEADY = 3  # messages with one error, which edits seldom have
-LEAST_SLOW = 5  # the same, for a clock that no majority has found slow, since that moves messages
+LEAST_UNCONFIRMED, LEAST_UNSTEADY = 8, 24  # messages that show an error with no majority, if it is exact and if not
+OFF_RATIO = 4  # times the messages that do not show it
 USUAL_SHARE = 3 / 4  # of the messages that are off, past which one steady error is all that a relay has
 WIDER = 1.25  # times the errors of either, up to which two slots are one entry
 _SIDES = VoteKind.SLOW, VoteKind.FAST
@@ -54,9 +55,10 @@ def verdict_on(
         off = {at: [each for each in own if not _is_odd(each, own, usual)] for at, own in off.items()}
     if not (measured := [at for at in off if slots[at].in_time or off[at]]):
         return None
-    decided = [each for own in off.values() for each in own if not each.kind & VoteKind.TIED]
+    told = [each for own in off.values() for each in own]
+    decided = [each for each in told if not each.kind & VoteKind.TIED]
     blamed = [_errors(some) for side in _SIDES if _votes(some := _on(side, decided)) >= LEAST_BLAMING]
-    alters = any(each.kind & VoteKind.ALTERED for own in off.values() for each in own)
+    alters = any(each.kind & VoteKind.ALTERED for each in told)
 
     edges = [0, *((one + other + 2) // 2 for one, other in pairwise(measured)), FOREVER]
     relay, wrong = name_of(entries[0].mark), list[WrongClock]()
@@ -67,15 +69,16 @@ def verdict_on(
             for some in filter(None, (_on(side, off[at]) for side in _SIDES)):
                 errors, at_times = _errors(some), slots[at].unopposed > own
                 against = "" if any(map(errors.is_near, blamed)) else name_of(min(each.other for each in some))
-                at_times |= bool(against) and _may_be_a_lag(errors, near, right, some)
+                at_times |= bool(against) and not _is_shown(errors, told, unopposed)
                 wrong.append(WrongClock(relay, errors.least, errors.most, since, until, alters, against, at_times))
     return Measured(min([start_of(measured[0]), *(each.since for each in wrong)]), list(_runs(wrong)))
 
 
-def _may_be_a_lag(errors: WrongClock, off: int, unopposed: int, entries: list[VoteCount]) -> bool:
-    """Whether a clock that seems slow, but only beside single relays, may rather have been the first to see things."""
-    is_shown = errors.is_steady and (off >= max(LEAST_SLOW, 2 * unopposed) or errors.middle < AGREE_S - LEAST_ZONE_S)
-    return errors.most < 0 and not is_shown and all(each.kind & VoteKind.TIED for each in entries)
+def _is_shown(errors: WrongClock, off: list[VoteCount], unopposed: int) -> bool:
+    """Whether a range shows an error that no majority has confirmed. Lags, which any relay may have, must not."""
+    alike = [each for each in off if errors.is_near(_errors([each]))] if errors.is_steady else off
+    least = LEAST_UNSTEADY if (own := _errors(alike)).most - own.least > AGREE_S else LEAST_UNCONFIRMED
+    return _votes(alike) >= max(LEAST_BLAMING if errors.most < AGREE_S - LEAST_ZONE_S else least, OFF_RATIO * unopposed)
 
 
 def _around(slots: Mapping[int, T], at: int) -> list[T]:

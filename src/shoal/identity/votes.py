@@ -28,7 +28,7 @@ _MARK_SHIFT = _SLOT_SHIFT + MOST_SLOT.bit_length()
 
 
 class VoteKind(IntFlag):
-    """What a vote showed. It is `TIED` if no side prevailed, or only a single later relay did.
+    """What a vote showed. It is `TIED` if no side prevailed, or only a single relay did.
 
     It is `ALTERED` if it was off and nobody in time has its text, or if it was in time and most of those have another.
     """
@@ -99,7 +99,7 @@ def outcome_of(votes: Votes, weight: Array) -> VoteOutcome:
 
     off, alike = np.add.reduceat(is_off, starts, dtype=np.int64), np.bincount(votes.text, ~is_off)[votes.text]
     is_altered = np.where(is_off, alike == 0, 2 * alike <= (lengths - off)[message])
-    is_tied |= (lengths - off == 1) & np.logical_or.reduceat(gaps < -AGREE_S, starts)  # it may just have lagged
+    is_tied |= lengths - off == 1
     kind = (
         is_off * np.where(gaps < 0, VoteKind.SLOW, VoteKind.FAST)
         | is_altered * VoteKind.ALTERED
