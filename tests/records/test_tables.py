@@ -167,3 +167,59 @@ def test_every_line_that_has_content_and_is_no_row_is_named(read, notes):
         "1 row with nothing in the columns that are read",
         "1 header among the rows",
     ]
+
+
+@pytest.mark.parametrize("after", ["hi", '"so" he said', '"open too'])
+@pytest.mark.parametrize("delimiter", ",\t")
+def test_a_stray_quote_does_not_keep_a_later_table_from_its_own_header(tmp_path, delimiter, after):
+    tables = f'ts,user,text\n{TS},ann,"so\n{TS},bob,one\nts,text,user\n{TS},two,cy\n{TS},{after},di\n{TS},three,ed\n'
+    messages, rejected = outcome(tmp_path / "chat.txt", tables.replace(",", delimiter), 20)
+    assert {("bob", "one"), ("cy", "two"), ("ed", "three")} <= {(each.user, each.text) for each in messages}
+    assert len(messages) + rejected == 5
+
+
+def test_a_later_header_may_have_an_unnamed_column_where_the_times_were(read):
+    tables = f"ts,user,text,room\n{TS},ann,hi,#a\n,ts,user,text\n0,{TS},bob,ho\n"
+    assert [(each.user, each.text) for each in read(tables)] == [("ann", "hi"), ("bob", "ho")]
+
+
+@pytest.mark.parametrize("columns", list(itertools.permutations(COLUMNS[:4])), ids="-".join)
+def test_between_tabs_a_quoted_text_may_hold_code_or_cells_as_wide_as_the_table(read, columns):
+    texts = ["func a() {\n\tx\ty\t// z\n}", "scores\nmon\t3\t4\t5\ntue\t6\t7\t8\nok?", "bye"]
+    rows = [{"ts": TS + n, "user": "ann", "text": text, "room": "#a"} for n, text in enumerate(texts)]
+    assert [each.text for each in read(valid_csv("\t", csv.QUOTE_MINIMAL)[1](columns, rows))] == texts
+
+
+def test_between_tabs_a_quote_in_a_rows_last_cell_is_not_closed_by_the_next_rows_first(read):
+    table = f'topic\tts\tuser\ttext\nnews\t{TS}\tann\t"so\nthe new 27"\t{TS}\tbob\tone\n'
+    assert [(each.user, each.text) for each in read(table)] == [("ann", '"so'), ("bob", "one")]
+
+
+@pytest.mark.parametrize("place", range(5))
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_a_columns_name_may_have_several_lines(read, notes, delimiter, place):
+    columns = [*COLUMNS[:place], name := f"Checked\n(yes{delimiter} no)".replace(" ", ""), *COLUMNS[place:4]]
+    rows = [{"ts": TS, "user": user, "text": "hi", "room": "#a", name: "no"} for user in ("ann", "")]
+    (message,) = read(valid_csv(delimiter, csv.QUOTE_MINIMAL)[1](columns, rows), rejected=['"user"'])
+    assert (message.user, message.room, message.text, notes) == ("ann", "#a", "hi", [])
+
+
+@pytest.mark.parametrize("top", ['"Weekly export\nts,user,text', 'ts,user,text,27"', 'ts,user,text,"size'])
+def test_a_stray_quote_in_or_above_the_header_takes_in_no_row(read, top):
+    assert [each.user for each in read(f'{top}\n{TS},ann,hi\n{TS},bob,it is 27"\n')] == ["ann", "bob"]
+
+
+def test_between_tabs_a_quote_takes_in_no_later_table_in_silence(read):
+    tables = f'ts\tuser\ttext\n{TS}\tann\t"so\nid\tts\tuser\ttext\n1\t{TS}\tbob\tit is 27"\n'
+    assert [each.text for each in read(tables, rejected=["--quotes", "4 cells"])] == ['"so']
+    assert [each.user for each in read(tables, quotes=False)] == ["ann", "bob"]
+
+
+def test_between_tabs_quotes_that_have_paired_up_leave_no_doubt_of_a_later_header(read):
+    tables = f'ts\tuser\ttext\n{TS}\tann\t"so\n{TS}\tbob\tthere"\nts\ttext\tuser\n{TS}\tit is 27"\tcy\n'
+    assert [each.user for each in read(tables)] == ["ann", "bob", "cy"]
+
+
+def test_between_tabs_quotes_in_two_cells_of_a_row_do_not_shift_its_columns(read):
+    table = f'ts\ttopic\ttext\tuser\troom\n{TS}\t"news\tit is 27"\tann\t#a\n'
+    assert [(each.user, each.text) for each in read(table)] == [("ann", 'it is 27"')]

@@ -72,7 +72,18 @@ class _Header:
         """Some writers leave out the empty cells at a row's end."""
         if len(cells := self.split(line)) == len(self.names) and self.delimiter == "\t":
             return bool(self.cell(cells, "user") or self.cell(cells, "ts") or self.holds_json)
-        return all(self.cell(cells, each) for each in ("user", "text")) and bool(_TIME.search(self.cell(cells, "ts")))
+        return all(self.cell(cells, each) for each in ("user", "text")) and self.has_time(line)
+
+    def has_time(self, line: str) -> bool:
+        return self.holds_json or bool(_TIME.search(self.cell(self.split(line), "ts")))
+
+    def may_be_unquoted(self, lines: list[str], cells: list[str]) -> bool:
+        """Of lines that also make one row of these cells. Pasted code or cells have other lines among them."""
+        first, *others = (line for line in lines if line.strip())
+        if not others:
+            return len(cells) < len(self.names) == len(self.split(first))
+        are_rows = all(map(self.is_whole_row, (first, *others)))
+        return are_rows and (len(cells) > len(self.names) or any(self.encloses_row(first, each) for each in others))
 
 
 def has_header(block: bytes, layout: Layout) -> bool:
@@ -95,10 +106,10 @@ class TableReader:
         self._converter, self._layout, self._objects = converter, converter.layout, ObjectReader(converter)
         self._blocks, self._newline = blocks, "" if ends_in_returns else "\n"
         self._waiting, self._number, self._reread = deque[str](), 0, 0
-        self._has_stray_quotes = False
+        self._has_stray_quotes, self._quote_closes_on = False, 0
         nearest = _Header("", ",", self._layout)
         for above, line in enumerate(islice((each for each in self._lines() if each.strip()), _HEADER_WITHIN)):
-            if not (header := _Header.best_reading(line, self._layout)).shape.lacking:
+            if not (header := self._header_from(line)).shape.lacking:
                 if above:
                     converter.leave_out("above the header", above, "line")
                 self._take_header(header)
@@ -120,6 +131,39 @@ class TableReader:
         while self._has_more():
             self._number += 1
             yield self._waiting.popleft()
+
+    def _put_back(self, lines: list[str]) -> None:
+        self._number -= len(lines)
+        self._waiting.extendleft(reversed(lines))
+
+    def _rest_of_row(self, line: str, delimiter: str) -> list[str]:
+        """Takes the lines that this one's quotes run on into, unless they do not fit."""
+        taken = list[str]()
+        try:
+            next(csv.reader(self._taking(line, taken), delimiter=delimiter, strict=True))
+        except csv.Error:
+            self._put_back(taken)
+            return []
+        return taken
+
+    def _taking(self, line: str, taken: list[str]) -> Iterator[str]:
+        yield line
+        size = 0
+        for more in self._lines():
+            taken.append(more)
+            if (size := size + len(more)) > LONGEST_ROW:
+                return
+            yield more
+
+    def _header_from(self, line: str) -> _Header:
+        """A quoted name may have several lines, but none with a time in it."""
+        for delimiter in _DELIMITERS if line.count('"') % 2 else "":
+            rest = self._rest_of_row(line, delimiter)
+            header = _Header("".join([line, *rest]), delimiter, self._layout)
+            if rest and not header.shape.lacking and not any(map(_TIME.search, rest)):
+                return header
+            self._put_back(rest)
+        return _Header.best_reading(line, self._layout)
 
     def _take_header(self, header: _Header) -> None:
         """Names that differ only in case leave a doubt, unless --map spells one exactly."""
@@ -147,13 +191,13 @@ class TableReader:
         if _TIME.search(line) or not line.strip() or "ts" not in header.columns:
             return False
         time = header.cell(cells := header.names_in(line), "ts")
-        if line.count('"') % 2 or time[:1].isdigit() or (not time and len(cells) == len(header.names)):
+        if line.count('"') % 2 or time[:1].isdigit():
             return False
         later = _Header(line, header.delimiter, self._layout) if cells[1:] else _Header.best_reading(line, self._layout)
         is_alike = len(later.columns) > 1 and later.shape.places.get("ts") == header.shape.places["ts"]
-        if later.shape.lacking and not is_alike:
+        if later.shape.lacking and not (is_alike and (time or len(cells) != len(header.names))):
             return False
-        if self._has_stray_quotes and later.names != header.names:
+        if later.names != header.names and self._may_be_in_quotes():
             raise ValueError("the line may be another header, or part of a quoted text; give --quotes yes or no")
         if later.shape.lacking:
             where = f"{self._converter.source} is read no further than line {self._number:,}"
@@ -162,16 +206,28 @@ class TableReader:
         self._take_header(later)
         return True
 
+    def _may_be_in_quotes(self) -> bool:
+        """Whether a quote between tabs that was read as it is written can still be closed, further on."""
+        if self._has_stray_quotes and self._number > self._quote_closes_on:
+            rest = self._rest_of_row('"', self._header.delimiter)
+            self._has_stray_quotes, self._quote_closes_on = bool(rest), self._number
+            self._put_back(rest)
+        return self._has_stray_quotes
+
     def _cells(self, line: str) -> list[str]:
         header, taken = self._header, list[str]()
         if '"' not in line or self._layout.quotes is False:
             return header.split(line)
+        self._has_stray_quotes &= not line.count('"') % 2
         try:
-            cells = next(csv.reader(self._lines_of_row(line, taken), header.dialect))
+            lines = self._taking(line, taken)
+            cells = next(csv.reader(lines if header.is_quoted else self._within_one_row(lines), header.dialect))
         except csv.Error:
-            self._number, self._reread = self._number - len(taken), self._reread + len(taken)
-            self._waiting.extendleft(reversed(taken))
-            self._has_stray_quotes |= bool(taken)
+            cells = []
+        if not cells or (not header.is_quoted and header.may_be_unquoted([line, *taken], cells)):
+            self._put_back(taken)
+            self._reread += len(taken)
+            self._has_stray_quotes |= bool(taken) and not header.is_quoted
             if self._reread > _MOST_REREAD + 4 * self._number:
                 problem = f"has too many unpaired quotes to be read, as on line {self._number}; give --quotes no"
                 raise BadFile(f"{self._converter.source} {problem}") from None
@@ -186,16 +242,15 @@ class TableReader:
                 self._converter.leave_out(_QUOTED_ROWS, rows - 1, "line")
         return cells
 
-    def _lines_of_row(self, line: str, taken: list[str]) -> Iterator[str]:
-        yield line
-        header, size = self._header, 0
-        rows = int(not header.is_quoted and header.is_whole_row(line))
-        for more in self._lines():
-            taken.append(more)
-            rows += not header.is_quoted and header.encloses_row(line, more)
-            if rows > 1 or (size := size + len(more)) > LONGEST_ROW:
+    def _within_one_row(self, lines: Iterator[str]) -> Iterator[str]:
+        """Ends where the first line's quote would take in a header, or another whole row that has a time."""
+        yield (first := next(lines))
+        header, rows = self._header, int(self._header.is_whole_row(first))
+        for line in lines:
+            rows += header.encloses_row(first, line) and header.has_time(line)
+            if rows > 1 or (line.count("\t") > 1 and not _Header(line, "\t", self._layout).shape.lacking):
                 return
-            yield more
+            yield line
 
     def _outcomes(self, cells: list[str]) -> list[Outcome]:
         header, width = self._header, len(self._header.names)
