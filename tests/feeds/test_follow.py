@@ -684,6 +684,19 @@ def test_lines_that_recur_may_be_a_cut_or_new_repeats_and_only_ids_tell(
     assert f"They are taken for {taken_for}" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize("times", [1, 2])
+def test_lines_of_few_times_that_recur_may_be_a_cut_or_late_repeats_and_count_apart_with_a_warning(
+    log, reader, capsys, times
+):
+    rows = [{"ts": START + n % times, "user": "ann", "text": f"line {n}"} for n in range(200)]
+    log.path.write_text(lines_of(*rows))
+    reader.ids()
+    log.rename()
+    log.path.write_text(lines_of(*rows[1:]))
+    assert len(set(reader.ids())) == 399
+    assert "They are taken for new messages" in capsys.readouterr().err
+
+
 def test_truncating_is_warned_of_once(log, reader, capsys):
     for _ in range(3):
         log.write(2)

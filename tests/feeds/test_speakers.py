@@ -208,8 +208,11 @@ def test_a_restarted_listener_does_not_renew_the_alias_of_a_nick_that_changed_ha
     assert clones.users() == clones.users(last=2) == 2
 
 
-def test_a_restarted_listener_does_not_give_a_clone_that_is_left_alone_to_whoever_was_last_alone(clones):
-    clones.leave("bob", "PART #a")
+@pytest.mark.parametrize(("leaving", "people"), [("PART #a", 2), ("QUIT :bye", 3)])
+def test_a_restarted_listener_does_not_give_a_clone_that_is_left_alone_to_whoever_was_last_alone(
+    clones, leaving, people
+):
+    clones.leave("bob", leaving)
     clones.say("anna")
     clones.join("bob")
     clones.say("bob")
@@ -219,7 +222,7 @@ def test_a_restarted_listener_does_not_give_a_clone_that_is_left_alone_to_whoeve
         clones.leave("anna")
     clones.wait(900)
     clones.say("rob")
-    assert clones.users() == clones.users(last=2) == 2
+    assert (clones.users(), clones.users(last=2)) == (people, 2)
 
 
 def test_a_restarted_listener_does_not_give_the_address_to_a_clone_that_first_spoke_while_it_was_down(room):
@@ -400,6 +403,24 @@ def test_a_clone_under_an_old_nick_may_have_kept_it_or_taken_it_and_gets_no_alia
     assert [each["user"] for each in records if each["ts"] > START + 900] == ["bob!home@h"]
     assert kept.users() == 2
     assert "or be taken for another at that address" in capsys.readouterr().err
+
+
+def test_a_clone_under_the_former_nick_of_another_may_be_renamed_or_new_and_is_a_new_person(clones):
+    with clones.first_listener_down():
+        clones.rename("bob", "ann")
+    clones.say("ann", "anna")
+    assert (clones.users(), clones.users(last=2)) == (3, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old aliases still give the nick to its last wearer")
+def test_a_clone_that_took_the_last_nick_of_another_unseen_is_not_that_person(room):
+    room.join("ann", "bob")
+    room.say("ann")
+    with room.first_listener_down():
+        room.leave("ann")
+        room.rename("bob", "ann")
+    room.say("ann")
+    assert room.users() == 2
 
 
 def test_a_message_with_no_account_tag_may_have_an_account_or_none_and_is_sent_with_a_report():
