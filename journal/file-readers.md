@@ -27,8 +27,15 @@ The first form of the exception took any short line with a time in its first cel
 break and "10:30", when two more columns followed it. Now the quote must also enclose a delimiter.
 
 Removing later headers would have been simplest, but tables that are joined end to end opened rightly. They stay, under a rule that no text
-can meet: the line has no time in it, its time cell is not empty, and it uses another delimiter only if it has none of the present one.
+can meet: the line has no time in it, it names a time, a user and a text if its time cell is empty, and it uses another delimiter only if it has none of the present one.
 A lone return no longer ends a line in a file whose lines end with line feeds, for the same reason.
+
+The second form took any line with as many cells as the header for a row, so it split pasted code such as a tab, `x`, a tab and a comment,
+which pandas had quoted rightly. A line with no time is now a row only if every line between the quotes is whole, as it is in a table with no quoting.
+
+After any stray quote, every later header was at first refused as a possible text, and the next table was read with its user and text swapped.
+A header is now in doubt only if the quote is still open there, and is validly closed further on. Following even that header would let one text
+in a quoted table swap the columns of all later rows, and stopping there would let it end the file.
 
 The property test writes texts of quotes, delimiters, headers and whole rows into five kinds of table. The old reader fails all 20 of its
 runs. The new one passed 300 runs of 150 tables each.
@@ -36,7 +43,8 @@ runs. The new one passed 300 runs of 150 tables each.
 ## JSON
 
 Each exporter is one entry in `exporters.py`: the names that mark its rows, its fields, where its forwards are, and which rows are notices.
-Notices and forwards apply only to rows with those marks. A forward is the text only of a row that has none of its own. Joining it to
+Forwards, and Telegram's `service`, apply only to rows with those marks. Slack's and Discord's notices have names that nobody else uses, and
+apply to plain rows too, since in a flattened export every "Joined the server." would otherwise count as the same text from a new account. A forward is the text only of a row that has none of its own. Joining it to
 a comment would have changed records that were right, and would accuse whoever shares a scam to ask about it.
 
 At first a declared name came before Shoal's own. Comparing with 0.4.0 showed that an exporter's row with an added `id` then got another
@@ -52,7 +60,7 @@ Both releases read the same files, and the records were compared.
 | Files | Those that 0.4.0 read with no rejection, and that now give other records |
 |---|---|
 | 6,000 generated documents, of 12 shapes of row in up to three wrappers | 27. All are Matrix events with an added `username` or `user_id`, where `sender` is now the user. Replies in another form than their thread's, which were left out with a note, are now read as well. |
-| 6,000 generated tables, with 16 forms of date and four delimiters | 19. All have dates such as `23/08/19`, which may start with the year. |
+| 6,000 generated tables, with 16 forms of date and four delimiters | 19. All have dates such as `23/08/19`, which may start with the year. That was before a file whose first numbers change more often than its last was taken to have its years last. |
 
 ## Speed
 

@@ -153,3 +153,23 @@ def test_times_that_would_hide_a_flood_are_warned_of(read, notes, written, times
 def test_a_type_tag_that_was_flattened_with_underscores_is_no_user(read):
     with pytest.raises(BadFile, match="--map user=NAME"):
         read(f"date,message,from_id__,from_id_user_id\n{ISO},hi,PeerUser,7\n")
+
+
+@pytest.mark.parametrize("kind", [{"subtype": "channel_join"}, {"type": "GuildMemberJoin"}])
+@pytest.mark.parametrize("written", [json.dumps, json_lines])
+def test_joins_are_left_out_of_an_export_that_was_cut_down_to_a_few_fields(read, notes, written, kind):
+    rows = [{"timestamp": TS, "author_id": n, "content": "Joined the server."} | kind for n in range(3)]
+    assert len(read(written([row(0), *rows]))) == 1
+    assert "left out 3 notices" in notes[-1]
+
+
+@pytest.mark.parametrize("inside", [f" {json.dumps(OWN)}", {"ts": TS, "user": "ann", "body": "hi you"}])
+def test_an_envelopes_user_is_not_given_a_record_after_a_space_or_in_an_object(read, inside):
+    line = json_lines([{"time": TS, "user": "root", "message": inside}])
+    assert read(line, rejected=["--map record=message"]) == []
+    assert [(each.user, each.text) for each in read(line, names={"record": "message"})] == [("ann", "hi you")]
+
+
+def test_a_row_may_repeat_its_user_beside_its_text(read):
+    event = {"time": TS, "user": "ann", "message": {"ts": TS, "user": "ann", "body": "hi"}}
+    assert [each.text for each in read(json_lines([event]))] == ["hi"]

@@ -74,9 +74,11 @@ def test_a_short_year_may_be_first_or_last(read, date):
     assert [read(table, day_order=order)[0].ts for order in ("ymd", "dmy")] == [TS, 1422266400]
 
 
-def test_a_short_year_is_last_where_the_file_or_the_calendar_shows_that(read):
+def test_a_short_year_is_last_where_the_file_or_the_calendar_shows_that(read, notes):
     assert read("ts,user,text\n15/01/26 10:00,u,x\n")[0].ts == TS
     assert min(each.ts for each in read("ts,user,text\n26/01/15 10:00,u,x\n27/01/2015 10:00,u,x\n")) == 1422266400
+    assert read("ts,user,text\n26/01/2015 10:00,u,x\n")[0].ts == 1422266400
+    assert not notes
 
 
 def test_the_command_takes_the_year_first():
@@ -91,3 +93,23 @@ def test_a_room_that_was_sent_by_its_name_and_one_that_is_read_by_its_id_may_be_
     assert [each.room for each in read(export)] == ["8"]
     assert "8 is general. If a room was sent by its name before, give that as --room" in notes[0]
     assert read(export, room="general") == by_name
+
+
+@pytest.mark.parametrize("mark", "./")
+@pytest.mark.parametrize("days", [range(23, 25), range(1, 27)])
+def test_a_short_year_is_last_where_the_first_number_changes_more_often(read, mark, days):
+    table = as_table([row(0, ts=f"{day:02}.08.19 10:00".replace(".", mark)) for day in days])
+    assert {each.ts for each in read(table)} == {each.ts for each in read(table, day_order="dmy")}
+
+
+def test_days_that_follow_a_short_year_do_not_show_that_years_are_last(read):
+    table = as_table([row(0, ts=f"23.08.{day} 10:00") for day in (18, 19, 20)])
+    assert read(table, rejected=["may start with the year"] * 3) == []
+
+
+def test_a_message_beside_an_empty_array_may_be_an_empty_page_unless_it_has_a_room(read, notes):
+    line = {"ts": TS, "user": "ann", "message": "ok", "data": []}
+    assert len(read(json_lines([row(0), line]))) == 1
+    assert "--map text=message" in notes[-1]
+    assert len(read(json_lines([line]), names={"text": "message"})) == 1
+    assert len(read(json_lines([line | {"channel": "#a"}]))) == 1

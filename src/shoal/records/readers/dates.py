@@ -46,6 +46,7 @@ class Dates:
 
     def __init__(self, given: DayOrder | None) -> None:
         self._given, self._shown, self._is_year_last = given, set[str | None](), False
+        self._years_if_first, self._years_if_last = set[str](), set[str]()
         self._date_in = functools.lru_cache(maxsize=4096)(self._date)
 
     def time_in(self, cell: str, is_at_end: bool) -> str:
@@ -86,7 +87,7 @@ class Dates:
             return date
         if self._given:
             raise ValueError(f"is not a date in the order {self._given}")
-        if self._may_start_with_year(written, dates.pop("ymd", None), set(dates.values())):
+        if self._may_start_with_year(written, dates.pop("ymd", None), set(dates.values()), is_at_end):
             raise Undecided("may start with the year or end with it; give --day-order ymd, dmy or mdy")
         if "." in written and "dmy" not in dates:
             raise ValueError("has dots, where the day usually comes first; give --day-order mdy")
@@ -100,13 +101,17 @@ class Dates:
             raise Undecided(f"{doubt}; give --day-order dmy or mdy")
         return next(date for order, date in dates.items() if order in self._shown)
 
-    def _may_start_with_year(self, written: str, year_first: str | None, year_last: set[str]) -> bool:
-        """26/01/15 may, since that would be more recent. It may not in a file that also has 31/01/15."""
+    def _may_start_with_year(self, written: str, year_first: str | None, year_last: set[str], is_at_end: bool) -> bool:
+        """26/01/15 may, since that would be more recent. It may not in a file that also has 31/01/15 or 25/01/15."""
         if year_first and (not year_last or _DASHED.search(written)):
             return year_last != {year_first}
         soon = f"{datetime.now(UTC) + timedelta(days=2):%Y-%m-%d}" if year_first else ""
         if not year_first or year_first > soon:
             self._is_year_last = True
+            return False
+        self._years_if_first.add(year_first[:4])
+        self._years_if_last.add(min(year_last)[:4])
+        if is_at_end and len(self._years_if_last) < len(self._years_if_first):  # days change more often than years
             return False
         return not self._is_year_last and not any(year_first <= date <= soon for date in year_last)
 

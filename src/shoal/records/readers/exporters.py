@@ -19,13 +19,16 @@ class Exporter:
 
 
 _SLACK_NOTICES = {"subtype": ("channel_join", "channel_leave", "group_join", "group_leave", "pinned_item")}
+_DISCORD_NOTICES = {
+    "type": ("GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove")
+}
 SLACK_APP = Exporter("ts text bot_id", {"user": "user|username|bot_id"}, notices=_SLACK_NOTICES)
 SLACK = Exporter("ts text type|subtype", {"user": "user"}, "attachments.*.text", _SLACK_NOTICES)
 DISCORD = Exporter(  # its API, and DiscordChatExporter
     "timestamp content author.id|author.name",
     {"ts": "timestamp", "user": "author.id", "text": "content"},
     "forwardedMessage.content message_snapshots.*.message.content",
-    {"type": ("GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove")},
+    _DISCORD_NOTICES,
 )
 TELEGRAM = Exporter(
     "type date|date_unixtime from|from_id|actor|actor_id",
@@ -56,7 +59,8 @@ YOUTUBE = Exporter(
 )
 ZULIP = Exporter("date_sent sender content", {"ts": "date_sent", "text": "content"})
 _ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELETHON, MATRIX, TWITCH, YOUTUBE, ZULIP)
-NO_EXPORTER = Exporter("", {})
+# An export that was flattened or cut down loses its marks, and its joins would look like a flood of one text.
+NO_EXPORTER = Exporter("", {}, notices={**_SLACK_NOTICES, **_DISCORD_NOTICES})
 OWN_RECORD = Exporter("id ts room user text", {})  # whose other fields mean nothing
 
 

@@ -181,5 +181,5 @@ def at(value: Any, path: str) -> Any:
 
 
 def holds_record(text: object) -> bool:
-    is_object = type(text) is str and text.startswith("{") and type(value := decoded(text)) is dict
+    is_object = type(text) is str and text.lstrip().startswith("{") and type(value := decoded(text)) is dict
     return is_object and not OWN_LAYOUT.shape(leaves(value)).lacking

@@ -106,9 +106,16 @@ class ObjectReader:
             return [self.rejection(envelope)]
         self._converter.tell(shape)
         fields = {each: _field(each, value, names) for each, names in shape.places.items()}
+        key, _, text_in_it = shape.envelope.partition(".")
+        if text_in_it and not self._paths and self._user_of(value.get(key)) not in (None, fields["user"]):
+            return [f'"{key}" has a user of its own; give --map record={key}, or --map text={shape.envelope}']
         if fields.get("text") == "" and shape.exporter is not OWN_RECORD:
             fields["text"] = self._forwarded(value, shape)
         return [shape.outcome(fields)]
+
+    def _user_of(self, value: Any) -> object:
+        is_whole = type(value) is dict and not (shape := self.shape(value)).lacking
+        return _field("user", value, shape.places["user"]) if is_whole else None
 
     def _forwarded(self, value: dict[str, Any], shape: Shape) -> str:
         """The words of a row with no text of its own. Any that its exporter does not declare are only named."""

@@ -24,6 +24,10 @@ _SURE_ROOM_NAMES = ("channel.name", "streamer.name", "room_name", "channel_name"
 # A bare `name` may be a workspace's or an export's, and a bare `channel` a medium such as "web".
 _ROOM_NAMES = ("channel.name", "streamer.name", "name", "room_name", "channel_name", "channel", "room")
 _SETTLE = "give --room-from id if the id is the room, or else name the room with --room"
+_PAGES = (
+    'whose "message" stands beside an array, as in the header of a page of messages; '
+    "where that array is empty, --map text=message reads them"
+)
 
 _Room = tuple[str, str]  # its id and its name, either of which may be empty
 
@@ -44,7 +48,7 @@ def _is_page(value: dict[str, Any], objects: ObjectReader) -> bool:
         return False
     answers = [value.get(key) for key in _ANSWERS]
     answers += [each.get(key) for each in answers if type(each) is dict for key in _USUAL_ARRAYS]
-    may_be_empty = shape.envelope and "id" not in shape.places  # unless --map says that `message` is the text
+    may_be_empty = shape.envelope and shape.places.keys().isdisjoint(("id", "room"))  # unless --map names the text
     is_answer = (any(map(objects.is_chat, each)) if each else may_be_empty for each in answers if type(each) is list)
     return plain(shape.places.get("text", ("",))[0]) == "message" and any(is_answer)
 
@@ -81,7 +85,7 @@ class Traversal:
             if isinstance(item, Streamed) or holds_chat(item, objects) or (not depth and self._is_document(item)):
                 yield from self._inside(item, name, depth + 1, is_listed=depth > 0)
                 if type(item := kept(item)) is dict and _is_page(item, objects):
-                    self._converter.leave_out('whose "message" stands beside an array of messages, as a header\'s does')
+                    self._converter.leave_out(_PAGES)
                     continue
                 is_row = objects.is_chat(item)
             elif not (is_row or are_rows) and (keyed := sum(1 for _ in _chat_in(item, objects))):
