@@ -14,6 +14,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Sums across 400 machines](sums.md)
 - [The analysis's hops, bytes and CPU](depth.md)
 - [Which C to keep, and the rules back in Python](native-modules.md)
+- [One migration, and rolling upgrades only from the last release](one-migration.md)
 
 ## Saving, sealing and the ledger
 
@@ -22,21 +23,20 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Hubs: a few calls a convoy, however wide the grid](hubs.md)
 - [Records as blobs](blobs.md)
 - [A restart, then another failure](catching-up.md)
-- [Sealing from a crew's last survivor](last-survivor.md)
-- [Only an admin gives up uncounted messages](giving-up-ranges.md)
 - [A backlog must not cost more memory than the chat that it holds](backlogs.md)
 - [Reading a request's body, and filling a disk](request-bodies.md)
 - [The ledger: one clerk for SQLite, and etcd members that distrust their disks](ledger.md)
 - [Reading hundreds of lanes from a distant ledger](ledger-batches.md)
 - [Settings that change while the cluster runs](changing-settings.md)
 - [Backups while running, and upgrades with a way back](backup-and-upgrade.md)
-- [One migration, and rolling upgrades only from the last release](one-migration.md)
 - [Two additions were written below format level 4](additions-below-level-4.md)
+- [Saving every relay with its message](saved-sightings.md)
+- [Sealing from a crew's last survivor](last-survivor.md)
+- [Only an admin gives up uncounted messages](giving-up-ranges.md)
 
 ## Counting
 
 - [Getting every acknowledged message into a result](every-message.md)
-- [Counting by who reported each message](five-rules.md)
 - [When two records are one message, and whose time counts](same-message.md)
 - [Copies: send every one, or offer a hash first](copies.md)
 - [Earlier copies: how far back a range looks](earlier-copies.md)
@@ -48,6 +48,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Looking up a name that is newer than the group](newer-names.md)
 - [Renames within a second](quick-renames.md)
 - [Five ways in which coverage is not exact](coverage-is-not-exact.md)
+- [Counting by who reported each message](five-rules.md)
+- [Watermarks: which relays had been delivered](watermarks.md)
 
 ## The detector
 
@@ -61,6 +63,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Loud senders](loud-senders.md)
 - [A fitted judge in place of the rules](judge.md)
 - [Teaching the judge real floods and busy rooms](judge-history-and-rooms.md)
+- [A member has evidence of their own](own-evidence.md)
 
 ## Faults and overload
 
@@ -72,7 +75,12 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [From a period's end to a readable result, on one site and across regions](regions.md)
 - [Simulating the protocol](simulator.md)
 - [Checking the promises from outside](fault-trials.md)
+- [An oracle that knows the truth, and none of the rules](truth-oracle.md)
 - [Outage drills on real machines](outage-drills.md)
+- [One agreed view of who is usable](the-view.md)
+- [A refresh while nodes restart, and a lead in a split](churn.md)
+- [Starting without dialling everybody](bounded-start.md)
+- [A lasting group must cost no more in its thirtieth range than in its second](lasting-groups.md)
 
 ## Speed and size
 
@@ -98,6 +106,9 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A host that has left must open nothing](revoked-hosts.md)
 - [Erasing a person](erasing.md)
 - [Who is erased](who-is-erased.md)
+- [A verdict covers the people who were shown](whom-a-verdict-covers.md)
+- [The console acts on what it shows, as the person whom it names](console-acts-on-what-it-shows.md)
+- [What must outlive an alias, and what a late one may change](what-outlives-an-alias.md)
 
 ## Input and the manual
 
@@ -105,3 +116,6 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Feeds that lose nothing](feeds.md)
 - [A network that any relay can make alone](generator.md)
 - [What was kept from the release that failed its checks](unreleased-work.md)
+- [Reading files without guessing](file-readers.md)
+- [People at a shared IRC address](irc-shared-addresses.md)
+- [Rejected lines, one series for each relay, and a log shipper](monitoring.md)

@@ -66,7 +66,7 @@ def read_etcd_config(path: Path) -> EtcdConfig:
 
 
 def etcd_program() -> str:
-    advice = "install etcd 3.4.23 or a later 3.4, or 3.5.6 or later (on Debian 12: apt install etcd-server)"
+    advice = "install etcd 3.4.23 or later, but not 3.5.0 to 3.5.5 (on Debian 12: apt install etcd-server)"
     program = shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS)
     if program is None:
         raise CommandError(f"there is no etcd on PATH; {advice}")
