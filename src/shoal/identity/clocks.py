@@ -169,11 +169,13 @@ class KnownClocks:
 
     def errors(self, mark: NDArray[np.uint32], ts: NDArray[np.float64]) -> NDArray[np.float64]:
         """`error` of each sighting, but NaN where its relay was usually right."""
+
+        def usual(mark: int, ts: float) -> float:
+            return np.nan if all(each.at_times for each in self.of(mark, ts)) else self.error(mark, ts)
+
         errors, listed = np.full(len(mark), np.nan), np.flatnonzero(self.lists(mark))
         seconds, places = np.unique(mark[listed] + 1j * np.floor(ts[listed]), return_inverse=True)
-        errors[listed] = np.array([self.error(int(each.real), each.imag) or np.nan for each in seconds.tolist()])[
-            places
-        ]
+        errors[listed] = np.array([usual(int(each.real), each.imag) for each in seconds.tolist()])[places]
         return errors
 
     @cached_property

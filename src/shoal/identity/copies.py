@@ -78,6 +78,7 @@ class Copies:
         self._rank[sorted(range(len(messages)), key=lambda at: _preference(messages[at]))] = np.arange(len(messages))
         self._related, self._unmeasured = list[_Related](), self._text.copy()
         self._message, self._is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
+        self._has_vote = (self._mark != NO_RELAY) & ~self._is_partial
         bounds = np.searchsorted(self._text, np.arange(self._rows + 1)).tolist()
         for some in rivals:
             self._relate(
@@ -98,14 +99,19 @@ class Copies:
         sightings = [list(map(Sighting, *(column[each].tolist() for column in columns))) for each in taken]
         related = _Related(Altered(kin, sightings), list(wordings), places)
         _apply(found := related.altered.by_relays_alone(), related, self._unmeasured)
+        for place in found.had_choice:
+            self._has_vote[places[place]] = False
         if is_plain:
             _apply(found, related, self._message, self._is_whole)
         elif any(NO_RELAY in own for own in marks) or any(own[0] != place for place, own in enumerate(found.homes)):
             self._related.append(related)
 
     def votes(self) -> Votes:
-        """The times that named relays gave to each message that several saw, and none of them twice."""
-        named = np.flatnonzero((self._mark != NO_RELAY) & ~self._is_partial)
+        """The times that named relays gave to each message that several saw, and none of them twice.
+
+        A text that may have been cut from either a message or its edit shows no clock.
+        """
+        named = np.flatnonzero(self._has_vote)
         named = named[self._in_order(self._unmeasured[named], named)]
         message, ts = self._unmeasured[named], self._ts[named]
         first = _first_of_each(message, self._mark[named])

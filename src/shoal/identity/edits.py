@@ -33,10 +33,14 @@ class Sighting(NamedTuple):
 
 
 class Sorted(NamedTuple):
-    """For each sighting of each text: its message, numbered by a text's place, and whether it has that one whole."""
+    """For each sighting of each text: its message, numbered by a text's place, and whether it has that one whole.
+
+    The texts at the places that `had_choice` may have been made from several messages.
+    """
 
     homes: list[list[int]]
     is_whole: list[list[bool]]
+    had_choice: list[int]
 
 
 class _Message:
@@ -88,17 +92,18 @@ class Altered:
         return self._sorted(partial(_by_clocks, known=known), lambda each: not _clocks(each, known))
 
     def _sorted(self, distance: _Distance, is_right: Callable[[Sighting], bool]) -> Sorted:
-        messages, homes = dict[int, _Message](), dict[int, list[int]]()
+        messages, homes, had_choice = dict[int, _Message](), dict[int, list[int]](), list[int]()
         for place in self._order:
             own = self._sightings[place]
             origins = {home for origin in self._origins.get(place, ()) for home in homes.get(origin, ())}
             ordered = {home: messages[home] for home in sorted(origins, key=self._order.__getitem__)}
             homes[place] = _homes(own, place, ordered, distance, is_right)
+            had_choice += [place] * (len(origins) > 1 and place not in homes[place])
             for home in set(homes[place]):
                 some = [each for each, its in zip(own, homes[place], strict=True) if its == home]
                 messages.setdefault(home, _Message()).add(some)
         cut = {(altered, home) for altered, origin in self._cuts for home in homes[origin]}
-        found = Sorted([homes[place] for place in range(len(homes))], [])
+        found = Sorted([homes[place] for place in range(len(homes))], [], had_choice)
         for place, its in enumerate(found.homes):
             whole = place if place in its else next((home for home in its if (place, home) not in cut), None)
             found.is_whole.append([home == whole for home in its])  # of one message at most, so a row counts once
