@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, joined, keys_of, links_for, twins_between
+from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, gained, joined, keys_of, links_for, twins_between
 from shoal.refresh.work.reading import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved
@@ -41,6 +41,13 @@ def test_a_steady_error_and_a_backlog_need_one_link_each():
     assert links == (TwinLink(15_000, 101_400, 3600, 3750), TwinLink(105_000, 105_150, 1650, 7500))
     assert list(links[0].across(90_000, 90_900)) == [(86_250, 87_300), (93_600, 94_650)]
     assert list(links[1].across(99_000, 99_900)) == [(105_000, 105_150)]
+
+
+def test_a_link_that_goes_on_gains_only_its_new_times_unless_its_gaps_have_widened():
+    link = TwinLink(9000, 9900, 3600, 3600)
+    longer, wider = (joined([link, TwinLink(9900, 10_050, gap, gap)], 150) for gap in (3600, 3750))
+    assert list(gained((link,), longer)) == [TwinLink(9900, 10_050, 3600, 3600)]
+    assert list(gained((link,), wider)) == [TwinLink(9000, 10_050, 3600, 3750)]
 
 
 def test_twins_that_find_no_room_are_reported():

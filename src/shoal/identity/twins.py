@@ -223,6 +223,14 @@ def joined(links: Iterable[TwinLink], window_s: int) -> TwinLinks:
     return tuple(long)
 
 
+def gained(before: TwinLinks, after: TwinLinks) -> Iterator[TwinLink]:
+    """The parts of links that are new. One that was joined to another may have gained gaps for its earlier times."""
+    for link in set(after).difference(before):
+        as_wide = (each for each in before if each.covers(replace(link, until=link.since + 1)))
+        if (since := max((each.until for each in as_wide), default=link.since)) < link.until:
+            yield replace(link, since=since)
+
+
 def are_capped(links: TwinLinks, start: int, end: int) -> bool:
     return any(not each.most and each.since < end and start < each.until for each in links)
 
@@ -235,5 +243,6 @@ def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s:
     yield from chain.from_iterable(each.across(start, end) for each in links)
     for each in clocks:
         since, until = max(start, each.since), min(end, each.holds_until)
-        if since < until and each.is_steady and abs(each.middle) + _SLACK_S > horizon_s:
+        is_shown = each.is_steady and not (each.against and each.at_times)
+        if since < until and is_shown and abs(each.middle) + AGREE_S > horizon_s:
             yield since - each.most - _SLACK_S, until - each.least + _SLACK_S

@@ -55,7 +55,7 @@ class Ranges:
                 job = self._job(head, end, end, "refresh", head.done)
                 result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
-                after = await self._publisher.with_clocks(after, result, job.clocks)
+                after = await self._with_clocks(after, result, job)
                 head = await self._publisher.publish(head, result, remembering.result(), after)
             log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
             return head
@@ -120,6 +120,13 @@ class Ranges:
         job = Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
         return replace(job, measures_from=measures_from)
 
+    async def _with_clocks(self, head: Head, result: Result, job: Job) -> Head:
+        """A far error that the result has only now measured may point to slots that it did not read."""
+        head, page = await self._publisher.with_clocks(head, result, job.clocks), self._calendar.page
+        wanted = look_elsewhere(result.start, result.end, job.read_through, (), head.clocks, page)
+        is_read = all(any(a <= since and until <= b for a, b in job.elsewhere) for since, until in wanted)
+        return head if is_read else head.with_deferred(result.end)
+
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
         if result := await self._run_job(job):
@@ -139,14 +146,12 @@ class Ranges:
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, after, end, is_sound=bool(result is None and last and not last.failure))
         if last and result.signature == last.signature:
-            return await self._pass_over(
-                head, await self._publisher.with_clocks(after, result, job.clocks), end, is_sound=True
-            )
+            return await self._pass_over(head, await self._with_clocks(after, result, job), end, is_sound=True)
         if last and (missing := set(result.coverage.unread_windows(settings))):
             missing.difference_update(await self._archive.missing(last))
             if any(window.slot < settings.slot(last.read_through) for window in missing):
                 return await self._pass_over(head, after.with_deferred(end), end)
-        after = await self._publisher.with_clocks(after, result, job.clocks)
+        after = await self._with_clocks(after, result, job)
         head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head

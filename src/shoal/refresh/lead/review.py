@@ -7,7 +7,7 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.identity.twins import joined
+from shoal.identity.twins import gained, joined
 from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
@@ -145,9 +145,10 @@ class Review:
         if head.unsearched is not None:
             slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
         found = await self._twins.links(sorted(slots))
-        new = [each for each in found.links if not any(link.covers(each) for link in head.links)]
+        unknown = [each for each in found.links if not any(link.covers(each) for link in head.links)]
         retained = (each for each in head.links if settings.slot(each.until) > page.floor)
-        links = joined([*retained, *new], settings.window_s)
+        links = joined([*retained, *unknown], settings.window_s)
+        new = list(gained(head.links, links))
         head = replace(head, links=links, unsearched=None if found.is_whole else min(slots) * settings.window_s)
 
         runs = {run for seal in seals for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))} if links else ()
