@@ -62,6 +62,11 @@ relay alone saw one side of it.
 A link costs a reissue as many rows again as its slots hold, up to two million a lane. First results read none. Keys are kept in memory at 20 bytes a message, and thinned past
 1/64 of it. At Lanternet's load that keeps the last 80 minutes whole, and about 8% of the rest.
 
+## Older records
+
+A record of level 4 has one mark, and stamps if it was sampled. Release 0.4.0 let a marked copy give way where another relay's steady error accounted for its gap, in case the
+sample had missed a small relay. Beside a slow relay, that gave a late copy's time to messages of right relays, and failed an upgrade's trial. The guess is gone.
+
 ## What it costs
 
 One seat of 400: 112,500 messages with 20 sightings each, and as many in the look-back. CPU milliseconds for the last window's table and for counting, on a busy machine.

@@ -60,9 +60,9 @@ def test_an_edit_counts_though_its_first_text_has_the_mark_of_a_relay_that_was_s
     assert len(count([("slow", 110, texts[0]), ("right", 150, texts[1])], (WrongClock("slow", -40, -40),))) == 2
 
 
-@pytest.mark.parametrize(("errors", "ts"), [((-40, -40), 150), ((-30, -30), 110), ((-100, -3), 110)])
-def test_a_relay_too_small_to_be_sampled_gives_way_if_it_shares_a_steady_error(errors, ts):
-    assert count([("small", 110, LONG), ("right", 150, LONG)], (WrongClock("slow", *errors),)) == [("b", ts, LONG)]
+@pytest.mark.parametrize("errors", [(-40, -40), (-30, -30), (-100, -3)])
+def test_a_copy_that_lags_by_just_another_relays_error_gives_no_message_its_time(errors):
+    assert count([("right", 110, LONG), ("laggy", 150, LONG)], (WrongClock("slow", *errors),)) == [("b", 110, LONG)]
 
 
 @pytest.mark.parametrize(("relay", "person"), [("right", "b"), ("slow", "a")])

@@ -50,7 +50,7 @@ async def rolling_upgrade(stage):
             stage.note(f"restarted {node.name} on {'this' if argvs is this else 'the last'} release")
             await stage.healthy()
     assert (await stage.change("POST", "/v1/upgrade"))["level"] == NEWEST_LEVEL
-    stage.recorder.traffic.as_released = False
+    stage.recorder.traffic.as_released, stage.recorder.traffic.has_slow_relay = False, True
     await stage.carries_on()
 
 

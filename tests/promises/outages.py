@@ -81,6 +81,7 @@ async def upgrade(stage, finishes=False):
         await stage.change("POST", "/v1/upgrade")
         stage.note("finished the upgrade")
         await _backlog(stage, now() - stage.recorder.origin + stage.every_s, 2 * stage.every_s)
+        stage.recorder.traffic.has_slow_relay = True
     lost = stage.any_node()
     lost.kill()
     lost.wipe()

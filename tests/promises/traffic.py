@@ -41,6 +41,7 @@ class Traffic:
         self.groups, self.planted = {}, itertools.count()
         self.plant_groups()
         self.as_released = False  # then it sends only what every release counts rightly
+        self.has_slow_relay = True  # which the input contract allows only once an upgrade is finished
         self.guests, self.held = [], Guests()  # the names with an alias, and who holds them
         self.seen_until = {}  # the latest time of a copy under each guest's name
         self.ids = itertools.count(int(origin) * 10**8)
@@ -76,7 +77,7 @@ class Traffic:
             self._rename(self._moment(start))
         for _ in range(int(self.rate * TICK_S * self.random.lognormvariate(-0.3, 0.8))):
             self._chat(self._moment(start))
-        if not self.as_released and start > self.origin + SLOW_S:
+        if self.has_slow_relay and start > self.origin + SLOW_S:
             self._seen_by_a_slow_relay(self._moment(start))
         if self.random.random() < 0.05:
             self._bad_line(start)

@@ -70,6 +70,7 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
 async def _play(scenario, site, seed, folder, rate, released):
     async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
         recorder.traffic.as_released = bool(commit := released or scenario.starts_on)
+        recorder.traffic.has_slow_relay = not commit
         recorder.sends_wrong_tokens = commit != RELEASE_0_2  # they freeze it, which would hide its other faults
         stage = Stage(site, recorder, seed)
         if scenario.on_one_core:

@@ -233,11 +233,11 @@ def _errors(
 ) -> NDArray[np.float64]:
     """How far ahead each sighting is taken to be, or NaN if its clock was right."""
     errors = known.errors(mark, ts)
-    if known and is_partial.any():
+    if known and (is_unmarked := is_partial & (mark == NO_RELAY)).any():
         starts, lengths = runs(message)
-        is_doubtful = (ts[starts + lengths - 1] - ts[starts] > AGREE_S) & np.logical_or.reduceat(is_partial, starts)
+        is_doubtful = (ts[starts + lengths - 1] - ts[starts] > AGREE_S) & np.logical_or.reduceat(is_unmarked, starts)
         for own in map(slice, starts[is_doubtful].tolist(), (starts + lengths)[is_doubtful].tolist()):
-            seen = ts[own].tolist(), mark[own].tolist(), is_partial[own].tolist()
+            seen = ts[own].tolist(), is_unmarked[own].tolist()
             errors[own] = older.errors_by_gaps(*seen, errors[own].tolist(), known)
     return errors
 

@@ -1,7 +1,7 @@
 """What a message that was saved before format level 5 still shows of its relays.
 
 It has the mark of just one, or of none, since equal copies were merged. A sample of sightings also left stamps, and
-those make it as good as a newer record. For the rest, the gap between two copies has to say whose clock gave them.
+those make it as good as a newer record. Without either, only its gap to another copy can say whose clock gave it.
 """
 
 from collections.abc import Sequence
@@ -52,23 +52,15 @@ def may_be_altered(ours: Sequence[WrongClock], theirs: Sequence[WrongClock]) -> 
     return any(each.alters for each in ours) or any(each.alters and each.most < 0 for each in theirs)
 
 
-def errors_by_gaps(
-    ts: list[float], mark: list[int], is_partial: list[bool], errors: list[float], known: KnownClocks
-) -> list[float]:
-    """One message's `errors`, in order of time, with those added that only a gap to another copy shows.
-
-    The sample could miss a small relay. So a marked copy gives way too, if another's steady error accounts for it.
-    """
+def errors_by_gaps(ts: list[float], is_unmarked: list[bool], errors: list[float], known: KnownClocks) -> list[float]:
+    """One message's `errors`, in order of time, with those added that only an unmarked copy's gap to another shows."""
     errors = list(errors)
     right = list({int(ts[at]): at for at in reversed(range(len(ts))) if np.isnan(errors[at])}.values())[-MOST_MOMENTS:]
     for is_slow in True, False:
         right = [at for at in right if np.isnan(errors[at])]
-        for at in (at for at in range(len(ts)) if is_partial[at] and np.isnan(errors[at])):
-            clocks = [each for each in known.bands if (each.most < 0) == is_slow]
-            if is_marked := mark[at] != NO_RELAY:
-                clocks = [each for each in clocks if is_slow and each.most - each.least <= AGREE_S]
-            others = (ts[other] for other in right if not (is_marked and mark[other] == mark[at]))
-            gaps = (ts[at] - true for true in others if any(each.explains(ts[at], true) for each in clocks))
+        clocks = [each for each in known.bands if (each.most < 0) == is_slow]
+        for at in (at for at in range(len(ts)) if is_unmarked[at] and np.isnan(errors[at])):
+            gaps = (ts[at] - ts[other] for other in right if any(each.explains(ts[at], ts[other]) for each in clocks))
             errors[at] = next(gaps, np.nan)
     return errors
 
