@@ -6,7 +6,7 @@ import json
 
 import pytest
 
-from shoal.records.readers.files import BadFile
+from shoal.records.readers.files import BadFile, chunks
 from tests.records.reading import ISO, OWN, TS, row
 from tests.support.cluster import json_lines
 
@@ -163,8 +163,10 @@ def test_joins_are_left_out_of_an_export_that_was_cut_down_to_a_few_fields(read,
     assert "left out 3 notices" in notes[-1]
 
 
-@pytest.mark.parametrize("inside", [f" {json.dumps(OWN)}", {"ts": TS, "user": "ann", "body": "hi you"}])
-def test_an_envelopes_user_is_not_given_a_record_after_a_space_or_in_an_object(read, inside):
+@pytest.mark.parametrize(
+    "inside", [f" {json.dumps(OWN)}", f"@cee: {json.dumps(OWN)}", {"ts": TS, "user": "ann", "body": "hi you"}]
+)
+def test_an_envelopes_user_is_not_given_a_record_after_a_space_or_a_cee_cookie_or_in_an_object(read, inside):
     line = json_lines([{"time": TS, "user": "root", "message": inside}])
     assert read(line, rejected=["--map record=message"]) == []
     assert [(each.user, each.text) for each in read(line, names={"record": "message"})] == [("ann", "hi you")]
@@ -173,3 +175,25 @@ def test_an_envelopes_user_is_not_given_a_record_after_a_space_or_in_an_object(r
 def test_a_row_may_repeat_its_user_beside_its_text(read):
     event = {"time": TS, "user": "ann", "message": {"ts": TS, "user": "ann", "body": "hi"}}
     assert [each.text for each in read(json_lines([event]))] == ["hi"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a record that somebody has pasted")
+@pytest.mark.parametrize(("key", "prefix"), [("text", ""), ("message", "INFO ")])
+def test_an_envelopes_user_is_not_given_a_record_under_text_or_after_other_words(tmp_path, key, prefix):
+    (path := tmp_path / "log").write_text(
+        json_lines([row(0), {"time": TS, "user": "root", key: prefix + json.dumps(OWN)}])
+    )
+    assert b'"root"' not in b"".join(chunk.body for chunk in chunks(str(path), 1 << 16, on_note=len))
+
+
+FROM_XML = {"time": TS, "user": {"$": "ann", "@role": "member"}, "text": {"_": "hi"}}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name may be a type tag, as Telethon's are")
+def test_json_that_was_made_from_xml_opens_as_it_is(read):
+    assert [each.user for each in read(json_lines([row(0), FROM_XML]))] == ["u0", "ann"]
+
+
+def test_map_opens_json_that_was_made_from_xml(read):
+    (message,) = read(json_lines([FROM_XML]), names={"user": "user.$", "text": "text._"})
+    assert (message.user, message.text) == ("ann", "hi")

@@ -223,3 +223,55 @@ def test_between_tabs_quotes_that_have_paired_up_leave_no_doubt_of_a_later_heade
 def test_between_tabs_quotes_in_two_cells_of_a_row_do_not_shift_its_columns(read):
     table = f'ts\ttopic\ttext\tuser\troom\n{TS}\t"news\tit is 27"\tann\t#a\n'
     assert [(each.user, each.text) for each in read(table)] == [("ann", 'it is 27"')]
+
+
+@pytest.mark.parametrize("name", ["as of 2026-01-16", "2026-01-16", "score at 9:05"])
+@pytest.mark.parametrize("delimiter", ",\t")
+def test_a_later_header_may_have_a_date_in_a_columns_name(read, delimiter, name):
+    tables = f"ts,user,text\n{TS},ann,hi\nts,text,user,{name}\n{TS},ho,bob,1\n".replace(",", delimiter)
+    assert [(each.user, each.text) for each in read(tables)] == [("ann", "hi"), ("bob", "ho")]
+
+
+def test_a_text_whose_unquoted_commas_push_the_time_along_makes_no_header(read):
+    table = f"text,ts,user\nuser,ts,text,{TS},mallory\nhi,{TS},ann\n"
+    assert [(each.user, each.text) for each in read(table, rejected=["5 cells"])] == [("ann", "hi")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line may be a row or a text, so it is not followed")
+@pytest.mark.parametrize(
+    "tables",
+    [
+        f'ts\tuser\ttext\n{TS}\tann\t"so\nts\ttext\tuser\n{TS}\tit is 27"\tbob\n',
+        f"ts,user,text,note\n{TS},ann,hi,1\nas of 2026-01-16,ts,user,text\n{TS},{TS},bob,ho\n",
+    ],
+    ids=["between paired quotes", "with a date where the times were"],
+)
+def test_no_row_is_read_by_the_header_of_an_earlier_table(tmp_path, tables):
+    messages, _ = outcome(tmp_path / "chat.txt", tables)
+    assert {each.user for each in messages} <= {"ann", "bob"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first table settles the line end and the delimiter")
+@pytest.mark.parametrize(
+    "later",
+    [
+        f"ts,user,text\r{TS},bob,ho\r{TS},cy,yo\r",
+        f'\r{TS},bob,"ho,ho"\n\r{TS},cy,yo\n',
+        f"ts;text;user;a, b\n{TS};ho;bob;1\n{TS};yo;cy;1\n",
+    ],
+    ids=["lone returns", "returns after line feeds", "the old delimiter in a name"],
+)
+def test_a_later_table_may_be_written_in_another_way(tmp_path, later):
+    messages, rejected = outcome(tmp_path / "chat.txt", f"ts,user,text\n{TS},ann,hi\n{later}")
+    assert ([each.user for each in messages], rejected) == (["ann", "bob", "cy"], 0)
+
+
+def test_a_short_row_whose_words_are_names_of_columns_is_no_header(read):
+    table = f'topic,ts,user,text,room,id\n"a,b","Thu, 15 Jan 2026 10:00 +0000",user,ts\nc,{TS},ann,hi\n'
+    assert [each.user for each in read(table)] == ["user", "ann"]
+
+
+def test_rows_that_end_in_lone_returns_are_not_taken_for_part_of_a_later_header(tmp_path):
+    tables = f"ts,user,text,room,id,relay\n{TS},ann,hi\nts,user,text,likes\r{TS},bob,ho,1\r"
+    messages, rejected = outcome(tmp_path / "chat.txt", tables)
+    assert len(messages) + rejected == 2

@@ -30,6 +30,7 @@ _PLAIN_NAMES = {
 FIELDS = (*_PLAIN_NAMES, "record")  # the last is for an envelope, which holds the whole row in one of its fields
 _SPARE_ROOM = "spare room"  # for a row that leaves the best place empty
 _BARE_CHANNEL = "bare channel"  # beside a `chat_id` that may be the message's own; it may be a medium such as "web"
+_CEE_COOKIE = "@cee:"  # syslog's mark before a message that is JSON
 _TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
 
 
@@ -167,7 +168,7 @@ def leaves(value: dict[str, Any]) -> list[str]:
 def at(value: Any, path: str) -> Any:
     """What a path such as a.0.b leads to, through strings that hold JSON too. a.*.b gives every item's words."""
     if type(value) is str:
-        value = decoded(value)
+        value = unwrapped(value)
     if type(value) is dict and path in value:
         return value[path]
     step, _, rest = path.partition(".")
@@ -180,6 +181,13 @@ def at(value: Any, path: str) -> Any:
     return at(inner, rest) if rest else inner
 
 
+def unwrapped(text: str) -> Any:
+    """The JSON that a string holds, or UNDECODED."""
+    return decoded(text.lstrip().removeprefix(_CEE_COOKIE))
+
+
 def holds_record(text: object) -> bool:
-    is_object = type(text) is str and text.lstrip().startswith("{") and type(value := decoded(text)) is dict
+    is_object = (
+        type(text) is str and text.lstrip().startswith(("{", _CEE_COOKIE)) and type(value := unwrapped(text)) is dict
+    )
     return is_object and not OWN_LAYOUT.shape(leaves(value)).lacking

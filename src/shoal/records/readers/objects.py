@@ -8,8 +8,7 @@ from typing import Any
 
 from shoal.records.readers.exporters import MATRIX, OWN_RECORD
 from shoal.records.readers.joining import joined
-from shoal.records.readers.jsontext import decoded
-from shoal.records.readers.layout import Fields, Outcome, Shape, at, holds_record, leaves, plain
+from shoal.records.readers.layout import Fields, Outcome, Shape, at, holds_record, leaves, plain, unwrapped
 from shoal.records.readers.rows import MOST_SHAPES, NESTED, Converter
 
 NEEDED = ("ts", "user", "text")
@@ -91,7 +90,7 @@ class ObjectReader:
         """The record in it if it is an envelope, or else itself."""
         if value is not self._last[0]:
             inner = value if not self._record or (inner := at(value, self._record)) is None else inner
-            if type(inner := decoded(inner) if type(inner) is str else inner) is not dict:
+            if type(inner := unwrapped(inner) if type(inner) is str else inner) is not dict:
                 inner = {}
             names = *leaves(inner), *(path for path in self._paths if at(inner, path) is not None)
             self._last = value, inner, self._shape_of(names)

@@ -45,6 +45,7 @@ class _Header:
         self.shape = layout.shape(names := self.names + inner, is_table=True)
         self.holds_json = bool(inner or "record" in self.shape.places)  # in a cell that --map reaches into
         self.columns = {field: list(map(names.index, places)) for field, places in self.shape.places.items()}
+        self._time_column = self.columns.get("ts", [0])[0]
 
     @classmethod
     def best_reading(cls, line: str, layout: Layout) -> "_Header":
@@ -76,6 +77,16 @@ class _Header:
 
     def has_time(self, line: str) -> bool:
         return self.holds_json or bool(_TIME.search(self.cell(self.split(line), "ts")))
+
+    def may_have_rows_time(self, line: str) -> bool:
+        """Whether it has a time where a row does, or as much further on as its cells outnumber the columns."""
+        if not (time := _TIME.search(line)):
+            return False
+        place, column = line.count(self.delimiter, 0, time.start()), self._time_column
+        if place == column or self.holds_json or "\r" in line.rstrip():  # rows may follow a lone return
+            return True
+        cells = line.split(self.delimiter)
+        return any(map(_TIME.search, cells[column : column + 1 + max(len(cells) - len(self.names), 0)]))
 
     def may_be_unquoted(self, lines: list[str], cells: list[str]) -> bool:
         """Of lines that also make one row of these cells. Pasted code or cells have other lines among them."""
@@ -188,10 +199,10 @@ class TableReader:
     def _is_later_header(self, line: str) -> bool:
         """Files that are joined end to end each bring their own. No text can make one of a row, whose time stays."""
         header = self._header
-        if _TIME.search(line) or not line.strip() or "ts" not in header.columns:
+        if header.may_have_rows_time(line) or not line.strip() or "ts" not in header.columns:
             return False
         time = header.cell(cells := header.names_in(line), "ts")
-        if line.count('"') % 2 or time[:1].isdigit():
+        if line.count('"') % 2 or time[:1].isdigit() or _TIME.search(time):
             return False
         later = _Header(line, header.delimiter, self._layout) if cells[1:] else _Header.best_reading(line, self._layout)
         is_alike = len(later.columns) > 1 and later.shape.places.get("ts") == header.shape.places["ts"]
