@@ -51,6 +51,19 @@ def test_any_client_can_vouch_and_what_it_said_outlives_the_node_that_it_told():
         wait_for(lambda: slow_in_a_query() == "complete", "the same query to say so")
 
 
+def test_no_relay_is_complete_while_a_window_that_may_hold_its_records_is_missing():
+    with rig(5, clock=START, lanes=5) as cluster:
+        cluster.save(sighting(f"m{n}", START + 8 * n, f"user{n}") for n in range(100))
+        vouch(cluster, {"relay": "r0", "before": END})
+        cluster.kill("n3"), cluster.kill("n4")
+        cluster.close_through(END)
+        for result in cluster.latest(), cluster.query(START, END, allow_missing=True):
+            assert result["messages"] < 100 and states(result) == {"r0": ("behind", [[START, END]])}
+        cluster.local.start("n3", "n4")
+        result = cluster.query(START, END)
+        assert (result["messages"], states(result)) == (100, {"r0": ("complete", [])})
+
+
 def test_files_and_logs_vouch_up_to_their_latest_records_and_a_restart_forgets_nothing(tmp_path):
     def written(relay, *times):
         (tmp_path / relay).write_text(json_lines(sighting(f"{relay}{ts}", ts, relay=relay) for ts in times))

@@ -57,20 +57,25 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True):
         """Changes whenever the answer may for some range of whole slots."""
         return [(-(-since // window_s), before // window_s) for since, before in self.spans], self.late
 
-    def delivery(self, relay: str, start: int, end: int, first_unread: float) -> RelayDelivery:
+    def delivery(self, relay: str, start: int, end: int, first_unread: float, missed_to: int = 0) -> RelayDelivery:
         if not self.spans or self.spans[0][0] >= end:
             return RelayDelivery(relay, "unknown")
         edges = [start, *(edge for span in self.spans for edge in span), end]
         lacking = [*zip(edges[::2], edges[1::2], strict=True), *(v for k, v in self.late.items() if k >= first_unread)]
-        gaps = _merged((max(since, start), min(before, end)) for since, before in lacking)
+        gaps = _merged((max(since, start), min(before, end)) for since, before in [*lacking, (start, missed_to)])
         if gaps[MOST_GAPS:]:
             gaps[MOST_GAPS - 1 :] = [_around(gaps[MOST_GAPS - 1], gaps[-1])]
         return RelayDelivery(relay, "behind" if gaps else "complete", self.spans[-1][1], tuple(gaps))
 
 
-def deliveries(known: Mapping[str, Vouched], start: int, end: int, first_unread: float) -> list[RelayDelivery]:
-    """Of the relays that are not unknown, for a result that read no window from the slot `first_unread` on."""
-    each = (vouched.delivery(relay, start, end, first_unread) for relay, vouched in known.items())
+def deliveries(
+    known: Mapping[str, Vouched], start: int, end: int, first_unread: float, missed_to: int
+) -> list[RelayDelivery]:
+    """Of the relays that are not unknown, for a result that read no window from the slot `first_unread` on.
+
+    Its last missing window ends at `missed_to`, and may hold any relay's records of any earlier time.
+    """
+    each = (vouched.delivery(relay, start, end, first_unread, missed_to) for relay, vouched in known.items())
     return [delivery for delivery in each if delivery.state != "unknown"]
 
 

@@ -85,10 +85,12 @@ class WatermarkBoard:
                 for asker in askers:
                     asker.cancel()
             if result and (has_asked or not result.coverage.delivery):  # a query's earlier answer keeps what it had
-                first_unread = math.inf if is_query else self._calendar.settings.slot(result.read_through)
+                settings = self._calendar.settings
+                first_unread = math.inf if is_query else settings.slot(result.read_through)
+                missed_to = max((start + settings.window_s for _, start in result.coverage.missing), default=0)
                 named = (relay for slot in result.coverage.relays for relay in (*slot.heard, *slot.silent))
                 result.coverage.delivery = with_unknown(
-                    deliveries(heard, result.start, result.end, first_unread), named
+                    deliveries(heard, result.start, result.end, first_unread, missed_to), named
                 )
             return result
 
