@@ -31,6 +31,7 @@ class Links:
     def __init__(self, world, node):
         self.world, self.node = world, node
         self._retry_at = {}  # for each machine whose link is down
+        self.waiting = {}  # the process that each reply is awaited from
 
     async def call(self, name, request):
         self.node.still_alive()
@@ -65,6 +66,12 @@ class Links:
     def mark_down(self, target, for_s):
         self._retry_at[target] = self.world.loop.now + for_s
 
+    def give_up_on(self, peer):
+        """A real link is judged as a whole, so its silence fails every call that waits on it."""
+        self.mark_down(peer.machine, RECONNECT_S)
+        for reply in [reply for reply, other in self.waiting.items() if other is peer]:
+            settle(reply, RetryLater(f"{peer.name} is silent"))
+
     def hears(self, peer):
         here, there, weather = self.node.machine, peer.machine, self.world.weather
         return peer.alive and not peer.paused and not (weather.is_barred(here, there) or weather.is_cut(there, here))
@@ -89,17 +96,18 @@ class _Exchange:
             loop.after(delay_s, self._deliver)
         self._stalled = True
         self._timer = loop.call_later(SILENCE_S, self._judge_silence)
+        self._links.waiting[self._reply] = self._peer
         try:
             return _reply_decoder(self._kind).decode(await self._reply)
         finally:
             self._timer.cancel()
+            del self._links.waiting[self._reply]
             if self._serving and self._world.random.random() < 0.5:
                 loop.after(0.001, self._serving[0].cancel)
 
     def _judge_silence(self):
         if not self._links.hears(self._peer):
-            self._links.mark_down(self._there, RECONNECT_S)
-            settle(self._reply, RetryLater(f"{self._peer.name} is silent"))
+            self._links.give_up_on(self._peer)
         elif self._stalled:
             settle(self._reply, RetryLater(f"the link to {self._peer.name} broke"))
         else:
