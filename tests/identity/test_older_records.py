@@ -16,6 +16,7 @@ from shoal.records.parse import parse
 from shoal.records.seconds import first_in_each_second
 from shoal.records.sightings import Sightings
 from shoal.records.table import Table
+from tests.identity.scenes import Saved
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
 from tests.support.cluster import json_lines, rig
@@ -127,3 +128,11 @@ def test_the_marks_of_a_seconds_later_copies_change_no_count():
         ]
         blob = blobs.ordered(saved(lines))
         assert count(blob) == count(first_in_each_second(blob)), (lines, clocks)
+
+
+def test_a_copy_that_was_sent_again_after_the_upgrade_has_one_vote():
+    def record(relay, ts, level):
+        return Saved([sighting("m", ts, "b", relay=relay)], level).table.record(0)
+
+    table = Table.of([record("first", 110, 5), record("late", 117, 4), record("late", 117, 5)])
+    assert [row[2] for row in rows([counted([table], (), QUESTION, 1000, Team.solo())])] == [110]

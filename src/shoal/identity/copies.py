@@ -143,12 +143,13 @@ class Copies:
         message = np.cumsum(firsts(message[order])) - 1
         row, mark, ts, is_partial = self._row[order], self._mark[order], self._ts[order], self._is_partial[order]
         errors = _errors(message, mark, ts, is_partial, known)
-        median, error = _medians(message, np.where(is_partial, NO_RELAY, mark), ts, errors)
+        first = _first_of_each(message, mark)
+        is_voter = np.bincount(first, ~is_partial, len(first))[first] > 0  # a relay may have an older record too
+        median, error = _medians(message, np.where(is_voter, mark, NO_RELAY), ts, errors)
 
         is_whole, is_in_time, rank = is_whole[order], np.abs(ts - median[message]) <= AGREE_S, self._rank[row]
         timing = _earliest(message, ts, rank, is_in_time & is_whole, is_in_time)
         wording = _earliest(message, ts, rank, is_in_time & is_whole, is_whole, ~is_joined)
-        first = _first_of_each(message, mark)
         is_again = (ts - ts[first] > AGREE_S) & (mark != NO_RELAY)
         is_anothers = (mark != NO_RELAY) & (np.bincount(first, is_in_time, len(first))[first] == 0)
 
