@@ -46,6 +46,8 @@ class _Header:
         self.holds_json = bool(inner or "record" in self.shape.places)  # in a cell that --map reaches into
         self.columns = {field: list(map(names.index, places)) for field, places in self.shape.places.items()}
         self._time_column = self.columns.get("ts", [0])[0]
+        before = f'(?:(?:"[^"]*+")*+[^{delimiter}]*+[{delimiter}]){{{self._time_column}}}'
+        self.time_in_place = re.compile(f"{before}[^{delimiter}]*?(?:{_TIME.pattern})").match  # quick, for most rows
 
     @classmethod
     def best_reading(cls, line: str, layout: Layout) -> "_Header":
@@ -80,12 +82,9 @@ class _Header:
 
     def may_have_rows_time(self, line: str) -> bool:
         """Whether it has a time where a row does, or as much further on as its cells outnumber the columns."""
-        if not (time := _TIME.search(line)):
-            return False
-        place, column = line.count(self.delimiter, 0, time.start()), self._time_column
-        if place == column or self.holds_json or "\r" in line.rstrip():  # rows may follow a lone return
-            return True
-        cells = line.split(self.delimiter)
+        if self.holds_json or "\r" in line.rstrip():  # rows may follow a lone return
+            return bool(_TIME.search(line))
+        cells, column = line.split(self.delimiter), self._time_column
         return any(map(_TIME.search, cells[column : column + 1 + max(len(cells) - len(self.names), 0)]))
 
     def may_be_unquoted(self, lines: list[str], cells: list[str]) -> bool:
@@ -199,7 +198,12 @@ class TableReader:
     def _is_later_header(self, line: str) -> bool:
         """Files that are joined end to end each bring their own. No text can make one of a row, whose time stays."""
         header = self._header
-        if header.may_have_rows_time(line) or not line.strip() or "ts" not in header.columns:
+        if (
+            header.time_in_place(line)
+            or header.may_have_rows_time(line)
+            or not line.strip()
+            or "ts" not in header.columns
+        ):
             return False
         time = header.cell(cells := header.names_in(line), "ts")
         if line.count('"') % 2 or time[:1].isdigit() or _TIME.search(time):
