@@ -2,7 +2,7 @@
 
 import bisect
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import compress
 
 from msgspec.structs import replace
@@ -97,15 +97,23 @@ class Review:
         return replace(head, rechecked=rechecked, stale=tuple(queue[:MOST_QUEUED])).with_overflow(queue[MOST_QUEUED:])
 
     async def _queue(self, head: Head, page: Page, touched: Iterable[int]) -> list[int]:
-        """A failure or a gap matters more than late records. The rest are served as they came, so none is starved."""
+        """A failure or a gap matters more than late records. The rest are served as they came, so none is starved.
+
+        A range that has no version yet matters more than a gap.
+        """
         gapped, mending = head.gapped[::-1], list[int]()
         for some in (gapped[first : first + GAPS_AT_ONCE] for first in range(0, len(gapped), GAPS_AT_ONCE)):
             mending += compress(some, await together(map(self._is_mending, some)))
         overflow = page.settings.ends(*head.overflow) if head.overflow else ()
         retries = [failure.end for failure in head.failed if failure.retry_at <= head.done]
         resting = {failure.end for failure in head.failed}.difference(retries)
-        queue = dict.fromkeys([*retries, *mending, *head.stale, *head.deferred, *overflow, *touched])
+        unpublished = await self._unpublished(head.stale) if mending else []
+        queue = dict.fromkeys([*retries, *unpublished, *mending, *head.stale, *head.deferred, *overflow, *touched])
         return [end for end in queue if page.retains(end) and end not in resting]
+
+    async def _unpublished(self, ends: Sequence[int]) -> list[int]:
+        published = await self._archive.newest_versions(min(ends), max(ends)) if ends else {}
+        return [end for end in ends if end not in published]
 
     async def _touched_by(self, seals: list[Seal], head: Head, page: Page, unless_read: bool = False) -> list[int]:
         """Newest first. A late record also touches the ranges that look back to it, since it may be an earlier copy."""
