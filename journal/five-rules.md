@@ -11,7 +11,16 @@ From format level 5 a message is saved with all its relays, so [five rules](../d
 
 Seeded scenes of about 1,200 messages keep their own truth. People edit, rename and reuse ids. Up to a third of the relays are off, step, lag, are hours
 behind or stamp a backlog on sending, and some cut or restyle texts or keep old names. Each cell is messages that count twice, are lost, have the wrong
-person, and have the wrong range. Eight scenes a cell, on a real cluster.
+person, and have the wrong range. Eight scenes a cell, on a real cluster. The rules were tuned on these scenes.
+
+| Relays, and how many see a user | Messages | 0.4.0 | Now |
+|---|---|---|---|
+| 12, 3 | 10,290 | 207, 5, 70, 51 | 33, 4, 5, 41 |
+| 12, 3, other seeds | 9,681 | 124, 1, 52, 51 | 1, 1, 8, 50 |
+| 2, 2 | 9,675 | 1,973, 126, 174, 287 | 11, 134, 71, 276 |
+| 2, 2, other seeds | 10,089 | 3,421, 97, 394, 376 | 22, 90, 175, 339 |
+
+With 20 of 60 relays to a user, none of 9,461 messages was miscounted.
 
 ## Measuring a clock
 
@@ -87,7 +96,7 @@ time. Each review adds a question to every node, and scans each new window once 
 
 ## What is left
 
-- Where both of two relays cut texts, an edit past the cut is the same text twice, and counts once. That is nearly all of the lost messages in the last rows.
+- Where both of two relays cut texts, an edit past the cut is the same text twice, and counts once. That is most of what two relays lose.
 - A message that only a wrong clock saw keeps that time, which is most of the wrong ranges. Correcting it would list a time that no relay gave.
 - Two renames at one instant are one person's in the ranges that can see the middle name's messages, and two people's later. Saving the first reading would need a record that
   the lead writes, and splitting is the safe side.
