@@ -9,7 +9,7 @@ from shoal.detector.long_range import detect_in_range
 from shoal.records.question import Question
 from shoal.records.record import decode
 from tests.support.bystanders import DAY_S, scene
-from tests.support.chat import START, Chat, central
+from tests.support.chat import START, Chat, central, spread
 
 ADVERT = "Double your coins this week {} our signals group {}"
 NOTICE = "We start a study sprint of 25 minutes soon, {} us {}"
@@ -101,3 +101,25 @@ def test_a_flood_makes_no_conversation_of_the_rest_of_its_room(seed):
     bots = post(chat, ADVERT.format("with", "https://a.example"), 3000, (100, 500), ["#hall"])
     after = [group.members for group in detect_in_range(chat.table(), question, Team.solo()).groups]
     assert after == [bots, *before]
+
+
+def test_a_crowd_that_drowns_its_room_is_a_conversation_and_accuses_nobody(seed):
+    chat = Chat(users=100, seed=seed)
+    chat.records, crowd = [], chat.newcomers(3000, "#hall")
+    for person in chat.chatters(80) * 10:
+        chat.say(person, chat.any_time(), chat.filler(), "#hall")
+    for person in crowd:
+        chat.say(person, chat.any_time(), [person, "has joined the room"])
+    findings = spread(chat.table(), 3, Question(START, START + 900, ("#hall",)))[0]
+    assert {group.pattern for group in findings.groups} == {"conversation"}
+    assert findings.groups[0].members == sorted(crowd) and findings.groups[0].probability is None
+    assert len(crowd) in [one.size for one in findings.rejected]
+
+
+def test_fresh_accounts_that_send_a_floods_one_word_once_are_members(seed):
+    chat = Chat(users=1200, seed=seed)
+    chat.newcomers(4000, messages=1)  # so that it is not remarkable to send one message
+    crew, word = chat.newcomers(10, chat.any_room()), chat.rare(1)
+    for person in crew[:4] * 2 + crew[:8] * 2 + crew[8:]:
+        chat.say(person, chat.random.uniform(300, 360), word)
+    assert members(chat) == [sorted(crew)]

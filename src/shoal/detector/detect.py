@@ -27,6 +27,14 @@ class Searched(NamedTuple):
     acts: list[Array]
 
 
+class _Candidates(NamedTuple):
+    """The groups, the rejections to show, and the model's fit."""
+
+    found: list[Found]
+    rejected: list[Found]
+    fit: float
+
+
 def detect(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
     """A collective operation. None except on the root. Each seat adds its own people in any group to `members`."""
     return search(index_of(table, question, team), question, team, members).findings
@@ -51,19 +59,27 @@ def search(index: Index, question: Question, team: Team, members: set[str] | Non
     return Searched(Findings(list(described[0].values()), fit, described[1]), list(described[0]), acts)
 
 
-def _candidates(index: Index, question: Question, team: Team, searches: int) -> tuple[list[Found], list[Found], float]:
-    """The groups, the rejections to show, and the model's fit, from at most so many searches."""
+def _candidates(index: Index, question: Question, team: Team, searches: int) -> _Candidates:
+    """From at most so many searches."""
     verdicts, matches, fit = judged(index, judge(), team)
     found, rejected = campaigns(verdicts, matches, judge().threshold)
     if searches > 1 and (floods := drowning(found + rejected)):
-        messages = beside(index, floods)
-        rest = index_of(index.table.take(index.row[messages]), question, team)
-        found, rejected, rest_fit = _candidates(rest, question, team, searches - 1) if len(rest.bins) else ([], [], fit)
-        every = floods + [replace(one, acts=np.sort(messages[rest.row[one.acts]])) for one in found + rejected]
-        found, rejected = ([one for one in every if one.verdict.rejected == side] for side in (False, True))
-        shown = [rejected[at] for at in worth_showing([one.verdict for one in rejected])]
-        return found, shown, fit if question.rooms is None else rest_fit
+        return _with_the_rest(index, floods, fit, question, team, searches - 1)
     if question.rooms is None:
-        return found, rejected, fit
+        return _Candidates(found, rejected, fit)
     subgroups, fit = conversations(index, team)
-    return found + subgroups, rejected, fit
+    return _Candidates(found + subgroups, rejected, fit)
+
+
+def _with_the_rest(
+    index: Index, floods: list[Found], fit: float, question: Question, team: Team, searches: int
+) -> _Candidates:
+    """The floods, and what a search finds without them. In a query for rooms, a crowd among them is a conversation."""
+    messages = beside(index, floods)
+    rest = index_of(index.table.take(index.row[messages]), question, team)
+    found, rejected, _ = _candidates(rest, question, team, searches) if len(rest.bins) else _Candidates([], [], fit)
+    every = floods + [replace(one, acts=np.sort(messages[rest.row[one.acts]])) for one in found + rejected]
+    found, rejected = ([one for one in every if one.verdict.rejected == side] for side in (False, True))
+    if question.rooms is not None:
+        found += [replace(one, verdict=one.verdict.as_conversation()) for one in floods if one.verdict.rejected]
+    return _Candidates(found, [rejected[at] for at in worth_showing([one.verdict for one in rejected])], fit)

@@ -12,7 +12,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.match import MatchedMessages
-from shoal.detector.confirm.profile import MINORITY, MOST, RARE
+from shoal.detector.confirm.profile import MINORITY, MOST, PHRASE, RARE
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
 from shoal.detector.everyday import is_everyday
 from shoal.detector.index.bins import MAX_BINS
@@ -81,7 +81,7 @@ def _loses_script(whole: Verdict, part: Verdict) -> bool:
     """Two adverts may share a word, and everyone who says it is no campaign if it is common or their links differ."""
     if whole.features[_SHARED_WORDS] >= 0.5 * part.features[_SHARED_WORDS]:
         return False
-    if part.scripted and not whole.named and (whole.said[0] >= CLEAR_ANCHOR).any():
+    if part.features[_SHARED_WORDS] >= PHRASE and not whole.named and (whole.said[0] >= CLEAR_ANCHOR).any():
         return True
     links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
     return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())

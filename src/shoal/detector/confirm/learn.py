@@ -190,7 +190,7 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
         base=base,
         fewest_words=1 if own_words < PHRASE or len(anchors) else 2 if own_words < SENTENCE else 3,
         fewest_acts=fewest_acts,
-        most_talk=0 if tally.sums.silent >= THROWAWAY * profile.size else ANY_TALK,
+        most_talk=0 if _are_throwaway(profile) else ANY_TALK,
         timed=recurs and not len(leads),
         text=tally.text,
     )
@@ -222,10 +222,14 @@ def _deciding(profile: Profile) -> list[int]:
     return [best] if enough and _anchors(profile)[best] else []
 
 
+def _are_throwaway(profile: Profile) -> bool:
+    return profile.tally.sums.silent >= THROWAWAY * profile.size
+
+
 def _is_enough_alone(profile: Profile) -> Array:
     """Whether saying each word once can make a member: a link, or a name that accounts come only to say."""
     links = is_address(profile.words) & ~is_everyday(profile.words)
-    return np.asarray(links | (profile.rare & profile.comes_to_say_it))
+    return np.asarray(links | (profile.rare & (profile.comes_to_say_it or _are_throwaway(profile))))
 
 
 def _widened(profile: Profile) -> list[Signature]:

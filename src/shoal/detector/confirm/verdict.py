@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.confirm.profile import MOST, PHRASE, Profile
+from shoal.detector.confirm.profile import ALONE, MOST, Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
@@ -25,7 +25,7 @@ class Verdict(NamedTuple):
 
     `site` stands for where its links lead, or is 0, and `route` has some of its stops, if it tours.
     `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
-    and are `scripted` if they have several words in common or are copies. An act's room has `room_share` of them.
+    and are `scripted` if they have most of their words in common. An act's room has `room_share` of them.
     One is `named` if most acts hold one rare word. One that is `divisible` would still come apart in two.
     One `at_edge` acts in the range's first or last bin.
     """
@@ -81,7 +81,7 @@ class Verdict(NamedTuple):
             share=tally.sums.acts / profile.index.totals.messages,
             room_share=_room_share(profile),
             named=bool((profile.rare & (profile.inside >= MOST)).any()),
-            scripted=not tally.by_ticks and (profile.shared_words >= PHRASE or profile.copied),
+            scripted=not tally.by_ticks and (profile.shared_words >= max(ALONE, profile.length / 2) or profile.copied),
         )
 
     def abridged(self) -> "Verdict":
@@ -96,6 +96,9 @@ class Verdict(NamedTuple):
             common=self.common[near],
             rejected=True,
         )
+
+    def as_conversation(self) -> "Verdict":
+        return self._replace(pattern="conversation", features=self.features[:0], rejected=False)
 
     def for_others(self) -> "Verdict":
         """If a rejection is shown, the seat that judged it gives the reasons."""
