@@ -166,9 +166,10 @@ class Rewriter:
                 if blob := blobs.get(copy.digest) or await self._fetch(old, copy):
                     holders = await self._objects.store([(copy, blob)], holders)
         while entry := await self._ledger.get(old.key):
-            if replace(now := msgspec.json.decode(entry.value, type=type(old)), holders=old.holders) != old:
-                if isinstance(now, CasePointer) and now.case and not old.holders:
-                    raise RetryLater("a case is being stored")
+            now = msgspec.json.decode(entry.value, type=type(old))
+            if isinstance(now, CasePointer) and now.case and not old.holders and now != old:
+                raise RetryLater("a case is being stored")  # if it has holders by now, a verdict may rest on it
+            if replace(now, holders=old.holders) != old:
                 return
             if await self._ledger.swap(old.key, entry.revision, msgspec.json.encode(replace(new, holders=holders))):
                 return
