@@ -28,7 +28,7 @@ link's share of ten dials a second. Up to three failed links are dialled as ofte
 join up what has had to wait, as Shoal's feeds do.
 
 With records on the grid, 64 nodes of 14 peers each dialled 17 nodes at the median, but five dialled up to 37. We had expected the roll call. It was the first refresh:
-an early lead planned around the nodes that were still starting, and each node that filled their seats dialled those seats' rows and columns. Such a lead now stands back.
+an early lead planned around the nodes that were still starting, and each node that filled their seats dialled those seats' rows and columns. Such a lead now stands back. The run of 64 nodes was not repeated after that change.
 
 A few links off the grid remain on every node, whatever the cluster's size: to its ring neighbours, the lead, and the crews that keep a result or the watermarks. A status
 still dials every node of a column whose first node does not answer, but only from the node that was asked.

@@ -50,3 +50,9 @@ counts how long it has seen a refresh due with none published. Shedding still go
 The trials wait for progress with the fault in place, and set no time limits, so that they hold on a loaded machine. Release 0.4.0 fails the two that were tried on it, the split and the
 full disks. The times come from `benchmarks/faults.py`. Its first version began a fault in the slot after the last had ended. That slot's crews still left the victims out,
 so some faults cost almost nothing. It now waits for a fresh slot. The first trial with a bridge had three nodes on each side, and failed because the view rightly chose the other three.
+
+On 48 nodes, [every fault](../docs/performance.md#while-a-third-of-the-nodes-fail) cost under 10 s without acknowledgements and under 15 s of lag, in one run each. A silent
+third came closest, at 14.5 s. With 16 full disks, half of the batches waited 5 s and one waited 16 s, where on 12 nodes the worst was 4.4 s. We have not found out why.
+
+On a machine with three to seven times as much work as cores, two split trials failed: periods that had been passed over got no first version, while reissues for gaps
+went ahead of them. Those periods now come first. The split trial passed afterwards, but was not repeated under that load.
