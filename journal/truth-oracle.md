@@ -28,6 +28,10 @@ holder may count. A message counts once, in the range in which a right clock fir
 The last row was a real fault that every scene test had passed. The traffic has pairs in which a second relay stamps a message seconds later. A right
 relay that shared few messages was then measured as wrong, abstained, and let the later copy set the time. [The five rules](five-rules.md) has the cure.
 
+The trial with a short retention then found that a query near the edge of retention counts a far copy whose earlier twin has expired, and said nothing, while the
+published version rightly left it out. Keeping the twins would put off expiry without bound, so such an answer now says `clocks_capped`. The read-back used to demand
+that every version equal a query. Where the query says that, it now holds the version to the oracle's bounds, as it does for a range that has expired.
+
 ## What it costs
 
 It checks three things less closely than the old one did, because they have no truth to check against.

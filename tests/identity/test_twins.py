@@ -101,3 +101,19 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         cluster.close_through(now + 900)
         wait_for(lambda: len(newest(cluster)) > 16 and counts(cluster) == {now: len(talk)}, "each to count once")
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
+
+
+def test_a_query_says_so_once_the_twins_of_its_messages_have_expired():
+    talk, later = chatter(20, NOON, NOON + 900), NOON + 3600
+    with rig(1, clock=float(NOON), retain_s=5400) as cluster:
+        cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+        cluster.close_through(later)
+        cluster.save(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(talk))
+        cluster.close_through(later + 900)
+        wait_for(lambda: later in newest(cluster) and counts(cluster) == {NOON: len(talk)}, "each to count once")
+        whole = cluster.query(later, later + 900)
+        assert (whole["messages"], whole["coverage"]["clocks_capped"]) == (0, False)
+        cluster.save([sighting("new", later + 4400)])
+        cluster.close_through(later + 4500)
+        wait_for(lambda: cluster.query(later, later + 900)["messages"] == len(talk), "the first copies to expire")
+        assert cluster.query(later, later + 900)["coverage"]["clocks_capped"]

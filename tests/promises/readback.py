@@ -71,7 +71,8 @@ class Readback:
         for start, end in self.periods:
             self.waiting_for = f"a complete result for {start} to {end} that agrees with a query"
             query = await self._ask(self.client.query, {"from": start, "to": end})
-            if query["status"] == 200:
+            # A query that says that it lacks expired twins counts more than the version that still had them.
+            if query["status"] == 200 and not query["answer"]["coverage"]["clocks_capped"]:
                 messages, users = ((query["answer"][field],) * 2 for field in ("messages", "users"))
             else:
                 messages, users = count_bounds(oracle.expect(start, end, now(), math.inf))

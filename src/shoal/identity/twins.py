@@ -231,8 +231,10 @@ def gained(before: TwinLinks, after: TwinLinks) -> Iterator[TwinLink]:
             yield replace(link, since=since)
 
 
-def are_capped(links: TwinLinks, start: int, end: int) -> bool:
-    return any(not each.most and each.since < end and start < each.until for each in links)
+def are_capped(links: TwinLinks, start: int, end: int, kept_from: int = 0) -> bool:
+    """Whether the range has twins that cannot be read, since they found no room or lie before `kept_from`."""
+    has_expired = any(since < kept_from for each in links for since, _ in each.across(start, end))
+    return has_expired or any(not each.most and each.since < end and start < each.until for each in links)
 
 
 def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s: int) -> Iterator[tuple[int, int]]:

@@ -85,7 +85,8 @@ class Queries:
         memory = await self._archive.memory_around(await self._archive.memory(head), head, end)
         await asyncio.to_thread(memory.apply_to, result)
         result.ids_from = head.version
-        coverage.clocks_capped |= are_capped(head.links, start, end)
+        kept_from = self._calendar.page.floor * self._calendar.settings.window_s
+        coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)
         return result
 
     async def scope(self, start: int, end: int) -> Scope:

@@ -132,7 +132,8 @@ class Ranges:
         if result := await self._run_job(job):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
-            result.coverage.clocks_capped |= are_capped(self._archive.head.links, result.start, result.end)
+            kept_from = self._calendar.page.floor * self._calendar.settings.window_s
+            result.coverage.clocks_capped |= are_capped(self._archive.head.links, result.start, result.end, kept_from)
         return result
 
     async def _publish_if_better(
