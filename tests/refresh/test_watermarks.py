@@ -46,7 +46,7 @@ class Nodes:
             self.was_read.clear()
             await self.was_read.wait()
             result = uncounted(END, SETTINGS)
-            result.read_through = job.read_through
+            result.read_through, result.coverage.windows = job.read_through, []  # so that none is missing
             return result
 
         result = await self.lead.around(run_job)(Job(Question(START, END), read_through, kind))
