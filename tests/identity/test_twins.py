@@ -10,7 +10,7 @@ from shoal.refresh.work.reading import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved
 from tests.identity.test_far_clocks import NOON, newest
-from tests.support.cluster import rig, shoal_json, wait_for
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, chatter, sighting
 
 
@@ -111,9 +111,12 @@ def test_a_query_says_so_once_the_twins_of_its_messages_have_expired():
         cluster.save(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(talk))
         cluster.close_through(later + 900)
         wait_for(lambda: later in newest(cluster) and counts(cluster) == {NOON: len(talk)}, "each to count once")
-        whole = cluster.query(later, later + 900)
+        wait_for(lambda: newest(cluster)[later]["coverage"]["copies_elsewhere"], "the version that read the twins")
+        version, whole = newest(cluster)[later]["version"], cluster.query(later, later + 900)
         assert (whole["messages"], whole["coverage"]["clocks_capped"]) == (0, False)
         cluster.save([sighting("new", later + 4400)])
         cluster.close_through(later + 4500)
         wait_for(lambda: cluster.query(later, later + 900)["messages"] == len(talk), "the first copies to expire")
         assert cluster.query(later, later + 900)["coverage"]["clocks_capped"]
+        refusal = shoal("verify", "--cluster", cluster.directory, "--version", version, status=1).stderr
+        assert "no longer retained" in refusal

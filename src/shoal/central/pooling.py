@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.client.cluster import Cluster
+from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.results import published
 from shoal.node.status import Timetable
 from shoal.refresh.result import Result
@@ -39,11 +39,18 @@ async def saved_data(cluster: Cluster, version: int | None, folder: Path) -> tup
     if result.failure:
         raise CommandError(harmless(f"version {result.version} could not be analysed: {result.failure}"))
     settings = (await cluster.get("/v1/status", Timetable)).settings
-    newest = result.end if version is None else (await cluster.get("/v1/results/latest", _Range)).to
-    if settings.slot(result.since) < settings.floor_at(newest):
+    await _require_retained(result, settings, cluster)
+    try:
+        return result, settings, await fetch(await objects_behind(result, settings, cluster), cluster, folder)
+    except Unavailable:
+        await _require_retained(result, settings, cluster)  # it may have expired meanwhile
+        raise
+
+
+async def _require_retained(result: Result, settings: Settings, cluster: Cluster) -> None:
+    earliest = min([result.since, *(start for start, _ in result.coverage.copies_elsewhere)])
+    if settings.slot(earliest) < settings.floor_at((await cluster.get("/v1/results/latest", _Range)).to):
         raise _expired(result)
-    objects = await objects_behind(result, settings, cluster)
-    return result, settings, await fetch(objects, cluster, folder)
 
 
 def _expired(result: Result) -> CommandError:
