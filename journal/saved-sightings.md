@@ -69,3 +69,13 @@ With equal times, a sealed message grows from 55 bytes to 68, and in memory from
 
 The owner's own work went from about 150 ns a sighting to 430 with equal times, and from 1,250 to 560 with own times. One hash probe a sighting would take about 20.
 It makes four passes, which each hash the message again, and could be one. They are a twentieth of a node's ingest, so they were left.
+
+## The main job, with every change of the release
+
+`benchmarks.refresh --nodes 16 --window 20 --horizon 300 --refreshes 3 --seed 8117 --feeders 8` ran alternately with 0.4.0 on 32 idle cores. All copies of a message had
+one time, each result had about 610,000 messages, and every answer was right. This does not say what each change costs by itself, nor what happens at Lanternet's size.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Worst lag of each run, s | 2.90, 2.74, 2.79 | 2.88, 2.79, 2.75 |
+| Sightings a core-second | 14,273, 13,034, 15,921 | 14,227, 15,791, 15,620 |
