@@ -184,6 +184,7 @@ class Eraser:
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
         await self._keeper.repair.drop_replaced()
+        await self._keeper.derived.drop_stale()
         self._casework.forget(self._store.copies())
         for erasure in erased.each:
             await self._casework.sightings.erase(erasure.sightings)

@@ -160,7 +160,7 @@ async def _live(
         dialler,
         lambda name: go_betweens(calendar.placement(), me.name, name),
     )
-    keeper = Keeper(me, calendar, ledger, links, store, time.time)
+    keeper = Keeper(me, calendar, ledger, links, store, time.time, Path(config.dir, "derived"))
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
     webhooks = Webhooks(ledger, refresher.archive, casework.report)

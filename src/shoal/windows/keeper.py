@@ -4,12 +4,14 @@ import asyncio
 import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import Handlers, Messenger, RetryLater
 from shoal.windows.calendar import Calendar
+from shoal.windows.derived import DerivedFiles
 from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
 from shoal.windows.outages import OutageWatch
@@ -51,7 +53,14 @@ class Keeper:
     """Made only once the calendar has been read and lists this node, so that it knows what it cannot vouch for."""
 
     def __init__(
-        self, me: Member, calendar: Calendar, ledger: Ledger, network: Messenger, disk: Disk, wall: Callable[[], float]
+        self,
+        me: Member,
+        calendar: Calendar,
+        ledger: Ledger,
+        network: Messenger,
+        disk: Disk,
+        wall: Callable[[], float],
+        derived_folder: Path | None = None,
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
@@ -63,6 +72,7 @@ class Keeper:
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.objects = Objects(me.name, calendar, network, disk)
+        self.derived = DerivedFiles(derived_folder, calendar, lambda: not disk.is_full())
         self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.is_shedding)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
         self.member.on_append = self._outage_watch.note_saving
@@ -163,6 +173,7 @@ class Keeper:
             self._share_disk(),
             self.repair.read_all(),
             self.repair.run(),
+            self.derived.run(),
             self._leaving.see_off_the_dead(),
         ]
 
