@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, gained, joined, keys_of, links_for, twins_between
-from shoal.refresh.work.reading import look_elsewhere
+from shoal.refresh.work.scope import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved
 from tests.identity.test_far_clocks import NOON, newest

@@ -9,7 +9,7 @@ from shoal.native.blobs import unlisted
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
-from shoal.refresh.work.reading import listed_in_full
+from shoal.refresh.work.scope import listed_in_full
 from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
 from shoal.windows.save.owner import Save

@@ -10,7 +10,7 @@ from random import Random
 from unittest.mock import patch
 
 from shoal.refresh.archive.versions import Replaced
-from shoal.refresh.work import reading
+from shoal.refresh.work import scope
 from shoal.runtime.tasks import PASSING
 from shoal.windows.seal import sealer, sealing
 from tests.simulation.ledger import Database
@@ -54,7 +54,7 @@ class World:
 
         with (
             warnings.catch_warnings(),
-            patch.object(reading, "LISTED_FOR_S", LISTED_FOR_S),
+            patch.object(scope, "LISTED_FOR_S", LISTED_FOR_S),
             patch.object(sealer, "AHEAD_BYTES", 200),  # so that a few records are worth working ahead on
             patch.multiple(sealing, LEAST_STORED_AHEAD_BYTES=1, STORED_BYTES_A_SECOND=20),
         ):

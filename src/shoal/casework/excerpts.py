@@ -23,7 +23,8 @@ from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
-from shoal.refresh.work.reading import Reader, Scope, look_ahead
+from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer, together
@@ -170,14 +171,14 @@ class Excerpts:
     async def _read_names(self, call: ReadNames) -> Excerpt:
         seals, names = await self._seals_for(call), set(call.names)
         settings, scope = self._calendar.settings, call.scope
-        aliases = await together(self._reader.aliases(seal) for seal in seals if seal.aliases)
+        aliases = await together(self._reader.aliases.of(seal) for seal in seals if seal.aliases)
         stretches = scope.stretches(settings) if call.with_messages else []
         sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
         found = await together(self._messages(source, names, call.rooms) for source in sources)
         runs, stamps = [each.messages for each in found], [stamp for each in found for stamp in each.stamps]
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
-        for late in await together(self._reader.late(Window(call.lane, slot), peeked) for slot in open_slots):
+        for late in await together(self._reader.open.late(Window(call.lane, slot), peeked) for slot in open_slots):
             aliases.append(late.aliases)
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
             stamps += _stamps_of(names, late.stamps)

@@ -19,7 +19,7 @@ from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_unt
 from shoal.identity.repeats import standing
 from shoal.records.record import Alias, Message, decode_message, fold
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.work.reading import Scope
+from shoal.refresh.work.scope import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import Stretch

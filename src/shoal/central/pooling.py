@@ -12,7 +12,7 @@ from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.results import published
 from shoal.node.status import Timetable
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import listed_in_full, look_ahead
+from shoal.refresh.work.scope import listed_in_full, look_ahead
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, progress
 from shoal.windows.seal.contents import digest_of

@@ -22,7 +22,7 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import RecordStore, Table
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
-from shoal.refresh.work.reading import look_ahead
+from shoal.refresh.work.scope import look_ahead
 from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes

@@ -20,7 +20,7 @@ from shoal.records.table import Table
 from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.work.examine import Holdings, examine
-from shoal.refresh.work.reading import look_back
+from shoal.refresh.work.scope import look_back
 from shoal.runtime.children import scratch_folder
 from shoal.windows.lanes import Lanes
 from shoal.windows.settings import Settings

@@ -161,7 +161,7 @@ class Eraser:
         await seals.catch_up_on(list(seals.known), afresh=True)
         sealed = {copy.digest for seal in seals.known.values() for copy in seal.copies}
         refresher.tables.forget_all_but(sealed)
-        refresher.reader.forget_all_but(sealed)
+        refresher.reader.aliases.forget_all_but(sealed)
         refresher.twins.forget_all_but(sealed)
         refresher.archive.forget()
         self._keeper.sealer.sealed.fire()  # the tables that went are made again now, and not in the next refresh

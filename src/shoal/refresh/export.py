@@ -23,7 +23,8 @@ from shoal.records.seconds import first_in_each_second
 from shoal.records.table import Table
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
 from shoal.refresh.work.examine import measuring
-from shoal.refresh.work.reading import Reader, Reading, Scope, look_ahead
+from shoal.refresh.work.reading import Reader, Reading
+from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Contents, records_in

@@ -12,8 +12,9 @@ from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WithDelivery
+from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.reading import Scope, doubt_gaps, look_ahead, look_back_retained, look_elsewhere
+from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look_elsewhere
 from shoal.runtime.terminal import counted, moment
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness

@@ -16,8 +16,9 @@ from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, wi
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
+from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job, JobKind
-from shoal.refresh.work.reading import doubt_gaps, look_ahead, look_elsewhere
+from shoal.refresh.work.scope import look_ahead, look_elsewhere
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar

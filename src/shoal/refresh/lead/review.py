@@ -13,7 +13,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.twin_search import TwinSearch
-from shoal.refresh.work.reading import look_back
+from shoal.refresh.work.scope import look_back
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER, Clocks, Spans
 from shoal.records.question import Question
-from shoal.refresh.work.reading import Scope, look_back_retained
+from shoal.refresh.work.scope import Scope, look_back_retained
 from shoal.runtime.grid import Grid
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement

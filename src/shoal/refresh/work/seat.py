@@ -6,7 +6,7 @@ from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.handover import Handover, SeatReading
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.reading import look_ahead
+from shoal.refresh.work.scope import look_ahead
 from shoal.runtime.processes.child import Notes
 from shoal.windows.erasures import Erased
 from shoal.windows.settings import Settings

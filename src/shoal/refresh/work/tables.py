@@ -10,8 +10,8 @@ from shoal.native import blobs
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.cores import cores_for
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
-from shoal.refresh.work.reading import look_back_retained
 from shoal.refresh.work.region import Planner
+from shoal.refresh.work.scope import look_back_retained
 from shoal.runtime.children import open_file_limit
 from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import memory_limit, share_of_machine

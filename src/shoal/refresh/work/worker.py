@@ -22,8 +22,9 @@ from shoal.refresh.work.mail import Box, Mail
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.prepared import Prepared
-from shoal.refresh.work.reading import Reader, Scope
+from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.releases import own_release
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit
 from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up

@@ -1,0 +1,82 @@
+"""What a range reads: its own slots, the later ones with its late records, and those that may hold copies."""
+
+from collections.abc import Collection
+from itertools import groupby
+
+import msgspec
+
+from shoal.identity.clocks import FOREVER, Clocks, Spans
+from shoal.identity.twins import TwinLinks, far_spans
+from shoal.windows.calendar import Page
+from shoal.windows.seal.open_windows import OpenSlots
+from shoal.windows.settings import MOST_SKIPPED, Settings
+
+LISTED_FOR_S = 3_600
+
+
+class Scope(msgspec.Struct, frozen=True):
+    """The range of `ts` to count, the end of the last slot to read, and how far back earlier copies are sought.
+
+    A query also takes the late records of the `open` slots. Copies are also sought `elsewhere`: see `look_elsewhere`.
+    `clocks` are the stored table of wrong ones, which may lack what the windows from `measured_to` on show.
+    """
+
+    start: int
+    end: int
+    read_through: int
+    since: int
+    open: OpenSlots = OpenSlots()
+    elsewhere: Spans = ()
+    clocks: Clocks = ()
+    measured_to: int = FOREVER
+
+    def stretches(self, settings: Settings) -> list[range]:
+        """The slots that may hold the range's messages or their copies."""
+        around = self.since, look_ahead(self.end, self.read_through, settings)
+        return [settings.slots(*span) for span in (around, *self.elsewhere)]
+
+
+def listed_in_full(start: int, end: int, read_through: int, settings: Settings) -> range:
+    """The slots of which a result lists every window. Of later ones, it lists those that it needed."""
+    beyond_s = max(LISTED_FOR_S + MOST_SKIPPED * settings.window_s, settings.at(end).horizon_s)
+    return settings.slots(start, min(read_through, end + beyond_s))
+
+
+def look_back(start: int, end: int, settings: Settings) -> int:
+    """How far back a range looks for earlier copies of its messages.
+
+    A query that starts before the ranges of a longer horizon do gets at least the look-back that its start had.
+    """
+    kept_from = min(start - settings.at(start + 1).horizon_s, settings.reach_of_changes(start, end))
+    return max(start - settings.at(end).horizon_s, int(kept_from), 0)
+
+
+def look_ahead(end: int, read_through: int, settings: Settings) -> int:
+    """How far ahead it looks for later copies, which prevail over those with a slow clock's time."""
+    return max(end, min(end + settings.at(end).horizon_s, read_through))
+
+
+def look_elsewhere(
+    start: int,
+    end: int,
+    read_through: int,
+    links: TwinLinks,
+    clocks: Clocks,
+    page: Page,
+    open_slots: Collection[int] = (),
+) -> Spans:
+    """Where a range's far copies are: whole slots, which it would not otherwise read in full."""
+    settings = page.settings
+    since, until = look_back(start, end, settings), look_ahead(end, read_through, settings)
+    readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
+    usual = range(-(-since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
+    spans = (settings.slots(*span) for span in far_spans(start, end, links, clocks, settings.at(end).horizon_s))
+    found = {slot for span in spans for slot in span if slot in readable or slot in open_slots}
+    slots = sorted(found.difference(usual))
+    runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
+    return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
+
+
+def look_back_retained(start: int, end: int, page: Page) -> int:
+    """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
+    return min(max(look_back(start, end, page.settings), page.floor * page.settings.window_s), start)
