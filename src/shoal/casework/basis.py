@@ -1,6 +1,5 @@
 """What a verdict was given on. "Benign" vouches for what a group said, and not for whatever its accounts say later."""
 
-import re
 from collections.abc import Iterable
 from itertools import accumulate
 
@@ -9,18 +8,10 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
+from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.result import Result
 
 MOST_KEYWORD_BYTES = 4000
-_HOST = re.compile(
-    r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
-          | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
-          | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
-        ) (?=[/?:]|$)""",
-    re.VERBOSE,
-)
-# Browsers open an address that is one number. Its keyword is that of any other number, so it is never taken for a site.
-_ADDRESS = re.compile(r"[0-9]{9}|[1-4][0-9]{9}|0x[0-9a-f]{7,8}")
 
 
 class Basis(msgspec.Struct, frozen=True):
@@ -50,11 +41,11 @@ class Basis(msgspec.Struct, frozen=True):
         )
 
     def new_hosts(self, group: Group) -> list[str]:
-        return sorted(_hosts(group.keywords) - _hosts(self.keywords))
+        return sorted(keys_of(group.keywords).sites - keys_of(self.keywords).sites)
 
     def new_words(self, group: Group) -> list[str]:
-        known = set(map(keyword_hash, self.keywords))
-        return [word for word in group.keywords if keyword_hash(word) not in known and not _HOST.match(word)]
+        known, words = set(map(keyword_hash, self.keywords)), keys_of(group.keywords).words
+        return [word for word in group.keywords if keyword_hash(word) not in known and word in words]
 
     def is_departed_from(self, group: Group, end: int, version: int | None = None) -> bool:
         """Whether a later range or a reissue shows a new link, keywords of which half are new, or twice the members.
@@ -65,7 +56,8 @@ class Basis(msgspec.Struct, frozen=True):
         """
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
         is_later = end > self.end or is_reissue
-        has_more = self.size and (len(group.members) >= 2 * self.size or _links(group.keywords) - _links(self.keywords))
+        new_links = keys_of(group.keywords).links - keys_of(self.keywords).links
+        has_more = self.size and (len(group.members) >= 2 * self.size or new_links)
         if has_more and (is_later or (self.version is None and end > self.start)):
             return True
         if not is_later:
@@ -73,14 +65,6 @@ class Basis(msgspec.Struct, frozen=True):
         if not group.keywords:
             return bool(self.size and self.keywords)
         return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.keywords)
-
-
-def _links(keywords: Iterable[str]) -> set[str]:
-    return {word for word in keywords if _HOST.match(word) or _ADDRESS.fullmatch(word)}
-
-
-def _hosts(keywords: Iterable[str]) -> set[str]:
-    return {host[0].removesuffix(".") for host in map(_HOST.match, keywords) if host}
 
 
 def _fitting(keywords: Iterable[str]) -> tuple[str, ...]:

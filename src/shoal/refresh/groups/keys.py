@@ -1,0 +1,46 @@
+"""What a group says, sorted into the things that a crew keeps when it changes its accounts."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from shoal.records.keywords import keyword_hash
+
+LEAST_SCRIPT_WORDS = 3
+_HOST = re.compile(
+    r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
+          | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
+          | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
+        ) (?=[/?:]|$)""",
+    re.VERBOSE,
+)
+# Browsers open an address that is one number. Its keyword is that of any other number, so it is never taken for a site.
+_ADDRESS = re.compile(r"[0-9]{9}|[1-4][0-9]{9}|0x[0-9a-f]{7,8}")
+
+
+class Keys(NamedTuple):
+    """A group's `links`, their `sites`, and its other `words`. `script` has the words' hashes, which undo disguises."""
+
+    links: frozenset[str]
+    sites: frozenset[str]
+    words: frozenset[str]
+    script: frozenset[int]
+
+    def has_script_of(self, other: "Keys") -> bool:
+        return is_one_script(len(self.script & other.script), len(self.script), len(other.script))
+
+
+def is_one_script(shared: int, words: int, other_words: int) -> bool:
+    """The detector lists a somewhat different choice of a text's words each time, so most of them are enough."""
+    return shared >= LEAST_SCRIPT_WORDS and 2 * shared > min(words, other_words)
+
+
+def keys_of(keywords: Iterable[str]) -> Keys:
+    hosts = {word: _HOST.match(word) for word in keywords}
+    words = frozenset(word for word, host in hosts.items() if not host)
+    return Keys(
+        frozenset(word for word, host in hosts.items() if host or _ADDRESS.fullmatch(word)),
+        frozenset(host[0].removesuffix(".") for host in hosts.values() if host),
+        words,
+        frozenset(map(keyword_hash, words)),
+    )

@@ -1,0 +1,14 @@
+"""Marks a group whose verdicts have changed, until its record has learnt of that."""
+
+import xxhash
+
+UNFILED = "unfiled/"
+
+
+def unfiled_marker(group: str, change: bytes) -> dict[str, bytes]:
+    """To be written with the change. Each change has its own key, so deleting a marker never loses a later one."""
+    return {f"{UNFILED}{group}/{xxhash.xxh32_hexdigest(change)}": b"1"}
+
+
+def group_marked(key: str) -> str:
+    return key.split("/")[1]
