@@ -10,7 +10,7 @@ import pytest
 from shoal.node import process
 from shoal.node.http import openapi
 from shoal.node.rpc.dialler import PATH
-from tests.support.cluster import json_lines, rig
+from tests.support.cluster import call, json_lines, rig, shoal_json
 from tests.support.scripted import END, START, sighting
 from tests.support.shift import run_two_periods
 
@@ -89,13 +89,15 @@ def test_the_file_in_the_docs_is_current():
 def test_every_call_answers_as_described_and_only_to_its_roles(cluster):
     assert cluster.call("GET", "/openapi.json", role=None).json() == DOCUMENT
     places, given = examples(cluster)
+    added = shoal_json("token", "add", "ivy", "--role", "investigator", "--cluster", cluster.directory)
+    tokens = cluster.local.tokens | {"investigator": added["token"]}
     order = [*given, *(each["operationId"] for each in OPERATIONS.values()), "undoVerdict", "forgetCases", "drainNode"]
     last_place = {id: place for place, id in enumerate(order) if id not in given or place < len(given)}
     for (method, path), operation in sorted(OPERATIONS.items(), key=lambda item: last_place[item[1]["operationId"]]):
         query, body = given.get(operation["operationId"], ("", None))
         roles = [role for each in operation["security"] for role in each["token"]]
-        for role in (None, "relay", "metrics", "analyst", "admin"):
-            answer = cluster.call(method, path.format(**places) + query, body, role=role)
+        for role in (None, "relay", "metrics", "analyst", "investigator", "admin"):
+            answer = call(cluster.url("n0"), method, path.format(**places) + query, token=tokens.get(role), body=body)
             expected = 200 if role in roles or not roles else 403 if role else 401
             assert answer.status == expected, (method, path, role, answer.body)
             check(operation, answer)

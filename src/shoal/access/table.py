@@ -19,7 +19,7 @@ MOST_REVOKED_TOKENS = 500
 MOST_REVOKED_CERTIFICATES = 10_000
 NAME = "[A-Za-z0-9][A-Za-z0-9_.@+-]{0,63}"
 
-Role = Literal["relay", "metrics", "analyst", "admin"]
+Role = Literal["relay", "metrics", "analyst", "investigator", "admin"]
 Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 
 
@@ -32,7 +32,13 @@ def new_secret() -> str:
 
 
 def first_secrets() -> dict[Role, str]:
-    return {role: new_secret() for role in get_args(Role)}
+    """An investigator can read everybody's messages, so a cluster has none until an admin names one."""
+    return {role: new_secret() for role in get_args(Role) if role != "investigator"}
+
+
+def acts_as(role: Role) -> set[Role]:
+    """The roles whose calls a token of this one may make."""
+    return {role, "analyst"} if role == "investigator" else {role}
 
 
 def sha256_of(secret: str) -> str:

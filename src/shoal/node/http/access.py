@@ -13,9 +13,11 @@ from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken,
 from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
 from shoal.access.table import NAME, AccessTable, BadChange, Token, read_table
 from shoal.node.http.records import Epoch
-from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
+from shoal.node.http.web import ROLE, Refusal, allow, caller, json, read_json, read_parameters, require_level
 from shoal.node.parts import parts_of
 from shoal.runtime.network import RetryLater
+
+INVESTIGATOR_LEVEL = 5  # a node of release 0.4.0 could not read a table of tokens that has one
 
 routes = web.RouteTableDef()
 
@@ -28,15 +30,16 @@ class AuditAsked(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Caller(msgspec.Struct):
-    """The name that this token's verdicts and audit events have."""
+    """The name that this token's verdicts and audit events have, and its role."""
 
     name: str
+    role: str
 
 
 @routes.get("/v1/me")
 @allow("analyst", "admin")
 async def read_caller(request: web.Request) -> web.Response:
-    return json(Caller(caller(request)))
+    return json(Caller(caller(request), request[ROLE]))
 
 
 @routes.get("/v1/tokens")
@@ -49,6 +52,8 @@ async def list_tokens(request: web.Request) -> web.Response:
 @allow("admin")
 async def add_token(request: web.Request) -> web.Response:
     asked = await read_json(request, NewToken)
+    if asked.role == "investigator":
+        await require_level(request, INVESTIGATOR_LEVEL, "an investigator's token")
     token = Token(request.match_info["token"], asked.role, asked.sha256, caller(request), int(time.time()))
     return _listed(await _change(request, lambda table: table.with_token(token)))
 

@@ -46,7 +46,8 @@ from shoal.windows.placement import Roster
 from shoal.windows.retuning import NewTiming, ShownSettings
 from shoal.windows.seal.listing import SealedWindow
 
-ANYONE, ADMIN, READERS, SENDERS = (), ("admin",), ("analyst", "admin"), ("relay", "admin")
+ANYONE, ADMIN, INVESTIGATORS, SENDERS = (), ("admin",), ("investigator", "admin"), ("relay", "admin")
+READERS = ("analyst", *INVESTIGATORS)
 MONITORS = ("metrics", *READERS)
 
 

@@ -21,7 +21,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.http_exceptions import LineTooLong
 
 from shoal.access.gate import LASTING_LEASE_S
-from shoal.access.table import Role, Token
+from shoal.access.table import Role, Token, acts_as
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.http.auditing import BODY, CALLER, note_call
 from shoal.node.parts import parts_of
@@ -35,6 +35,7 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 Hold = Callable[[int], Awaitable[None]]
 
+ROLE = web.RequestKey("role", str)
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
 LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
@@ -93,8 +94,8 @@ def allow(*roles: Role) -> Callable[[Handler], Handler]:
         async def guarded(request: web.Request) -> web.StreamResponse:
             token, gate = await _token_of(request), parts_of(request).access.gate
             parts_of(request).eraser.follower.require_caught_up()
-            request[CALLER] = token.name
-            if token.role not in roles:
+            request[CALLER], request[ROLE] = token.name, token.role
+            if acts_as(token.role).isdisjoint(roles):
                 raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")
             try:
                 with gate.admitted(
@@ -119,6 +120,13 @@ async def _token_of(request: web.Request) -> Token:
             request[CALLER] = name
             raise Refusal(401, "this token has been revoked", {"WWW-Authenticate": "Bearer"})
     raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", {"WWW-Authenticate": "Bearer"})
+
+
+async def require_level(request: web.Request, level: int, what: str) -> None:
+    """Refuses the call while the cluster can still go back to a release that would misread what it stores."""
+    calendar = parts_of(request).keeper.calendar
+    if calendar.page.level < level and (await calendar.refresh()).level < level:
+        raise Refusal(409, f"nothing was changed: a cluster takes {what} only after `shoal upgrade --finish`")
 
 
 def caller(request: web.Request) -> str:
