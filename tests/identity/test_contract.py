@@ -111,7 +111,7 @@ def test_a_message_that_only_one_relay_saw_keeps_that_relays_time_and_the_relay_
     assert (coverage.wrong_clocks["slow"], coverage.unmeasured) == ([-40], ["lone"])
 
 
-def test_an_alias_without_a_relay_that_recurs_is_a_second_rename_whatever_the_clocks():
+def test_an_alias_without_a_relay_that_recurs_at_a_wrong_clocks_error_is_its_copy():
     def trip(ts):
         return [
             {key: each[key] for key in ("ts", "user", "same_as")}
@@ -120,9 +120,10 @@ def test_an_alias_without_a_relay_that_recurs_is_a_second_rename_whatever_the_cl
 
     twice, mistimed = trip(AT) + trip(AT + 40), [each | {"ts": each["ts"] + e} for e in (0, 40) for each in trip(AT)]
     assert twice == mistimed
-    lines = [*background(), *twice, sighting(1, AT - 5, "a"), sighting(2, AT + 45, "b")]
-    result = shoal.analyze(lines)
-    assert (result.users, result.coverage.doubts.aliases_without_relay) == (2, len(twice))
+    lines = [*background(), sighting(1, AT - 5, "a"), sighting(2, AT + 48, "b")]
+    result = shoal.analyze(lines + twice)
+    assert (result.users, result.coverage.doubts.aliases_without_relay) == (3, len(twice))
+    assert shoal.analyze(lines + trip(AT) + trip(AT + 46)).users == 2
 
 
 def test_two_renames_at_one_instant_part_two_people_once_no_message_can_show_otherwise():

@@ -26,6 +26,20 @@ def test_so_they_do_with_records_of_level_4(seed, stamped):
     share_out(seed, drawn(seed, START, is_restless=seed % 2), level=4, stamped=stamped)
 
 
+@pytest.mark.parametrize("seed", range(24))
+def test_so_they_do_with_records_from_before_relays_were_noted(seed):
+    share_out(seed, drawn(seed, START), level=0, stamped=1.0)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_so_they_do_if_only_the_aliases_name_no_relay(seed):
+    chat = drawn(seed, START)
+    for _, record in chat.reports:
+        if "same_as" in record:
+            del record["relay"]
+    share_out(seed, chat)
+
+
 def share_out(seed, chat, level=5, stamped=0.0):
     """At level 4, measuring sees every stamp, as it has plenty in heavy traffic. Counting sees those `stamped`."""
     lines, seats = [record for _, record in chat.reports], 1 + seed % 3

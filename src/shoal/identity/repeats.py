@@ -2,7 +2,8 @@
 
 | A time that was given by | Is |
 |---|---|
-| Any relay that is not known to be wrong then, or by no named relay | An event |
+| Any relay that is not known to be wrong then | An event |
+| No named relay | An event, unless its gap to another time shows a repeat (unnamed.py) |
 | Only wrong relays | A repeat of the earliest event that their errors point to, and that they have not yet reported |
 | Only wrong relays, and repeats nothing | An event that no other relay saw, at that time less their error |
 """
@@ -14,8 +15,12 @@ from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from shoal.collectives.team import Team
 from shoal.identity.agreed import Reports, agreed
 from shoal.identity.clocks import AGREE_S, KnownClocks, WrongClock
+from shoal.identity.unnamed import without_repeats
 from shoal.records.marks import mark_for
 from shoal.records.record import Alias
 from shoal.records.reported import relays_of, reported_by
@@ -34,12 +39,18 @@ class _Event(NamedTuple):
 _time_of = attrgetter("ts")
 
 
-def standing(aliases: Iterable[Alias], known: KnownClocks) -> list[Alias]:
-    """The aliases that take effect, at their true times and less their relays. It needs all those of each name."""
+def standing(
+    aliases: Iterable[Alias], known: KnownClocks, until: float = math.inf, team: Team | None = None
+) -> list[Alias]:
+    """The aliases that take effect, at their true times and less their relays. A collective operation.
+
+    It needs all those of each name from before `until`.
+    """
     if not known:
         return agreed(aliases)
     reports = defaultdict[tuple[str, str], dict[float, set[str]]](dict)
-    for alias in aliases:
+    gaps = (replace(each, against="") for each in known.table if not (each.against and each.at_times))
+    for alias in without_repeats(list(aliases), KnownClocks(tuple(gaps)).bands, until, team or Team.solo()):
         reports[alias.user, alias.same_as].setdefault(alias.ts, set()).update(relays_of(alias))
     true = ((name, to, _corrected(own, known)) for (name, to), own in reports.items())
     return agreed(reported_by(Alias(name, ts, to), own[ts]) for name, to, own in true for ts in own)

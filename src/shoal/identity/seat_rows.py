@@ -75,7 +75,7 @@ class SeatRows:
         self.other_names, self.claims = defaultdict[str, set[str]](set), list[Claim]()
 
         earliest, until = Lifetime.of(life).oldest_at(nearby.since), nearby.aliases_until
-        true = standing((each for each in aliases if earliest <= each.ts < until), self.known)
+        true = standing((each for each in aliases if earliest <= each.ts < until), self.known, until, team)
         # A later giving says whose the later copies are. A later freeing would change what the range calls people.
         true = [each for each in true if each.ts < (question.end if each.user == each.same_as else until)]
         self.aliased = self._said({alias.user for alias in true})
