@@ -19,7 +19,7 @@ async def casework(tmp_path):
     async with closing(open_ledger(str(tmp_path / "ledger.db"), None, tmp_path / "seen")) as ledger:
         await patiently(ledger.get, "any")
         casework = SimpleNamespace(ledger=ledger, restored=RestoredIds(ledger), now=100)
-        casework.decisions = Decisions(ledger, casework.restored, lambda: casework.now)
+        casework.decisions = Decisions(ledger, casework.restored, lambda: casework.now, lambda: asyncio.sleep(0, True))
         yield casework
 
 

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from shoal.casework.alerts import _key_of_change
 from shoal.casework.basis import Basis
 from shoal.casework.case import KeptCase
 from shoal.casework.decisions import Ruling, Verdicts
+from shoal.casework.events.alerts import _key_of_change
 from shoal.casework.keeping import Keeping
 from shoal.detector.findings import Group
 from tests.casework.test_webhooks import receiver

@@ -105,6 +105,7 @@ def test_groups_that_are_refused_hold_up_no_other_and_show_in_status():
         server.refused = []
         wait_for(lambda: cluster.status()["healthy"], "the refused groups to be taken")
         assert heard() == [bot_names(number) for number in range(6)]
+        del webhook["secret"]
         assert cluster.call("GET", "/v1/webhooks").json() == [webhook | {"through": 2}]
 
 

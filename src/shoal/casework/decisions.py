@@ -1,7 +1,8 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
+from functools import partial
 from types import MappingProxyType
 from typing import Annotated, Literal, NamedTuple
 
@@ -11,6 +12,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
+from shoal.casework.events.log import EventLog, Logged, LoggedKind, entries_for
 from shoal.detector.findings import Group
 from shoal.identity.aliases import SAME_EVENT_S
 from shoal.identity.names import SHOWN_S, as_shown, founding_name, held_until
@@ -19,6 +21,7 @@ from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
+from shoal.refresh.groups.markers import unfiled_marker
 from shoal.refresh.result import Result
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
@@ -29,6 +32,7 @@ VERDICTS, BASES = "verdict/", "basis/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
 LAPSED = "It has passed to somebody else, and the cluster has no room to remember when."
+MOST_IDS = MOST_KEYS - 3  # one write also has the event, its stamp and a marker
 MOST_RULINGS = 20  # each is under 13 kB, so a group's entry is under 260 kB
 
 Finding = Literal["coordinated", "benign", "watch"]
@@ -133,10 +137,24 @@ class Verdicts(msgspec.Struct):
         return stack[-2] if stack[1:] else None
 
 
+class VerdictChange(msgspec.Struct):
+    """What the event log keeps when a `ruling` is given or withdrawn. `other_ids` are the group's stop-gaps."""
+
+    sequence: int
+    ruling: Ruling
+    overruled: Ruling | None
+    by: str
+    at: int
+    other_ids: list[str]
+
+
 class _Stored(msgspec.Struct):
+    """`sequence` is that of the group's last event."""
+
     group: str
     rulings: list[Ruling]
     format: Literal[1] = 1
+    sequence: int | UnsetType = UNSET
 
 
 class _LaterBasis(msgspec.Struct):
@@ -278,6 +296,29 @@ def _conflict(verdicts: Verdicts) -> Conflict:
     return Conflict(f"nothing was changed: since you read it, {who or 'somebody'} {deed}, at {moment(at)}")
 
 
+def _events(old: Verdicts, new: Ruling, other_ids: list[str], first: int) -> list[Logged]:
+    """Those of one more ruling, numbered from `first`. Going back withdraws one verdict, and gives another again."""
+    deed, steps = new.restored or new, list[tuple[LoggedKind, Ruling, Ruling | None]]()
+    if old.standing and (new.restored or not new.verdict):
+        steps.append(("verdict.withdrawn", old.standing, None))
+    if new.verdict:
+        steps.append(("verdict.given", new, None if steps else old.standing))
+
+    def logged(sequence: int, kind: LoggedKind, ruling: Ruling, overruled: Ruling | None) -> Logged:
+        change = msgspec.json.encode(VerdictChange(sequence, ruling, overruled, deed.by, deed.at, other_ids))
+        return Logged(f"{old.current_id}/verdict/{sequence}", kind, old.current_id, msgspec.Raw(change))
+
+    return [logged(sequence, *step) for sequence, step in enumerate(steps, first)]
+
+
+def _event_without(event: Logged, erased: Erased) -> Logged:
+    if not event.kind.startswith("verdict."):
+        return event
+    old = msgspec.json.decode(event.content, type=VerdictChange)
+    new = replace(old, ruling=old.ruling.without(erased), overruled=old.overruled and old.overruled.without(erased))
+    return replace(event, content=msgspec.Raw(msgspec.json.encode(new)))
+
+
 def _followed_by(old: Verdicts, ruling: Ruling | None) -> list[Ruling] | None:
     return None if ruling is None else [*old.rulings, ruling][-MOST_RULINGS:]
 
@@ -302,10 +343,19 @@ def _newest(removed: list[Allowance]) -> list[Allowance]:
 
 
 class Decisions:
-    """A group that had a stop-gap id has the same verdicts under each of its ids."""
+    """A group that had a stop-gap id has the same verdicts under each of its ids.
 
-    def __init__(self, ledger: Ledger, restored: RestoredIds, wall: Callable[[], float]) -> None:
-        self._ledger, self._restored, self._wall = ledger, restored, wall
+    While the cluster `logs_events`, each change of a verdict is written together with its event.
+    """
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        restored: RestoredIds,
+        wall: Callable[[], float],
+        logs_events: Callable[[], Awaitable[bool]],
+    ) -> None:
+        self._ledger, self._restored, self._wall, self._logs_events = ledger, restored, wall, logs_events
 
     async def verdicts(self) -> list[Verdicts]:
         entries, bases = await together(self._ledger.scan(prefix, prefix + "~") for prefix in (VERDICTS, BASES))
@@ -360,7 +410,7 @@ class Decisions:
     async def give_basis(self, group: str, ruling: Ruling, basis: Basis) -> None:
         """For a verdict from an earlier release, or one that was given while its version could not be read."""
         entry, value = await self._ledger.get(BASES + group), msgspec.json.encode(_LaterBasis(ruling.at, basis))
-        await self._ledger.swap(BASES + group, entry.revision if entry else 0, value)
+        await self._ledger.swap(BASES + group, entry.revision if entry else 0, value, unfiled_marker(group, value))
 
     async def _change(
         self, group: str, seen: int | None, change: Callable[[Verdicts], list[Ruling] | None]
@@ -374,13 +424,24 @@ class Decisions:
             if seen not in (None, old.revision):
                 raise _conflict(old)
             first, *rest = sorted(key for key in entries if key.startswith(VERDICTS)) or [VERDICTS + group]
-            if len(rest) >= MOST_KEYS:
-                raise BadDecision(f"the group has verdicts under more than {MOST_KEYS} ids, too many to change")
+            if len(rest) >= MOST_IDS:
+                raise BadDecision(f"the group has verdicts under more than {MOST_IDS} ids, too many to change")
             pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
-            values = {key: msgspec.json.encode(_Stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
+            other_ids, sequence = sorted({*same.ids_of(group)} - {old.current_id}), self._next_sequence(entries)
+            events = _events(old, rulings[-1], other_ids, sequence) if await self._logs_events() else []
+            stored = partial(_Stored, sequence=sequence + len(events) - 1 if events else UNSET)
+            values = {key: msgspec.json.encode(stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
+            also = values | entries_for(events) | unfiled_marker(group, values[first])
             expected = entries[first].revision if first in entries else 0
-            if revision := await self._ledger.swap(first, expected, values[first], values):
+            if revision := await self._ledger.swap(first, expected, values[first], also):
                 return _merged(group, same, {key: Entry(value, revision) for key, value in values.items()})
+
+    def _next_sequence(self, entries: Mapping[str, Entry]) -> int:
+        """It is at least the time in milliseconds, so it still rises after a restore has undone some verdicts."""
+        own = (
+            msgspec.json.decode(each.value, type=_Stored) for key, each in entries.items() if key.startswith(VERDICTS)
+        )
+        return max([int(1000 * self._wall()), *((each.sequence or 0) + 1 for each in own)])
 
     async def _stored(self, group: str) -> tuple[SameGroups, dict[str, Entry]]:
         """What each of the group's ids holds at one moment."""
@@ -390,6 +451,11 @@ class Decisions:
             self._ledger.scan(prefix + ids[0], f"{prefix}{ids[-1]} ") for prefix in (VERDICTS, BASES)
         )
         return same, {key: entry for scan in scans for key, entry in scan.items() if key.partition("/")[2] in ids}
+
+    async def with_unsent_events(self) -> set[str]:
+        """The current ids of the groups whose member lists a webhook may still need."""
+        subjects = await EventLog(self._ledger).owed_subjects()
+        return set(map((await self._restored.read()).current, subjects))
 
     async def allowlist(self) -> Allowlist:
         return (await self._allowlist())[0]
@@ -452,6 +518,7 @@ class Decisions:
 
         for prefix in (ALLOWLIST, VERDICTS):
             await rewrite_entries(self._ledger, prefix, rewritten)
+        await EventLog(self._ledger).rewrite(partial(_event_without, erased=erased))
 
     async def _allowlist(self) -> tuple[Allowlist, int]:
         entry = await self._ledger.get(ALLOWLIST)

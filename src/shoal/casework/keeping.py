@@ -126,8 +126,10 @@ class Keeping:
         return None
 
     async def forget(self, id: str) -> None:
-        if (await self._decisions.verdicts_on(id)).standing:
+        if (verdicts := await self._decisions.verdicts_on(id)).standing:
             raise Conflict("nothing was changed: the group's cases are kept while a verdict stands; withdraw it first")
+        if verdicts.current_id in await self._decisions.with_unsent_events():
+            raise RetryLater("nothing was changed: a webhook has yet to be told whom the group's verdicts covered")
         ids = (await self._archive.restored.read()).ids_of(id)
         await self._store.forget(ids)
         for each in ids:

@@ -7,7 +7,7 @@ A verdict that has none covers the members of the case that was kept with it.
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from shoal.casework.decisions import Decisions, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
 
@@ -31,6 +32,7 @@ LONGEST_PAUSE_S = 60.0
 CASE_MADE_WITHIN_S = 60
 
 Pointed = tuple[CasePointer, KeptCase]
+FindMemberList = Callable[[str, Ruling], Awaitable[MemberList | None]]
 
 
 class MemberLists:
@@ -61,16 +63,31 @@ class MemberLists:
         """Those of the standing verdicts, but for any that is not known, or cannot be read just now."""
         if not (ruled := [(each, each.standing) for each in verdicts if each.standing]):
             return []
-        stored = await self._by_group()
+        find = await self.finder()
 
         async def read(verdicts: Verdicts, ruling: Ruling) -> MemberList | None:
-            with contextlib.suppress(TimeoutError):
-                if source := self._source(ruling, stored[verdicts.current_id]):
-                    member_list = await or_none(asyncio.wait_for(self._read(source[0]), PATIENCE_S))
-                    return member_list and replace(member_list, id=ruling.member_list_id, group=verdicts.group)
-            return None
+            member_list = await or_none(find(verdicts.current_id, ruling))
+            return member_list and replace(member_list, id=ruling.member_list_id, group=verdicts.group)
 
         return [each for each in await together(read(*each) for each in ruled) if each]
+
+    async def finder(self) -> FindMemberList:
+        """Finds the list of any ruling that has been given by now, from its group's current id.
+
+        It gives None if no list is known, and raises RetryLater if the list cannot be read.
+        """
+        stored, slow = await self._by_group(), set[str]()
+
+        async def find(group: str, ruling: Ruling) -> MemberList | None:
+            if (source := self._source(ruling, stored[group])) is None:
+                return None
+            with contextlib.suppress(TimeoutError):
+                if source[0].digest not in slow:
+                    return await asyncio.wait_for(self._read(source[0]), PATIENCE_S)
+            slow.add(source[0].digest)
+            raise RetryLater("no node gives the member list")
+
+        return find
 
     async def _by_group(self) -> defaultdict[str, list[Pointed]]:
         """The member lists and cases under each current id, oldest first."""
@@ -153,11 +170,15 @@ class MemberLists:
         self._followed[known.id] = state
 
     async def _drop_unused(self, stored: dict[str, list[Pointed]], every: dict[str, Verdicts]) -> None:
-        """Those that a newer one has replaced, and those of verdicts that were refused or are no longer listed."""
+        """Those that a newer one has replaced, and those of verdicts that were refused or are no longer listed.
+
+        An event that is still to be sent may be of such a verdict, so its group keeps the newest of each list.
+        """
+        unsent = await self._decisions.with_unsent_events()
         for group, own in stored.items():
             used = {each.member_list_id for each in every[group].rulings} if group in every else set()
             newest = {pointer.member_list: pointer for pointer, _ in own}
             for pointer, kept in own:
-                is_wanted = pointer.member_list in used and pointer is newest[pointer.member_list]
+                is_wanted = (pointer.member_list in used or group in unsent) and pointer is newest[pointer.member_list]
                 if pointer.member_list and not is_wanted and self._wall() - kept.kept_at > UNFINISHED_S:
                     await self._store.forget_one(pointer)

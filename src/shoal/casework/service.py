@@ -15,6 +15,8 @@ from shoal.casework.case import CaseFile, Origin
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions, Meant
+from shoal.casework.events.log import EVENTS_LEVEL, EventLog
+from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
@@ -50,7 +52,9 @@ class Casework:
         self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.history = History(refresher.archive, self._search, self._names)
-        self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall)
+        self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall, self.logs_events)
+        self.events = EventLog(keeper.ledger)
+        self.webhooks = Webhooks(keeper.ledger, refresher.archive, self.events)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self._freeings = FreeingsKeeper(
             keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions, store
@@ -80,6 +84,10 @@ class Casework:
         self._case_search.forget()
         self.member_lists.forget()
         self._search.forget_all_but(held)
+
+    async def logs_events(self) -> bool:
+        """It asks the ledger before it says no, since another node may have finished the upgrade just now."""
+        return self._calendar.page.level >= EVENTS_LEVEL or (await self._calendar.refresh()).level >= EVENTS_LEVEL
 
     async def id_in(self, result: Result, group: str) -> str:
         """The id that this result has for the group, which differs if one of them is a stop-gap."""

@@ -38,7 +38,7 @@ COMMANDS = {
     "cases": "list the case files that are kept with verdicts, or delete some",
     "allow": "change or list the allowlist of known bots",
     "export": "write a result or a group as JSON, CSV or GraphML",
-    "webhook": "add, list or remove a URL that is told of new groups",
+    "webhook": "add, list or remove a URL that is told of new groups, verdicts and matches",
     "status": "show a cluster's health",
     "verify": "check a result against a central run on the same saved data",
     "generate": "make synthetic chat traffic",

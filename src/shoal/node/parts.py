@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from shoal.access.service import Access
+from shoal.casework.events.sending import Sender
 from shoal.casework.service import Casework
-from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.node.comparisons import Comparisons
 from shoal.node.gauges import Gauges
@@ -28,7 +28,7 @@ class Parts:
     gauges: Gauges
     casework: Casework
     access: Access
-    webhooks: Webhooks
+    webhooks: Sender
     self_check: SelfCheck
     relays: RelayWatch
     eraser: Eraser

@@ -16,8 +16,8 @@ from shoal.access.leavers import note_use
 from shoal.access.revoked import KeptSet, refusing
 from shoal.access.service import Access
 from shoal.access.table import first_tokens, found_table
+from shoal.casework.events.sending import Sender
 from shoal.casework.service import Casework
-from shoal.casework.webhooks import Webhooks
 from shoal.erasure.service import Eraser
 from shoal.ledger.interface import Ledger
 from shoal.ledger.mark import MarkedLedger
@@ -163,7 +163,7 @@ async def _live(
     keeper = Keeper(me, calendar, ledger, links, store, time.time, Path(config.dir, "derived"))
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
-    webhooks = Webhooks(ledger, refresher.archive, casework.report)
+    webhooks = Sender(me.name, calendar, ledger, refresher.archive, casework)
     disk_watch = DiskWatch(store.scratch)
     self_check = SelfCheck(
         me.name,
@@ -196,7 +196,7 @@ async def _live(
         relays.keep_saving(),
         refresher.watermarks.keep(Path(config.dir, "watermarks.json"), lambda: refresher.archive.head.done),
         metrics.time_refreshes(parts),
-        webhooks.keep_sending(me.name, calendar),
+        webhooks.keep_sending(),
         *self_check.duties(),
         *eraser.duties(),
     )

@@ -9,11 +9,11 @@ from shoal.access.audit import Event
 from shoal.access.calls import ListedToken, NewToken, Revocation
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
+from shoal.casework.events.webhooks import NewWebhook, Webhook
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report
-from shoal.casework.webhooks import Webhook
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked, Caller
@@ -33,7 +33,6 @@ from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
-from shoal.node.http.webhooks import NewWebhook
 from shoal.node.listeners import ListenerReport
 from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
@@ -178,8 +177,8 @@ OPERATIONS = [
               ADMIN, list[Event], query=AuditAsked),
     Operation("listWebhooks", "GET /v1/webhooks", "List the webhooks",
               ADMIN, list[Webhook]),
-    Operation("addWebhook", "POST /v1/webhooks", "Post each new group to a URL",
-              ADMIN, list[Webhook], body=NewWebhook),
+    Operation("addWebhook", "POST /v1/webhooks", "Post events to a URL, or change which and how",
+              ADMIN, list[Webhook], body=NewWebhook, errors=(409,)),
     Operation("removeWebhook", "DELETE /v1/webhooks/{webhook}", "Remove a webhook, if it is there",
               ADMIN, list[Webhook]),
     Operation("readHealth", "GET /healthz", "Say whether this node is ready",

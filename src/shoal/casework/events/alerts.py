@@ -1,0 +1,93 @@
+"""Which alerts a group is owed. A key is the same each time that the same news is found, so each is sent once."""
+
+from collections.abc import Container, Iterator
+from functools import partial
+
+import xxhash
+
+from shoal.casework.basis import Basis
+from shoal.casework.decisions import Ruling
+from shoal.casework.events.bodies import EventKind
+from shoal.casework.report import Report
+from shoal.detector.findings import Group
+from shoal.records.keywords import keyword_hash
+
+MARK_DIGITS = 12  # as long as a group's id
+_KINDS: dict[str, EventKind] = {
+    "": "group.new",
+    "changed": "group.changed",
+    "returned": "group.returned",
+    "grown": "group.grown",
+}
+
+
+def alert_keys(report: Report, oldest_version: int, known: dict[str, None]) -> Iterator[tuple[Group, str]]:
+    """What has been told of a change or a growth is noted in `known`, so that a further one can be told from it."""
+    peaks = dict(each.split("=") for each in known if "=" in each)
+    for group in report.groups:
+        yield group, _key_of_appearance(report, group, oldest_version, known)
+        if (watch := _watch_on(report, group.id)) and (newcomers := _newcomers(report, group, watch)):
+            mark = _mark(f"{group.id} {watch.member_list_id}", watch.at)
+            peak = int(peaks.get(mark, 0))
+            known.pop(f"{mark}={peak}", None)
+            known[f"{mark}={max(peak, newcomers)}"] = None
+            if newcomers > peak:
+                yield group, f"{group.id}/grown/{mark}/{newcomers}"
+
+
+def kind_for(key: str, report: Report, wanted: Container[EventKind]) -> EventKind | None:
+    """The name under which a webhook hears of an alert, if it does. A watched group's return has two."""
+    group, news, *_ = f"{key}/".split("/")
+    if _KINDS[news] in wanted:
+        return _KINDS[news]
+    return "watch.matched" if news == "returned" and "watch.matched" in wanted and _watch_on(report, group) else None
+
+
+def _watch_on(report: Report, group: str) -> Ruling | None:
+    """The group's verdict, if that is `watch` and was not given on a later range."""
+    ruling = (report.verdicts or {}).get(group)
+    return ruling if ruling and ruling.verdict == "watch" and _ruled_end(ruling) <= report.end else None
+
+
+def _ruled_end(ruling: Ruling) -> int:
+    return ruling.basis.end if ruling.basis else 0
+
+
+def _newcomers(report: Report, group: Group, watch: Ruling) -> int:
+    """How many members were not there to be shown with the verdict. Without its member list, sizes must do."""
+    if (cover := report.cover_of(group)).is_known:
+        return cover.unseen
+    return max(len(group.members) - watch.basis.size, 0) if watch.basis and watch.basis.size else 0
+
+
+def _key_of_appearance(report: Report, group: Group, oldest_version: int, known: dict[str, None]) -> str:
+    """The group's id, unless it was ruled benign and says something else, or it is back.
+
+    A watched group is back after any gap, and another once only its verdict has kept it known.
+    """
+    if (outdated := (report.outdated or {}).get(group.id)) and outdated.basis:
+        news = f"{outdated.at} {outdated.basis.end} {outdated.basis.new_hosts(group)}"
+        return _key_of_change(
+            f"{group.id}/changed/{xxhash.xxh32_hexdigest(news.encode())}", group, outdated.basis, known
+        )
+    track, standing = report.tracking[group.id], (report.verdicts or {}).get(group.id)
+    is_awaited = (watch := _watch_on(report, group.id)) and _ruled_end(watch) < report.end
+    is_back = track.status == "returning" and (is_awaited or (track.compared_with or 0) < oldest_version)
+    if is_back and not (standing and standing.verdict == "benign"):
+        return f"{group.id}/returned/{report.end}"
+    return group.id
+
+
+def _key_of_change(first: str, group: Group, basis: Basis, known: dict[str, None]) -> str:
+    """A change is news again if half of the group's keywords are new both to the verdict and to the earlier calls."""
+    mark = partial(_mark, first)
+    new = [each for each in (mark(keyword_hash(word)) for word in basis.new_words(group)) if each not in known]
+    is_first = mark(None) not in known
+    if not is_first and 2 * len(new) < max(len(group.keywords), 1):
+        return first
+    known |= dict.fromkeys([mark(None), *new])
+    return first if is_first else f"{first}/{min(new)}"
+
+
+def _mark(news: str, detail: int | None) -> str:
+    return xxhash.xxh3_64_hexdigest(f"{news} {detail}".encode())[:MARK_DIGITS]

@@ -1,0 +1,74 @@
+"""An event as a message for Slack or Discord. No I/O.
+
+A message is a headline, at most five lines of LONGEST_LINE and a link, which keeps it under Discord's 2,000 characters
+and Slack's 3,000. Whatever a user or an analyst wrote goes through `_quoted`.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+
+from shoal.casework.events.bodies import Event, GroupEvent, VerdictEvent
+from shoal.runtime.terminal import counted
+from shoal.runtime.visible import harmless
+
+LONGEST_LINE = 280  # in UTF-16 units, as Discord counts
+MOST_NAMED = 12
+SUPPRESS_EMBEDS = 1 << 2
+
+_HEADLINES = {
+    "group.new": "New group {}",
+    "group.changed": "The benign group {} says something else",
+    "group.returned": "Group {} has returned",
+    "group.grown": "The watched group {} has grown",
+    "campaign.new": "New campaign {}",
+}
+_LOOKALIKES = str.maketrans("@<>&`", "＠‹›＆'")  # these begin a mention or an escape, or end a quotation
+_IN_A_LINK = re.compile(r"[.。．｡](?=\S)|:(?=/)|(?<=[A-Za-z]):(?=\S)")
+
+
+def for_slack(event: Event) -> dict[str, object]:
+    link = f"<{event.url.replace('&', '&amp;')}|Open in Shoal>"
+    return {"text": _message(event, "*", link), "link_names": False, "unfurl_links": False, "unfurl_media": False}
+
+
+def for_discord(event: Event) -> dict[str, object]:
+    content = _message(event, "**", f"[Open in Shoal](<{event.url}>)")
+    return {"content": content, "allowed_mentions": {"parse": []}, "flags": SUPPRESS_EMBEDS}
+
+
+def _message(event: Event, bold: str, link: str) -> str:
+    headline, *lines = _of_group(event) if isinstance(event, GroupEvent) else _of_verdict(event)
+    return "\n".join([bold + headline + bold, *filter(None, lines), link])
+
+
+def _of_group(event: GroupEvent) -> Iterable[str]:
+    group = event.group
+    yield f"{_HEADLINES[event.event].format(group.id)}: {counted(len(group.members), 'member')}"
+    if event.verdict:
+        yield f"Its verdict is {event.verdict}, and covers {len(event.cover.ruled):,} of them."
+    yield _listed("Keywords", group.keywords)
+    yield _listed("Rooms", group.rooms)
+    yield _listed("Members", group.members)
+
+
+def _of_verdict(event: VerdictEvent) -> Iterable[str]:
+    group, deed = event.group, "is ruled" if event.event == "verdict.given" else "is no longer ruled"
+    whom = counted(len(group.members), "member") if group.is_known else "its members are unknown"
+    yield f"Group {group.id} {deed} {event.verdict}: {whom}"
+    yield f"By {_quoted(event.by)}"
+    if event.event == "verdict.given":
+        yield f"Reason: {_quoted(event.reason)}"
+    yield _listed("Keywords", group.keywords)
+    yield _listed("Members", group.members)
+
+
+def _listed(label: str, items: Sequence[str]) -> str:
+    named = [*items[:MOST_NAMED], *(["…"] if items[MOST_NAMED:] else [])]
+    return f"{label}: {_quoted(', '.join(named))}" if items else ""
+
+
+def _quoted(text: str) -> str:
+    """One line of code, in which markup does nothing. Links are broken too, since Slack finds them even there."""
+    inert = _IN_A_LINK.sub(r"[\g<0>]", harmless(text[: LONGEST_LINE + 1]).translate(_LOOKALIKES))
+    cut = inert.encode("utf-16-le")[: 2 * LONGEST_LINE].decode("utf-16-le", "ignore")
+    return f"`{cut if cut == inert else cut + '…'}`"

@@ -1,0 +1,127 @@
+"""One webhook's calls: which to make next, when, and what to note of how they went."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Sequence
+
+import aiohttp
+from msgspec.structs import replace
+
+from shoal.casework.events.feed import Feed, Owed
+from shoal.casework.events.log import Subscription
+from shoal.casework.events.log_feed import LogFeed
+from shoal.casework.events.receiver import Backoff, Failure, post, request_for
+from shoal.casework.events.verdicts import VerdictEvents
+from shoal.casework.events.version_feed import VersionFeed
+from shoal.casework.events.webhooks import Webhook
+from shoal.casework.service import Casework
+from shoal.refresh.archive.versions import Archive
+from shoal.runtime.network import RetryLater
+from shoal.windows.calendar import Calendar
+
+ROUND_S = 2.0  # progress is noted this often, so a sender that dies leaves few calls to be repeated
+LONGEST_PAUSE_S, LONGEST_RETRY_PAUSE_S = 15.0, 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Delivery:
+    """A receiver that seems down gets a pause before any call. One that only refuses a call gets it before repeats.
+
+    So an event that it will never take holds up no other. Links lead to `console`, unless the webhook names its own.
+    """
+
+    def __init__(self, id: str, console: str, calendar: Calendar, archive: Archive, casework: Casework) -> None:
+        self._id, self._console, self._calendar = id, console, calendar
+        self._archive, self._casework = archive, casework
+        self._any_call, self._repeats = Backoff(LONGEST_PAUSE_S), Backoff(LONGEST_RETRY_PAUSE_S)
+        self.is_removed = self.is_failing = False
+
+    async def round(self) -> float | None:
+        """Makes the calls that are due. Returns the seconds until the next are, or None if nothing is owed."""
+        casework, stored = self._casework, await self._casework.webhooks.progress(self._id)
+        self.is_removed = stored is None
+        if stored is None:
+            return None
+        (before, revision), subscribed = stored, await casework.events.subscription(self._id)
+        self.is_failing = bool(before.webhook.trouble)  # perhaps from before a restart, or from another sender
+        versions = VersionFeed(before, self._archive, casework.report)
+        logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
+        feeds: list[Feed] = [logged, versions] if logged else [versions]
+        has_more = any([await feed.queue_more() for feed in feeds])
+        webhook = await self._call(before.webhook, [each for each in _owed(feeds) if not (has_more and each.tries)])
+
+        left, after = _owed(feeds), versions.progress
+        trouble = webhook.trouble if left and left[-1].tries else None
+        expired = webhook.expired + sum(feed.expired for feed in feeds)
+        after = replace(
+            after, webhook=replace(webhook, through=after.webhook.through, trouble=trouble, expired=expired)
+        )
+        if subscribed and logged and logged.subscription != subscribed[0]:
+            await casework.events.advance(self._id, subscribed[1], logged.subscription)
+            await casework.events.trim()
+        if after != before:
+            await casework.webhooks.advance(after, revision)
+        self._tell_operator(before.webhook, after.webhook)
+        return 0.0 if has_more else self._wait_s(webhook, left[0]) if left else None
+
+    def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:
+        verdicts = VerdictEvents(self._casework.decisions, self._casework.member_lists)
+        return LogFeed(subscription, webhook.events, self._casework.events, self._calendar.page.floor, verdicts.make)
+
+    def _tell_operator(self, before: Webhook, after: Webhook) -> None:
+        """The trouble may quote the URL, which is a secret, so the log does not get it."""
+        self.is_failing = bool(after.trouble)
+        if after.trouble and not before.trouble:
+            log.warning("Cannot call a webhook yet: `shoal webhook list` says why %s fails", self._id)
+        if after.expired > before.expired:
+            log.warning("Webhook %s has now missed %d events or versions, which expired.", self._id, after.expired)
+
+    def _wait_s(self, webhook: Webhook, owed: Owed) -> float:
+        asked_s = (webhook.paused_until or 0) - time.time()
+        return max(0.0, asked_s, self._any_call.left_s, self._repeats.left_s if owed.tries else 0.0)
+
+    async def _call(self, webhook: Webhook, calls: Sequence[Owed]) -> Webhook:
+        """Until it is time to pause or to note the progress, or an erasure has outdated what the round has read."""
+        deadline, step = time.monotonic() + ROUND_S, self._calendar.page.erasure_step
+        async with aiohttp.ClientSession() as session:
+            for owed in calls:
+                if (
+                    self._wait_s(webhook, owed)
+                    or time.monotonic() > deadline
+                    or self._calendar.page.erasure_step > step
+                ):
+                    break
+                failure = await self._try(session, webhook, owed)
+                owed.settle(failure is None)
+                self._pace(owed, failure)
+                until = time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
+                webhook = replace(webhook, trouble=failure.trouble if failure else webhook.trouble, paused_until=until)
+        return webhook
+
+    async def _try(self, session: aiohttp.ClientSession, webhook: Webhook, owed: Owed) -> Failure | None:
+        try:
+            event = await owed.make()
+        except RetryLater as error:
+            return Failure(str(error), is_general=False)
+        if event is None:
+            return None
+        event.url = (webhook.console or self._console) + event.url
+        request = await asyncio.to_thread(request_for, event, webhook.format, webhook.secret or None)
+        return await post(session, webhook.url, *request)
+
+    def _pace(self, owed: Owed, failure: Failure | None) -> None:
+        if failure and failure.is_general:
+            self._any_call.fail()
+        else:
+            self._any_call.reset()
+        if failure and self._repeats.left_s <= 0:  # or a stream of new calls that fail would put off every repeat
+            self._repeats.fail()
+        elif owed.tries and not failure:
+            self._repeats.reset()
+
+
+def _owed(feeds: Sequence[Feed]) -> list[Owed]:
+    """Those with the fewest tries go first."""
+    return sorted((each for feed in feeds for each in feed.owed()), key=lambda each: each.tries)

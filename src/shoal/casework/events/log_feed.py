@@ -1,0 +1,72 @@
+"""The logged events that a webhook is owed. Those of one group or watch are sent in their order."""
+
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Container
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.casework.events.bodies import Event
+from shoal.casework.events.feed import Owed
+from shoal.casework.events.log import EVENTS_A_PAGE, EventLog, Logged, Subscription, Untaken
+from shoal.runtime.network import RetryLater
+
+MOST_WAITING = 5_000  # later events stay in the log until there is room; 200 kB of the ledger
+MOST_PASSED_OVER = 20
+
+
+class LogFeed:
+    """Implements `Feed`. The messages of the slots before `floor` have expired."""
+
+    def __init__(
+        self,
+        subscription: Subscription,
+        kinds: Container[str],
+        log: EventLog,
+        floor: int,
+        make: Callable[[Logged], Awaitable[Event | None]],
+    ) -> None:
+        self._seen, self._kinds, self._log, self._make = subscription.seen, kinds, log, make
+        self._waiting = {each.number: each for each in subscription.waiting if each.slot is None or each.slot >= floor}
+        self.expired = len(subscription.waiting) - len(self._waiting)
+        self._made = 0  # the number of the event that was made last
+
+    @property
+    def subscription(self) -> Subscription:
+        return Subscription(self._seen, tuple(self._waiting.values()))
+
+    async def queue_more(self) -> bool:
+        if len(self._waiting) >= MOST_WAITING or (last := await self._log.last()) <= self._seen:
+            return False
+        for number, event in (await self._log.page(self._seen, last)).items():
+            if event.kind in self._kinds:
+                self._waiting[number] = Untaken(number, event.subject, event.slot)
+        self._seen = min(self._seen + EVENTS_A_PAGE, last)
+        return self._seen < last
+
+    def owed(self) -> list[Owed]:
+        """One call for each subject."""
+        lines = defaultdict[str, list[Untaken]](list)
+        for each in self._waiting.values():
+            lines[each.subject].append(each)
+        return [Owed(it[0].tries, partial(self._first_of, it), partial(self._settle, it[0])) for it in lines.values()]
+
+    async def _first_of(self, line: list[Untaken]) -> Event | None:
+        """An event that cannot be made may never be, so it lets the next one go ahead."""
+        troubles = list[RetryLater]()
+        for each in line[:MOST_PASSED_OVER]:
+            try:
+                return await self._event(each.number)
+            except RetryLater as trouble:
+                troubles.append(trouble)
+        raise troubles[0]
+
+    async def _event(self, number: int) -> Event | None:
+        self._made, logged = number, (await self._log.page(number - 1, number)).get(number)
+        return await self._make(logged) if logged and logged.kind in self._kinds else None
+
+    def _settle(self, first: Untaken, is_done: bool) -> None:
+        if is_done:
+            del self._waiting[self._made]
+        else:
+            self._waiting[first.number] = replace(first, tries=first.tries + 1)

@@ -1,0 +1,94 @@
+"""One call to a webhook's receiver, and how long to wait after one that fails."""
+
+import base64
+import contextlib
+import hmac
+import random
+import secrets
+import time
+from collections.abc import Callable
+from email.utils import mktime_tz, parsedate_tz
+from typing import Literal, NamedTuple
+
+import aiohttp
+import msgspec
+
+from shoal.casework.events.bodies import Event
+from shoal.casework.events.chat import for_discord, for_slack
+
+ANSWER_S = 10.0
+FIRST_PAUSE_S = 0.5
+LONGEST_RETRY_AFTER_S = 86_400.0
+SECRET_PREFIX = "whsec_"
+
+Format = Literal["json", "slack", "discord"]
+_FORMATS: dict[Format, Callable[[Event], object]] = {"json": lambda it: it, "slack": for_slack, "discord": for_discord}
+
+
+class Failure(NamedTuple):
+    """Why a call was not taken. The trouble `is_general` if a call about another event would likely meet it too."""
+
+    trouble: str
+    is_general: bool = True
+    retry_after_s: float = 0.0
+
+
+def new_secret() -> str:
+    return SECRET_PREFIX + base64.b64encode(secrets.token_bytes(24)).decode()
+
+
+def request_for(event: Event, format: Format, secret: str | None) -> tuple[dict[str, str], bytes]:
+    """The headers and the body of a call, signed as Standard Webhooks says."""
+    body, now = msgspec.json.encode(_FORMATS[format](event)), str(int(time.time()))
+    headers = {"Content-Type": "application/json", "Idempotency-Key": event.id}
+    headers |= {"webhook-id": event.id, "webhook-timestamp": now}
+    if secret:
+        key = base64.b64decode(secret.removeprefix(SECRET_PREFIX))
+        signature = hmac.digest(key, f"{event.id}.{now}.".encode() + body, "sha256")
+        headers["webhook-signature"] = f"v1,{base64.b64encode(signature).decode()}"
+    return headers, body
+
+
+async def post(session: aiohttp.ClientSession, url: str, headers: dict[str, str], body: bytes) -> Failure | None:
+    timeout = aiohttp.ClientTimeout(total=ANSWER_S)
+    try:
+        async with session.post(url, data=body, headers=headers, allow_redirects=False, timeout=timeout) as answer:
+            if 200 <= answer.status < 300:
+                return None
+            is_general = answer.status >= 500 or answer.status in (408, 429)
+            asked_s = retry_after_s(answer.headers.get("Retry-After", ""), time.time())
+            return Failure(f"the receiver answered {answer.status}", is_general, asked_s)
+    except TimeoutError:
+        return Failure(f"the receiver did not answer within {ANSWER_S:.0f} s")
+    except aiohttp.ClientResponseError:
+        return Failure("the receiver's answer was not HTTP")
+    except (aiohttp.ClientError, OSError, ValueError) as error:
+        return Failure(f"the call failed: {error}")
+
+
+def retry_after_s(header: str, now: float) -> float:
+    """The header has seconds or a date. Anything else asks for no wait."""
+    with contextlib.suppress(ValueError, OverflowError):
+        seconds = mktime_tz(date) - now if (date := parsedate_tz(header)) else float(header)
+        if seconds > 0:
+            return min(seconds, LONGEST_RETRY_AFTER_S)
+    return 0.0
+
+
+class Backoff:
+    """A pause that doubles with each failure. Up to a third of it is left to chance, so that callers spread out."""
+
+    def __init__(self, longest_s: float) -> None:
+        self._longest_s = longest_s
+        self.reset()
+
+    def reset(self) -> None:
+        self._pause_s, self._until = FIRST_PAUSE_S, 0.0
+
+    def fail(self) -> None:
+        self._until = time.monotonic() + self._pause_s * random.uniform(2 / 3, 1)
+        self._pause_s = min(2 * self._pause_s, self._longest_s)
+
+    @property
+    def left_s(self) -> float:
+        return self._until - time.monotonic()

@@ -1,0 +1,121 @@
+"""The alerts that a webhook is owed. They are worked out from the published versions, so nothing is written ahead."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.casework.events.alerts import alert_keys, kind_for
+from shoal.casework.events.bodies import GroupEvent
+from shoal.casework.events.feed import Owed
+from shoal.casework.events.webhooks import Alert, Progress, read_result
+from shoal.casework.report import Report
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
+from shoal.runtime.network import RetryLater
+
+MOST_KNOWN = 10_000  # far more than a result has groups, and 150 kB of the ledger
+MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledger
+
+
+class VersionFeed:
+    """Implements `Feed`."""
+
+    def __init__(
+        self, progress: Progress, archive: Archive, report: Callable[[Result, None], Awaitable[Report]]
+    ) -> None:
+        self._before, self._archive, self._report = progress, archive, report
+        self._seen, self.expired = max(progress.seen, progress.webhook.through), 0
+        self._known, self._waiting = dict.fromkeys(progress.known), {each.key: each for each in progress.waiting}
+        self._last_read: Report | None = None
+
+    @property
+    def progress(self) -> Progress:
+        waiting, webhook = tuple(self._waiting.values()), self._before.webhook
+        through = max(min((each.version - 1 for each in waiting), default=self._seen), webhook.through)
+        webhook, known = replace(webhook, through=through), tuple(self._known)[-MOST_KNOWN:]
+        return replace(self._before, webhook=webhook, known=known, seen=self._seen, waiting=waiting)
+
+    def _next_version(self) -> int | None:
+        head = self._archive.head
+        version = max(head.number_after(self._seen), head.oldest)
+        return version if version <= head.version and len(self._waiting) < MOST_WAITING else None
+
+    async def queue_more(self) -> bool:
+        """A version that cannot be read waits like a call that failed, and holds up no later one."""
+        self._drop_expired()
+        if version := self._next_version():
+            while (missed := self._archive.head.number_after(self._seen)) < version:
+                self._seen, self.expired = missed, self.expired + 1
+            try:
+                await self._queue(version)
+            except RetryLater:
+                self._waiting[f"v{version}"] = Alert(f"v{version}", "", version, 0)
+            self._seen = version
+        return self._next_version() is not None
+
+    def _drop_expired(self) -> None:
+        kept = {key: each for key, each in self._waiting.items() if each.version >= self._archive.head.oldest}
+        self._waiting, self.expired = kept, self.expired + len(self._waiting) - len(kept)
+
+    async def _queue(self, version: int) -> None:
+        if report := await self._report_of(version):
+            await asyncio.to_thread(self._queue_alerts, report, version)
+
+    def _queue_alerts(self, report: Report, version: int) -> None:
+        """A group that the allowlist hides does not become known, so it is announced once it is shown."""
+        known, waiting = self._known, self._waiting
+        for group, key in alert_keys(report, self._archive.head.oldest, known):
+            track = report.tracking[group.id]
+            is_from_before = key == group.id and track.status != "new" and track.first_seen <= self._before.since
+            if key in known or is_from_before or not kind_for(key, report, self._before.webhook.events):
+                known.pop(key, None)
+                known[key] = None
+            elif key not in waiting or waiting[key].version <= version:
+                waiting[key] = Alert(key, group.id, version, waiting[key].tries if key in waiting else 0)
+
+    def owed(self) -> list[Owed]:
+        return [
+            Owed(each.tries, partial(self._make, each), partial(self._settle, each)) for each in self._waiting.values()
+        ]
+
+    async def _make(self, alert: Alert) -> GroupEvent | None:
+        """None if the group is hidden by now."""
+        if not alert.group:
+            await self._queue(alert.version)
+            return None
+        if (report := await self._report_of(alert.version)) is None:
+            raise RetryLater(f"version {alert.version} has just expired")
+        group = next((each for each in report.groups if each.id == alert.group), None)
+        if not (group and (kind := kind_for(alert.key, report, self._before.webhook.events))):
+            del self._waiting[alert.key]
+            return None
+        ruling = (report.verdicts or {}).get(group.id)
+        return GroupEvent(
+            event=kind,
+            id=alert.key,
+            url=f"/#/group?group={group.id}&version={alert.version}",
+            version=alert.version,
+            start=report.start,
+            end=report.end,
+            group=group,
+            verdict=ruling.verdict if ruling else None,
+            cover=report.cover_of(group),
+        )
+
+    def _settle(self, alert: Alert, is_done: bool) -> None:
+        if not is_done:
+            self._waiting[alert.key] = replace(alert, tries=alert.tries + 1)
+        elif self._waiting.pop(alert.key, None) and alert.group:
+            self._known[alert.key] = None
+
+    async def _report_of(self, version: int) -> Report | None:
+        """None once the version has expired."""
+        if not (self._last_read and self._last_read.version == version):
+            try:
+                result = await read_result(self._archive, version)
+                self._last_read = await self._report(result, None) if result else None
+            except RetryLater as error:
+                raise RetryLater(f"version {version} cannot be read") from error
+        return self._last_read

@@ -1,0 +1,172 @@
+"""The list of webhooks. Each is a ledger entry, which also has its progress through the published versions."""
+
+import asyncio
+import re
+from typing import Annotated, Literal, get_args
+
+import msgspec
+import xxhash
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
+from yarl import URL
+
+from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS, EventKind
+from shoal.casework.events.log import EventLog, LoggedKind
+from shoal.casework.events.receiver import Format, new_secret
+from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
+
+PREFIX, STAMP = "webhook/", "webhooks"
+MOST_WEBHOOKS = 20
+
+
+class NewWebhook(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """`console` is the address that links in its events begin with. By default it is that of the node which calls.
+
+    If the URL has been added before, what is left out stays as it was, and so does its secret without `new_secret`.
+    """
+
+    url: Annotated[str, msgspec.Meta(max_length=2000)]
+    format: Format | None = None
+    events: Annotated[list[EventKind], msgspec.Meta(min_length=1)] | None = None
+    console: Annotated[str, msgspec.Meta(max_length=200)] | None = None
+    new_secret: bool = False
+
+    def __post_init__(self) -> None:
+        if not _is_web_address(self.url):
+            raise ValueError("a webhook's URL starts with https:// or http:// and a host, and has no spaces")
+        if self.console and not (_is_web_address(self.console) and re.fullmatch(r"(?a)[\w.:/~%[\]-]+", self.console)):
+            raise ValueError("the console's address is https:// or http://, a host, and at most a port and a path")
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether release 0.4.0 would call it as it asks."""
+        is_usual = self.format in (None, "json") and set(self.events or USUAL_KINDS) == set(USUAL_KINDS)
+        return is_usual and not (self.console or self.new_secret)
+
+
+def _is_web_address(text: str) -> bool:
+    url = URL(text)
+    return url.scheme in ("http", "https") and bool(url.host) and " " not in text and text.isprintable()
+
+
+class Webhook(msgspec.Struct, frozen=True, kw_only=True):
+    """The alerts of versions up to `through` have been dealt with. `trouble` says why a call that is `waiting` failed.
+
+    It is `paused_until` the time that its receiver has asked for. `expired` counts the events and whole versions that
+    expired before it took them. Only the call that adds it tells its `secret`, which is null if calls are not signed.
+    """
+
+    id: str
+    url: str
+    by: str
+    through: int
+    trouble: str | None = None
+    format: Format = "json"
+    events: tuple[EventKind, ...] = USUAL_KINDS
+    console: str = ""
+    waiting: int = 0
+    paused_until: float | None = None
+    expired: int = 0
+    secret: str | UnsetType | None = UNSET
+
+    @property
+    def reads_log(self) -> bool:
+        return any(kind in self.events for kind in get_args(LoggedKind))
+
+    def changed_by(self, asked: NewWebhook, can_sign: bool) -> "Webhook":
+        return replace(
+            self,
+            format=asked.format or self.format,
+            events=tuple(kind for kind in EVERY_KIND if kind in (asked.events or self.events)),
+            console=self.console if asked.console is None else asked.console.rstrip("/"),
+            secret=new_secret() if can_sign and (asked.new_secret or not self.secret) else self.secret or None,
+        )
+
+
+class Alert(msgspec.Struct, frozen=True, array_like=True):
+    """A call that is owed, for a group as the newest version with it shows it. With no group, a version to read."""
+
+    key: str
+    group: str
+    version: int
+    tries: int
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """`since` ends the newest range from before the webhook. `known` alerts need no call; the last seen is last.
+
+    The alerts of versions up to `seen` are all known or `waiting`, so one that is refused holds up no later one.
+    """
+
+    webhook: Webhook
+    since: int
+    known: tuple[str, ...]
+    format: Literal[1] = 1
+    seen: int = 0
+    waiting: tuple[Alert, ...] = ()
+
+
+_decode = msgspec.json.Decoder(Progress).decode
+
+
+class Webhooks:
+    def __init__(self, ledger: Ledger, archive: Archive, log: EventLog) -> None:
+        self._ledger, self._archive, self._log = ledger, archive, log
+
+    async def listed(self) -> list[Webhook]:
+        """Without their secrets."""
+        entries, subscriptions = await self._ledger.scan(PREFIX, PREFIX + "~"), await self._log.subscriptions()
+
+        def shown(progress: Progress) -> Webhook:
+            logged = subscriptions.get(progress.webhook.id)
+            waiting = len(progress.waiting) + (len(logged.waiting) if logged else 0)
+            return replace(progress.webhook, waiting=waiting, secret=UNSET)
+
+        return [shown(_decode(entry.value)) for entry in entries.values()]
+
+    async def add(self, asked: NewWebhook, by: str, can_sign: bool) -> Webhook:
+        """It hears only of what happens from now on. Raises ValueError if there are too many."""
+        if len([each for each in await self.listed() if each.url != asked.url]) >= MOST_WEBHOOKS:
+            raise ValueError(f"a cluster takes {MOST_WEBHOOKS} webhooks; remove one first")
+        id = xxhash.xxh3_64_hexdigest(asked.url.encode())
+        while True:
+            old, revision = await self.progress(id) or (await self._fresh(id, asked.url, by), 0)
+            webhook = old.webhook.changed_by(asked, can_sign)
+            also = {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
+            if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(replace(old, webhook=webhook)), also):
+                break
+        if not webhook.reads_log:
+            await self._unsubscribe(id)
+        return webhook
+
+    async def _fresh(self, id: str, url: str, by: str) -> Progress:
+        head = await self._archive.fresh_head()
+        latest = await read_result(self._archive, head.latest) if head.latest else None
+        known = tuple(group.id for group in latest.groups) if latest else ()
+        return Progress(Webhook(id=id, url=url, by=by, through=head.version), head.done, known)
+
+    async def remove(self, id: str) -> None:
+        """Its subscription goes first, since one without a webhook could not be seen, and would keep the log."""
+        await self._unsubscribe(id)
+        await self._ledger.delete(PREFIX + id, f"{PREFIX}{id} ")
+        while (stamp := await self._ledger.get(STAMP)) and not await self._ledger.swap(STAMP, stamp.revision, b"1"):
+            pass
+
+    async def _unsubscribe(self, id: str) -> None:
+        await self._log.unsubscribe(id)
+        await self._log.trim()
+
+    async def progress(self, id: str) -> tuple[Progress, int] | None:
+        entry = await self._ledger.get(PREFIX + id)
+        return entry and (_decode(entry.value), entry.revision)
+
+    async def advance(self, progress: Progress, revision: int) -> None:
+        await self._ledger.swap(PREFIX + progress.webhook.id, revision, msgspec.json.encode(progress))
+
+
+async def read_result(archive: Archive, version: int) -> Result | None:
+    """None once the version has expired. Raises RetryLater while it cannot be read."""
+    published = await archive.read(version)
+    return await asyncio.to_thread(msgspec.json.decode, published.result, type=Result) if published else None
