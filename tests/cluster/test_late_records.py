@@ -2,12 +2,11 @@
 
 import json
 
-import zstandard
-
 from shoal.records.sightings import Sightings
 from shoal.windows.seal.contents import messages_among, unpack
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
+from tests.support.traces import unpacked
 
 HOUR = 3600
 
@@ -28,7 +27,7 @@ def is_on_disk(cluster, text):
             stored = file.read_bytes()
         except FileNotFoundError:
             continue
-        if text.encode() in (zstandard.decompress(stored) if file.parent.name == "objects" else stored):
+        if text.encode() in unpacked(stored):
             return True
     return False
 

@@ -22,6 +22,7 @@ from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_h
 from shoal.records.table import Table
 from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
+from tests.native.columnar import check_columnar
 from tests.native.counting import check_counting
 from tests.native.scanning import check_table, some_chat
 from tests.native.uniting import check_uniting, record_of
@@ -196,6 +197,7 @@ def main():
         check_rows(rng, parsed.records)
         check_tables(rng, parsed.records)
         check_uniting(rng, parsed.records, damaged)
+        check_columnar(rng, parsed.records, damaged)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))
         accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from shoal.runtime.tasks import Signal
-from shoal.windows.derived import DerivedFiles, DerivedName, Kind
+from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName
 
 NAME, SECTIONS = DerivedName("test1", 0, 10, 19, "aa"), [b"first", b"", b"third"]
 
@@ -20,7 +20,7 @@ def world(tmp_path):
 
     def start():
         files = DerivedFiles(world.folder, world)
-        files.kinds["test1"] = Kind(lambda name, page: name.first < page.floor, is_current)
+        files.kinds["test1"] = DerivedKind(lambda name, page: name.first < page.floor, is_current)
         return files
 
     world.start, world.files = start, start()

@@ -30,7 +30,7 @@ from shoal.windows.seal.contents import Contents, pack, records_in, unpack
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.settings import Settings, Window
 
-_UNPACKED_PER_BYTE = 3  # about what compression saves
+_UNPACKED_PER_BYTE = 4  # about what compression saves
 
 
 class RecountScope(NamedTuple):

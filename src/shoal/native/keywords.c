@@ -1,4 +1,5 @@
-/* The keywords of one text as strings, and those of a blob's messages as hashes. */
+/* The keywords of one text as strings, and those of a blob's or a column's messages as hashes. */
+#include "bytes.h"
 #include "scanner.h"
 
 #define SKELETON_BYTES (MOST_POINTS * UTF8_BYTES) /* of one character, at most */
@@ -26,34 +27,50 @@ static inline uint64_t hash_keyword(Points word, uint8_t **out) {
     return (xxh3(start, end - start) & ~rules.address) | (has_dot && is_address(word) ? rules.address : 0);
 }
 
-/* Of a text's skeletons end to end, so that it is the same wherever its words are broken or stretched. */
-static inline uint64_t hash_letters(uint8_t *letters, const uint8_t *end) {
+/* What is hashed of a text's skeletons end to end, so that it is the same wherever its words are broken or stretched. */
+static inline size_t squeeze(uint8_t *letters, const uint8_t *end) {
     uint8_t *out = letters, last = 0;
     for (const uint8_t *at = letters; at < end; at++) {
         uint8_t letter = is_in_text_hash[*at] ? *at : last;
         *out = letter, out += letter != last, last = letter;
     }
-    return xxh3(letters, out - letters);
+    return out - letters;
 }
 
 typedef struct {
     Scanner scanner;
-    uint64_t *words;
-    size_t count, room;
+    Bytes words;
+    size_t letter_count;
     uint8_t letters[]; /* only the pages that are used take memory */
 } Hashing;
 
-static inline bool hash_text(Hashing *hashing, Span text, uint64_t *text_hash) {
-    if (hashing->room - hashing->count < rules.most_keywords) {
-        uint64_t *words = realloc(hashing->words, (hashing->room = 2 * hashing->room + rules.most_keywords) * sizeof *words);
-        if (!words) return false;
-        hashing->words = words;
-    }
-    if (!scan(&hashing->scanner, text)) return false;
+static Hashing *start_hashing(void) {
+    Hashing *hashing = malloc(sizeof *hashing + rules.most_keywords * rules.longest_keyword * SKELETON_BYTES + PADDING);
+    return hashing ? memset(hashing, 0, offsetof(Hashing, letters)) : NULL;
+}
+
+/* The words, or NULL. */
+static PyObject *end_hashing(Hashing *hashing, bool fits, bool is_whole) {
+    PyObject *words = !fits      ? PyErr_NoMemory()
+                      : is_whole ? PyByteArray_FromStringAndSize((char *)hashing->words.at, hashing->words.size)
+                                 : NULL;
+    release_scanner(&hashing->scanner), free(hashing->words.at), free(hashing);
+    return words;
+}
+
+/* Adds the text's keywords to `words`, and leaves its letters in the hashing. False for want of memory. */
+static inline bool hash_keywords(Hashing *hashing, Span text, Bytes *words) {
+    if (!scan(&hashing->scanner, text) || !has_room(words, hashing->scanner.count * sizeof(uint64_t) + PADDING)) return false;
     uint8_t *end = hashing->letters;
-    for (size_t i = 0; i < hashing->scanner.count; i++)
-        hashing->words[hashing->count++] = hash_keyword(hashing->scanner.keywords[i], &end);
-    *text_hash = hashing->scanner.count ? hash_letters(hashing->letters, end) : 0;
+    uint64_t *out = (uint64_t *)(words->at + words->size);
+    for (size_t i = 0; i < hashing->scanner.count; i++) out[i] = hash_keyword(hashing->scanner.keywords[i], &end);
+    words->size += hashing->scanner.count * sizeof *out, hashing->letter_count = squeeze(hashing->letters, end);
+    return true;
+}
+
+static inline bool hash_text(Hashing *hashing, Span text, uint64_t *text_hash) {
+    if (!hash_keywords(hashing, text, &hashing->words)) return false;
+    *text_hash = hashing->scanner.count ? xxh3(hashing->letters, hashing->letter_count) : 0;
     return true;
 }
 
@@ -63,9 +80,8 @@ static PyObject *of_messages(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*y*w*w*", given + BLOB, given + STARTS, given + WORD_ENDS, given + TEXTS)) return NULL;
     if (given[WORD_ENDS].len != given[STARTS].len || given[TEXTS].len != given[STARTS].len)
         return released(given, BUFFERS, NULL, "the arrays differ in size");
-    Hashing *hashing = malloc(sizeof *hashing + rules.most_keywords * rules.longest_keyword * SKELETON_BYTES);
+    Hashing *hashing = start_hashing();
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
-    memset(hashing, 0, offsetof(Hashing, letters));
 
     const uint8_t *blob = given[BLOB].buf, *end = blob + given[BLOB].len;
     const int64_t *starts = given[STARTS].buf;
@@ -76,14 +92,108 @@ static PyObject *of_messages(PyObject *module, PyObject *args) {
         Message message;
         if (starts[row] >= 0 && (is_whole = starts[row] < end - blob && read_message(blob + starts[row], end, &message)))
             fits = hash_text(hashing, message.text, (uint64_t *)given[TEXTS].buf + row);
-        word_ends[row] = hashing->count;
+        word_ends[row] = hashing->words.size / sizeof(uint64_t);
     }
     Py_END_ALLOW_THREADS
-    PyObject *words = !fits      ? PyErr_NoMemory()
-                      : is_whole ? PyByteArray_FromStringAndSize((char *)hashing->words, hashing->count * sizeof(uint64_t))
-                                 : NULL;
-    release_scanner(&hashing->scanner), free(hashing->words), free(hashing);
-    return released(given, BUFFERS, words, NOT_A_BLOB);
+    return released(given, BUFFERS, end_hashing(hashing, fits, is_whole), NOT_A_BLOB);
+}
+
+/* ---- Texts that are stored as pieces from a dictionary, each of which is scanned only once ---- */
+
+/* What a piece comes to, if that is so little. `reach` is 0 until it has been scanned. */
+enum { PIECE_WORDS = 2, PIECE_LETTERS = 27, IS_SCANNED = 8 };
+
+typedef struct {
+    uint64_t words[PIECE_WORDS];
+    uint8_t letters[PIECE_LETTERS], letter_count, word_count, in_keywords, symbols, reach;
+} Piece;
+
+typedef struct {
+    const uint8_t *letters;
+    const int64_t *starts;
+    Piece *pieces;
+    Bytes scratch;
+} Pieces;
+
+static inline Span spelling_of(const Pieces *all, int64_t entry) {
+    return (Span){all->letters + all->starts[entry], all->starts[entry + 1] - all->starts[entry]};
+}
+
+static __attribute__((noinline)) void scan_piece(Hashing *hashing, Pieces *all, int64_t entry) {
+    const Scanner *scanner = &hashing->scanner;
+    Piece *piece = all->pieces + entry;
+    Span spelling = spelling_of(all, entry);
+    piece->reach = IS_SCANNED | NEEDS_ITS_TEXT, all->scratch.size = 0;
+    if (spelling.size > UINT8_MAX || !hash_keywords(hashing, spelling, &all->scratch)) return;
+    if (scanner->count > PIECE_WORDS || hashing->letter_count > PIECE_LETTERS || scanner->text.size > UINT8_MAX) return;
+    *piece = (Piece){{0}, {0}, hashing->letter_count, scanner->count, scanner->in_keywords, scanner->symbols,
+                     IS_SCANNED | reach_of_piece(scanner)};
+    memcpy(piece->words, all->scratch.at, sizeof piece->words), memcpy(piece->letters, hashing->letters, sizeof piece->letters);
+}
+
+/* False if the text has to be scanned whole. */
+static inline bool add_up(Hashing *hashing, Pieces *all, const int64_t *entry, const int64_t *end, uint64_t *text_hash) {
+    uint8_t letters[4096], *out = letters + 1;
+    if (!has_room(&hashing->words, (rules.most_keywords + PIECE_WORDS) * sizeof(uint64_t))) return false;
+    uint64_t *words = (uint64_t *)(hashing->words.at + hashing->words.size);
+    size_t count = 0, in_keywords = 0, symbols = 0;
+    *letters = 0;
+    for (int barred = NEEDS_ITS_TEXT; entry < end; entry++) {
+        const Piece *piece = all->pieces + *entry;
+        if (!piece->reach) scan_piece(hashing, all, *entry);
+        if (piece->reach & barred || count >= rules.most_keywords || out + PIECE_LETTERS > letters + sizeof letters) return false;
+        barred = NEEDS_ITS_TEXT | (piece->reach & ENDS_ALONE ? IS_ALONE : 0);
+        memcpy(words + count, piece->words, sizeof piece->words);
+        count += piece->word_count, in_keywords += piece->in_keywords, symbols += piece->symbols;
+        out -= (piece->letter_count > 0) & (*piece->letters == out[-1]);
+        out = (uint8_t *)memcpy(out, piece->letters, PIECE_LETTERS) + piece->letter_count;
+    }
+    if (count >= rules.most_keywords || is_art(in_keywords, symbols)) return false;
+    hashing->words.size += count * sizeof *words, *text_hash = count ? xxh3(letters + 1, out - letters - 1) : 0;
+    return true;
+}
+
+static bool hash_whole(Hashing *hashing, Pieces *all, const int64_t *entry, const int64_t *end, uint64_t *text_hash) {
+    Bytes *text = &all->scratch;
+    for (text->size = 0; entry < end; entry++)
+        write_bytes(text, spelling_of(all, *entry).at, spelling_of(all, *entry).size), write_bytes(text, " ", 1);
+    return !text->has_failed && hash_text(hashing, (Span){text->at, text->size - 1}, text_hash);
+}
+
+static bool are_below(Py_buffer numbers, uint64_t limit) {
+    uint64_t most = 0;
+    for (size_t i = 0; i < ITEMS(numbers, uint64_t); i++) most = Py_MAX(most, ((uint64_t *)numbers.buf)[i]);
+    return !numbers.len || most < limit;
+}
+
+static PyObject *of_pieces(PyObject *module, PyObject *args) {
+    enum { LETTERS, STARTS, ENTRIES, FIRSTS, ENDS, WORD_ENDS, TEXTS, BUFFERS };
+    Py_buffer given[BUFFERS];
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*w*w*", given + LETTERS, given + STARTS, given + ENTRIES, given + FIRSTS, given + ENDS,
+                          given + WORD_ENDS, given + TEXTS))
+        return NULL;
+    const int64_t *starts = given[STARTS].buf, *entries = given[ENTRIES].buf, *firsts = given[FIRSTS].buf, *ends = given[ENDS].buf;
+    size_t count = ITEMS(given[STARTS], int64_t);
+    bool is_whole = count && are_below(given[STARTS], given[LETTERS].len + 1) && are_below(given[ENTRIES], count - 1);
+    for (size_t entry = 1; entry < count; entry++) is_whole &= starts[entry - 1] <= starts[entry];
+    for (int each = FIRSTS; each < BUFFERS; each++)
+        is_whole &= given[each].len == given[FIRSTS].len && (each > ENDS || are_below(given[each], ITEMS(given[ENTRIES], int64_t) + 1));
+    if (!is_whole) return released(given, BUFFERS, NULL, "the arrays do not fit each other");
+    Hashing *hashing = start_hashing();
+    if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
+
+    Pieces all = {given[LETTERS].buf, starts, calloc(count, sizeof(Piece))};
+    bool fits = all.pieces;
+    Py_BEGIN_ALLOW_THREADS
+    for (size_t row = 0; fits && row < ITEMS(given[FIRSTS], int64_t); row++) {
+        const int64_t *first = entries + firsts[row], *end = entries + ends[row];
+        uint64_t *text_hash = (uint64_t *)given[TEXTS].buf + row;
+        if (first < end) fits = add_up(hashing, &all, first, end, text_hash) || hash_whole(hashing, &all, first, end, text_hash);
+        ((int64_t *)given[WORD_ENDS].buf)[row] = hashing->words.size / sizeof(uint64_t);
+    }
+    Py_END_ALLOW_THREADS
+    free(all.pieces), free(all.scratch.at);
+    return released(given, BUFFERS, end_hashing(hashing, fits, true), NULL);
 }
 
 static PyObject *of_text(PyObject *module, PyObject *text) {
@@ -137,4 +247,5 @@ static PyObject *load(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-MODULE(keywords, find_hashes, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(likeness))
+MODULE(keywords, find_hashes, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(of_pieces),
+       FUNCTION(likeness))

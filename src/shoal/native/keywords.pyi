@@ -12,3 +12,18 @@ def of_messages(
     blob: bytes, starts: NDArray[np.int64], word_ends: NDArray[np.int64], texts: NDArray[np.uint64], /
 ) -> bytearray:
     """The hashes of the keywords of the message at each start in turn, as uint64. A negative start is passed over."""
+
+def of_pieces(
+    letters: bytes,
+    starts: NDArray[np.int64],
+    entries: NDArray[np.int64],
+    firsts: NDArray[np.int64],
+    ends: NDArray[np.int64],
+    word_ends: NDArray[np.int64],
+    texts: NDArray[np.uint64],
+    /,
+) -> bytearray:
+    """As `of_messages`.
+
+    Piece e is `letters[starts[e] : starts[e + 1]]`, and text t has `entries[firsts[t] : ends[t]]`.
+    """

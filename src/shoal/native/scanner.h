@@ -4,12 +4,13 @@
 
 #include "links.h"
 
-/* Starts as zeros, and serves for any number of texts. `keywords` are those of the last. */
+/* Starts as zeros, and serves for any number of texts. `keywords` are those of the last, and so are the counts of
+ * its characters that are `in_keywords` and that are only `symbols`. */
 typedef struct {
     Seen text;
     Point *links, *links_end;
     Points *pairs, *keywords;
-    size_t room, count;
+    size_t room, count, in_keywords, symbols;
 } Scanner;
 
 typedef enum { NOTHING, LINK, SPACED_OUT, WHOLE, EMPHASISED, PAIRS, TRIPLES } Token;
@@ -144,6 +145,10 @@ static bool make_room(Scanner *scanner, size_t points) {
     return fits;
 }
 
+static inline bool is_art(size_t in_keywords, size_t symbols) {
+    return symbols >= rules.least_art && symbols >= rules.symbols_a_letter * in_keywords;
+}
+
 /* Finds the keywords, as spelt, in text order and with repeats; then any art. False for want of memory. */
 static inline bool scan(Scanner *scanner, Span utf8) {
     if (!make_room(scanner, (utf8.size + 1) * MOST_POINTS)) return false;
@@ -151,12 +156,25 @@ static inline bool scan(Scanner *scanner, Span utf8) {
     scanner->count = 0, scanner->links_end = scanner->links;
     size_t in_keywords = 0, symbols = 0;
     for (Shape at = after_run(scanner->text.shape, ' '), end; *at; at = after_run(end, ' ')) {
-        if (scanner->count == rules.most_keywords) return true;
+        if (scanner->count == rules.most_keywords) break;
         Token token;
         end = after_token(&scanner->text, at, &token);
         if (token == NOTHING) symbols++;
         else in_keywords += end - at, add_token(scanner, token, at, end);
     }
-    if (symbols >= rules.least_art && symbols >= rules.symbols_a_letter * in_keywords) add_art(scanner);
+    scanner->in_keywords = in_keywords, scanner->symbols = symbols;
+    if (scanner->count < rules.most_keywords && is_art(in_keywords, symbols)) add_art(scanner);
     return true;
+}
+
+/* A text's keywords are those of its pieces between spaces, unless it is art, or has too many, or a rule reaches over a
+ * space. Only tags and spaced-out letters do that, and the latter need a piece that ENDS_ALONE before one that IS_ALONE. */
+enum { ENDS_ALONE = 1, IS_ALONE = 2, NEEDS_ITS_TEXT = 4 };
+
+static inline int reach_of_piece(const Scanner *scanned) {
+    const Seen *piece = &scanned->text;
+    if (piece->may_hide || strcspn((char *)piece->shape, " ") < piece->size || is_art(scanned->in_keywords, scanned->symbols))
+        return NEEDS_ITS_TEXT;
+    if (!piece->size || !is(piece->shape[piece->size - 1], LATIN)) return 0;
+    return piece->size == 1 ? ENDS_ALONE | IS_ALONE : is(piece->shape[piece->size - 2], SPACED) ? 0 : ENDS_ALONE;
 }

@@ -10,7 +10,7 @@ typedef struct {
     Point *points; /* in lower case. The shape keeps the case of ASCII, which links need */
     uint8_t *shape;
     size_t size;
-    bool may_link; /* has what ends a bare host's name */
+    bool may_link, may_hide; /* has what ends a bare host's name; had what starts something unseen */
 } Seen;
 
 /* Sets of kinds. */
@@ -164,6 +164,6 @@ static inline void see(Span utf8, Seen *text) {
         }
     }
     shape[size] = END;
-    text->size = size, text->may_link = sets & AFTER_HOST;
-    if (sets & MAY_HIDE) drop_unseen(text);
+    text->size = size, text->may_link = sets & AFTER_HOST, text->may_hide = sets & MAY_HIDE;
+    if (text->may_hide) drop_unseen(text);
 }

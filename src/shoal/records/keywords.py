@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.native import keywords as scanner
+from shoal.records.columnar import Columnar
 
 MOST_KEYWORDS = 256
 """Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence."""
@@ -83,6 +84,15 @@ def keyword_hashes(blob: bytes, starts: NDArray[np.int64]) -> Hashes:
     word_starts, texts = np.zeros(len(starts) + 1, np.int64), np.zeros(len(starts), np.uint64)
     words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts), np.uint64)
     return Hashes(words, word_starts, texts)
+
+
+def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64]) -> Hashes:
+    """The same, of these rows' texts, with each distinct piece scanned once. A negative row is an empty text."""
+    word_starts, texts = np.zeros(len(rows) + 1, np.int64), np.zeros(len(rows), np.uint64)
+    piece, ends = columns.piece, np.cumsum(columns.piece_counts)[rows]
+    firsts = ends - columns.piece_counts[rows] * (rows >= 0)
+    words = scanner.of_pieces(piece.letters, piece.starts, piece.entries, firsts, ends, word_starts[1:], texts)
+    return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
 
 
 def usual_spelling(spellings: Iterable[str]) -> str:

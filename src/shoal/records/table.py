@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs, columns, spans
 from shoal.records.caps import beyond_rate, beyond_share
-from shoal.records.keywords import keyword_hashes
+from shoal.records.columnar import Columnar
+from shoal.records.keywords import Hashes, keyword_hashes, keyword_hashes_in
 from shoal.records.record import Message, decode_message
 from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts
 
@@ -114,11 +115,23 @@ class Table:
     @classmethod
     def of_blob(cls, blob: bytes) -> "Table":
         """One row for each message, in order. Other records are passed over."""
+        return cls._reading(blob, lambda starts: keyword_hashes(blob, starts))
+
+    @classmethod
+    def of_columnar(cls, stored: Columnar, wanted: NDArray[np.bool_]) -> "Table":
+        """The same table as that of the wanted rows' records, made sooner."""
+        if not len(rows := np.flatnonzero(wanted)):
+            return cls.of([])
+        blob = stored.records(wanted)
+        return cls._reading(blob, lambda starts: keyword_hashes_in(stored, np.where(starts < 0, -1, rows)))
+
+    @classmethod
+    def _reading(cls, blob: bytes, read_texts: Callable[[NDArray[np.int64]], Hashes]) -> "Table":
         names, user, id_, ts, room, places, store = Columns.of(blob)
         starts = store.starts[places]
         unread = beyond_rate(user, ts, id_, store.starts[places + 1] - starts, lambda row: store.record(places[row]))
         starts[unread] = -1
-        words, word_starts, text = keyword_hashes(blob, starts)
+        words, word_starts, text = read_texts(starts)
         text[unread] = UNREAD
         return cls(names, user, id_, ts, room, text, word_starts, words, places, [store])
 

@@ -8,7 +8,6 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec.structs import asdict
 
 from shoal.collectives.team import Team
@@ -27,7 +26,7 @@ from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
-from shoal.windows.seal.contents import Contents, records_in
+from shoal.windows.seal.contents import Contents, records_in, unpacked_size
 from shoal.windows.seal.shares import shares_of
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
@@ -130,7 +129,7 @@ async def lines(
         return WAITING_COST * Load(count_of([blob]), len(blob)).memory
 
     def memory_for(lane: int, blobs: list[bytes]) -> int:
-        nbytes = sum(map(zstandard.frame_content_size, blobs)) + sum(len(each.blob) for each in late_of[lane])
+        nbytes = sum(map(unpacked_size, blobs)) + sum(len(each.blob) for each in late_of[lane])
         return Load(records[lane], nbytes).memory
 
     records = {lane: sum(source.records for source in by_lane[lane]) for lane in cut.all}

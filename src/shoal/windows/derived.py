@@ -45,7 +45,7 @@ class DerivedName(NamedTuple):
         return "-".join(map(str, self))
 
 
-class Kind(NamedTuple):
+class DerivedKind(NamedTuple):
     """When a kind's files must go. `is_current` says whether the seals, as this node knows them, still give the key.
 
     It is asked while no file can be written or removed, so it must not wait for that.
@@ -63,7 +63,7 @@ class DerivedFiles:
     """Without a `folder` it keeps nothing. Nor does it write while `has_room` is false."""
 
     def __init__(self, folder: Path | None, calendar: Calendar, has_room: Callable[[], bool] = lambda: True) -> None:
-        self.kinds: dict[str, Kind] = {}  # filled before `run`, which removes the files of any other kind
+        self.kinds: dict[str, DerivedKind] = {}  # filled before `run`, which removes the files of any other kind
         self._folder, self._calendar, self._has_room = folder, calendar, has_room
         self._held = self._list()
         self._changing, self._building = asyncio.Lock(), Once[DerivedName, Sequence[bytes]]()

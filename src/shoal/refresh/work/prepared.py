@@ -1,6 +1,6 @@
 """One window as tables in a mapped file, cut by user into shards, so that several processes can share its seat."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import NamedTuple, cast
 
@@ -13,7 +13,7 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.processes.pool import Pool
-from shoal.windows.seal.contents import Contents, records_in
+from shoal.windows.seal.contents import ALL, Contents, Only, Opened
 from shoal.windows.seal.shares import shares_of
 
 MOST_UNMADE_BYTES = 32 << 10
@@ -42,9 +42,10 @@ class _Unmade(NamedTuple):
     shard: int
     shards: int
     with_words: bool
+    only: Only
 
     def read(self) -> Loaded | Stubs:
-        return _made(_cut(_contents(self.stored), self.shards)[self.shard], self.with_words)
+        return next(_made(self.stored, [self.shard], self.shards, self.with_words, self.only))
 
 
 class Prepared(NamedTuple):
@@ -67,26 +68,38 @@ class Prepared(NamedTuple):
         return [Stubs.of_table(each.table, each.stamps) if isinstance(each, Loaded) else each for each in read]
 
 
-async def prepare(pool: Pool, stored: bytes, shards: int, with_words: bool, niceness: int) -> Prepared:
+async def prepare(
+    pool: Pool, stored: bytes, shards: int, with_words: bool, niceness: int, only: Only = ALL
+) -> Prepared:
     file = MemoryFile()
-    return Prepared(file, await pool.run(partial(_write, file, stored, shards, with_words), niceness), with_words)
+    return Prepared(file, await pool.run(partial(_write, file, stored, shards, with_words, only), niceness), with_words)
 
 
-def unmade(stored: bytes, shards: int, with_words: bool) -> Prepared:
+def unmade(stored: bytes, shards: int, with_words: bool, only: Only = ALL) -> Prepared:
     """For a window so small that a child's task and a file would cost more than its table."""
-    return Prepared(stored, [_Unmade(stored, shard, shards, with_words) for shard in range(shards)], with_words)
+    return Prepared(stored, [_Unmade(stored, shard, shards, with_words, only) for shard in range(shards)], with_words)
 
 
-def _write(file: MemoryFile, stored: bytes, shards: int, with_words: bool) -> list[Mapped[Loaded | Stubs]]:
-    return [file.add(_made(part, with_words)) for part in _cut(_contents(stored), shards)]
+def _write(file: MemoryFile, stored: bytes, shards: int, with_words: bool, only: Only) -> list[Mapped[Loaded | Stubs]]:
+    return list(map(file.add, _made(stored, range(shards), shards, with_words, only)))
 
 
-def _contents(stored: bytes) -> Contents:
-    return Contents.of(first_in_each_second(records_in(stored)))
-
-
-def _made(part: Contents, with_words: bool) -> Loaded | Stubs:
-    return Loaded.of(part) if with_words else Stubs.of_blob(part.blob, part.stamps)
+def _made(stored: bytes, numbers: Sequence[int], shards: int, with_words: bool, only: Only) -> Iterator[Loaded | Stubs]:
+    """These shards, straight from the object's columns if all its messages are in them."""
+    blob, columns, wanted = opened = Opened.of(stored, only)
+    if columns and Contents.of(blob).blob:
+        blob, columns = opened.records(), None
+    parts = _cut(Contents.of(first_in_each_second(blob)), shards)
+    for number in numbers:
+        part = parts[number]
+        if columns is None:
+            yield Loaded.of(part) if with_words else Stubs.of_blob(part.blob, part.stamps)
+            continue
+        rows = wanted & (draws_of(columns.user.hashes) % shards == number)[columns.user.entries]
+        if with_words:
+            yield Loaded(Table.of_columnar(columns, rows), part.heard, part.stamps)
+        else:
+            yield Stubs.of_blob(columns.records(rows), part.stamps)
 
 
 def _cut(contents: Contents, shards: int) -> list[Contents]:

@@ -20,7 +20,7 @@ from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import Once, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.quota import ROW_BYTES
-from shoal.windows.seal.contents import Contents
+from shoal.windows.seal.contents import ALL, Contents, Only
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source, sources_of
@@ -123,33 +123,36 @@ class Tables:
         prepared = self._kept(source)
         return prepared if prepared and prepared.has_words else None
 
-    async def load(self, source: Source, cores: int = 1, niceness: int = 0) -> Prepared:
-        return await self._prepared(source, cores, niceness, with_words=True)
+    async def load(self, source: Source, cores: int = 1, niceness: int = 0, only: Only = ALL) -> Prepared:
+        """With at least the messages that pass `only`. A table that lacks the others is not kept."""
+        return await self._prepared(source, cores, niceness, only, with_words=True)
 
-    async def stubs(self, source: Source, cores: int = 1, niceness: int = 0) -> Prepared:
+    async def stubs(self, source: Source, cores: int = 1, niceness: int = 0, only: Only = ALL) -> Prepared:
         """A table will do. Without one, only the front of each record is decoded."""
-        return await self._prepared(source, cores, niceness, with_words=False)
+        return await self._prepared(source, cores, niceness, only, with_words=False)
 
-    async def _prepared(self, source: Source, cores: int, niceness: int, with_words: bool) -> Prepared:
+    async def _prepared(self, source: Source, cores: int, niceness: int, only: Only, with_words: bool) -> Prepared:
         self._cores_asked = max(self._cores_asked, cores)
         if (ready := self._kept(source)) and len(ready.shards) >= cores and ready.has_words >= with_words:
             return ready
+        if only != ALL:
+            return await self._make(source, cores, niceness, with_words, only)
         slots = self._calendar.page.timing.horizon_s // self._calendar.settings.window_s
         shards = max(cores_for(SHARD_SLACK * source.records * slots, self._planner.own_cores()), self._cores_asked)
         return await self._making.run(
             (source.key, shards, with_words), partial(self._make, source, shards, niceness, with_words)
         )
 
-    async def _make(self, source: Source, shards: int, niceness: int, with_words: bool) -> Prepared:
+    async def _make(self, source: Source, shards: int, niceness: int, with_words: bool, only: Only = ALL) -> Prepared:
         """Only a small source is fetched before its turn, so memory does not grow with the queue."""
         stored = await source.fetch(self._objects) if source.is_small else None
         if stored and len(stored) <= MOST_UNMADE_BYTES:
-            prepared = unmade(stored, shards, with_words)
+            prepared = unmade(stored, shards, with_words, only)
         else:
             async with self.room(niceness):
                 stored = stored or await source.fetch(self._objects)
-                prepared = await prepare(self._pool, stored, shards, with_words, niceness)
-        if with_words or not self.if_ready(source):
+                prepared = await prepare(self._pool, stored, shards, with_words, niceness, only)
+        if only == ALL and (with_words or not self.if_ready(source)):
             self._keep(source, prepared)
         return prepared
 

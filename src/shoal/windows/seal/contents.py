@@ -3,29 +3,97 @@
 import bisect
 import hashlib
 from collections.abc import Iterable
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
 from shoal.native import blobs
-from shoal.records.record import HEARD_PREFIX, MESSAGE_PREFIXES, NOTES_PREFIX, STAMP_PREFIX, Alias, Heard, Stamp
+from shoal.records.columnar import Columnar, SplitBlob, split
+from shoal.records.record import (
+    HEARD_PREFIX,
+    MESSAGE_PREFIXES,
+    NOTES_PREFIX,
+    STAMP_PREFIX,
+    Alias,
+    Heard,
+    Stamp,
+    stable_hashes,
+)
 from shoal.records.reported import aliases_among, aliases_in, merged
 from shoal.records.sightings import united
-from shoal.windows.rows import times_of
+from shoal.records.table import Columns
+from shoal.windows.rows import joined, rows_of, times_of
 from shoal.windows.settings import Settings, Window
 
 DECODED_ALIAS_BYTES = 256  # beyond the record itself
+LEAST_COLUMNAR_BYTES = 16 << 10  # of records. Fewer take longer as columns, and save next to nothing
 
 
-class _Object(msgspec.Struct, array_like=True):
+class _Rows(msgspec.Struct, array_like=True, tag=1):
     """Naming the window keeps the digests of different windows apart."""
 
-    format: Literal[1]
     window: Window
     records: msgspec.Raw  # a list of byte strings
+
+
+class _Columns(msgspec.Struct, array_like=True, tag=2):
+    window: Window
+    split: SplitBlob
+
+
+_COLUMNS_PREFIX = b"\x93\x02"  # its number of fields, and its tag
+_decode = msgspec.msgpack.Decoder(_Rows | _Columns).decode
+
+
+class Only(NamedTuple):
+    """The messages of `users` in `rooms`, where None means any, and all those of `or_users`."""
+
+    users: frozenset[str] | None = None
+    rooms: frozenset[str] | None = None
+    or_users: frozenset[str] = frozenset()
+
+    def passes(self, user: NDArray[np.uint64], room: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Given the hashes of each message's user and room."""
+
+        def among(hashes: NDArray[np.uint64], wanted: frozenset[str] | None) -> NDArray[np.bool_]:
+            return np.ones(len(hashes), np.bool_) if wanted is None else np.isin(hashes, stable_hashes(wanted))
+
+        return among(user, self.users) & among(room, self.rooms) | among(user, self.or_users)
+
+
+ALL = Only()
+
+
+class Opened(NamedTuple):
+    """An object's records: some as a `blob`, and after them the `wanted` rows of any that it has as `columns`."""
+
+    blob: bytes
+    columns: Columnar | None
+    wanted: NDArray[np.bool_]
+
+    @classmethod
+    def of(cls, stored: bytes, only: Only = ALL) -> "Opened":
+        if isinstance(found := _decode(zstandard.decompress(stored)), _Rows):
+            return cls(_passing(blobs.unlisted(found.records), only), None, np.empty(0, np.bool_))
+        columns = Columnar(found.split.size, found.split.streams)
+        hashes = (each.hashes[each.entries] for each in (columns.user, columns.room))
+        wanted = np.ones(len(columns), np.bool_) if only == ALL else only.passes(*hashes)
+        return cls(_passing(found.split.others, only), columns, wanted)
+
+    def records(self) -> bytes:
+        return self.columns.records(self.wanted, before=self.blob) if self.columns else self.blob
+
+
+def _passing(blob: bytes, only: Only) -> bytes:
+    if only == ALL:
+        return blob
+    rows, messages = rows_of(blob), Columns.of(blob)
+    unwanted = messages.places[~only.passes(rows["name_hash"][messages.places], messages.room)]
+    return joined(blob, np.delete(rows, unwanted))
 
 
 class Contents(NamedTuple):
@@ -92,7 +160,11 @@ def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
 
 
 def stored(window: Window, ordered: bytes) -> bytes:
-    compressed = zstandard.compress(msgspec.msgpack.encode(_Object(1, window, msgspec.Raw(blobs.listed(ordered)))), 1)
+    if len(ordered) >= LEAST_COLUMNAR_BYTES and (columns := split(ordered)):
+        plain = msgspec.msgpack.encode(_Columns(window, columns))
+    else:
+        plain = msgspec.msgpack.encode(_Rows(window, msgspec.Raw(blobs.listed(ordered))))
+    compressed = zstandard.compress(plain, 1)
     return bytes(memoryview(compressed))  # a copy, since the library's bytes keep the room of their worst case
 
 
@@ -139,10 +211,18 @@ def pack_late(window: Window, ordered: bytes, settings: Settings) -> PackedLate:
     return PackedLate(stored(window, rest), messages, _slots_before(window, rest, settings), aliases)
 
 
-def records_in(stored: bytes) -> bytes:
-    """An object's records, as a blob in byte order."""
-    return blobs.unlisted(msgspec.msgpack.decode(zstandard.decompress(stored), type=_Object).records)
+def records_in(stored: bytes, only: Only = ALL) -> bytes:
+    """An object's records, as a blob in byte order. Those that are not messages are all there."""
+    return Opened.of(stored, only).records()
 
 
-def unpack(stored: bytes) -> Contents:
-    return Contents.of(records_in(stored))
+def unpacked_size(stored: bytes) -> int:
+    """About how many bytes an object's records take, found without making them."""
+    if zstandard.ZstdDecompressor().stream_reader(stored).read(len(_COLUMNS_PREFIX)) != _COLUMNS_PREFIX:
+        return zstandard.frame_content_size(stored)
+    others, size, _ = msgspec.msgpack.decode(zstandard.decompress(stored), type=_Columns).split
+    return len(others) + size
+
+
+def unpack(stored: bytes, only: Only = ALL) -> Contents:
+    return Contents.of(records_in(stored, only))

@@ -1,0 +1,126 @@
+"""Messages as compressed columns, which is how a sealed object holds them from level 5. native/layout.h lists them.
+
+Names, nicks, rooms and the pieces of texts between spaces are each stored once, in a dictionary. So a reader can
+choose rows by any of those without making a record, and a column that it does not use is never decompressed.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from shoal.native import joining, splitting
+from shoal.records.record import fold, stable_hashes
+
+_NUMBERS, _STRINGS = "sb", "lsbsb"  # a column's streams: letters, symbols and bits
+_STREAMS = 5 * _STRINGS + 8 * _NUMBERS + "i"  # the last has the ids' letters
+_USER, _NICK, _ROOM, _PIECE, _RELAY_SET, _PIECE_COUNT = range(0, 6 * len(_STRINGS), len(_STRINGS))
+_COMPRESSION = {
+    "l": zstandard.ZstdCompressionParameters(compression_level=2),
+    "i": zstandard.ZstdCompressionParameters(compression_level=1, min_match=7),
+    "s": zstandard.ZstdCompressionParameters(compression_level=1, min_match=7),
+}
+
+
+class SplitBlob(NamedTuple):
+    """A blob's records from before level 5 or of other kinds, and the size and the compressed streams of the rest."""
+
+    others: bytes
+    size: int
+    streams: list[bytes]
+
+
+def split(ordered: bytes) -> SplitBlob | None:
+    """None if no message has sightings, so nothing is ever stored as columns below level 5."""
+    if (found := splitting.split(ordered)) is None:
+        return None
+    first, streams = found
+    compress = {kind: zstandard.ZstdCompressor(compression_params=each).compress for kind, each in _COMPRESSION.items()}
+    packed = [
+        compress[kind](each) if each and kind in compress else each
+        for kind, each in zip(_STREAMS, streams, strict=True)
+    ]
+    return SplitBlob(ordered[:first], len(ordered) - first, packed)
+
+
+class _Streams(dict[int, bytes]):
+    """Each is decompressed when it is first read."""
+
+    def __init__(self, packed: list[bytes]) -> None:
+        self._packed = packed
+
+    def __missing__(self, place: int) -> bytes:
+        packed = self._packed[place]
+        self[place] = zstandard.decompress(packed) if packed and _STREAMS[place] in _COMPRESSION else packed
+        return self[place]
+
+    def numbers(self, place: int, entries: int = -1) -> NDArray[np.int64]:
+        joining.numbers(self[place], self[place + 1], numbers := np.empty(len(self[place]), np.int64), entries)
+        return numbers
+
+
+class StringColumn:
+    """A dictionary, which is `letters` cut by `sizes`, and the `entries` that it is used for, in order."""
+
+    def __init__(self, streams: _Streams, place: int) -> None:
+        self._streams, self._place = streams, place
+
+    @property
+    def letters(self) -> bytes:
+        return self._streams[self._place]
+
+    @cached_property
+    def sizes(self) -> NDArray[np.int64]:
+        return self._streams.numbers(self._place + 1)
+
+    @property
+    def starts(self) -> NDArray[np.int64]:
+        """Of each string among the letters, and then their end."""
+        return np.cumulative_sum(self.sizes, include_initial=True)
+
+    @cached_property
+    def entries(self) -> NDArray[np.int64]:
+        return self._streams.numbers(self._place + 1 + len(_NUMBERS), len(self.sizes))
+
+    @cached_property
+    def hashes(self) -> NDArray[np.uint64]:
+        """The stable hash of each string in the dictionary. A very large one may have a string twice."""
+        return self._hashes(self.letters)
+
+    def folded_hashes(self) -> NDArray[np.uint64]:
+        """The same, of the strings once they are folded."""
+        hashes, letters, ends = self._hashes(self.letters.lower()), self.letters, self.starts[1:]
+        beyond_ascii = np.flatnonzero(np.frombuffer(letters, np.uint8) >= 0x80)
+        rest = np.unique(np.searchsorted(ends, beyond_ascii, "right"))
+        spans = zip(ends[rest].tolist(), self.sizes[rest].tolist(), strict=True)
+        hashes[rest] = stable_hashes(fold(letters[end - size : end].decode()) for end, size in spans)
+        return hashes
+
+    def _hashes(self, letters: bytes) -> NDArray[np.uint64]:
+        joining.hashes(letters, self.sizes, hashes := np.empty(len(self.sizes), np.uint64))
+        return hashes
+
+
+class Columnar:
+    """Its rows are in the byte order of their records. Each has one user, nick and room, and `piece_counts` pieces."""
+
+    def __init__(self, size: int, streams: list[bytes]) -> None:
+        self._size, self._streams = size, _Streams(streams)
+        places = _USER, _NICK, _ROOM, _PIECE
+        self.user, self.nick, self.room, self.piece = (StringColumn(self._streams, place) for place in places)
+
+    def __len__(self) -> int:
+        return len(self._streams[_PIECE_COUNT])
+
+    @cached_property
+    def piece_counts(self) -> NDArray[np.int64]:
+        return self._streams.numbers(_PIECE_COUNT)
+
+    def records(self, wanted: NDArray[np.bool_], before: bytes = b"") -> bytes:
+        """The wanted rows, as a blob that goes on from `before`."""
+        if not wanted.any():
+            return before
+        streams = tuple(self._streams[place] for place in range(len(_STREAMS)))
+        return joining.records(streams, wanted, self._size, before)
