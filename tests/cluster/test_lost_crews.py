@@ -25,7 +25,7 @@ def lose(cluster, *names):
 def absent(cluster):
     async def read():
         async with closing(SqliteLedger(cluster.directory / "ledger.db")) as ledger:
-            return (await Calendar(ledger).refresh()).absences
+            return (await Calendar(ledger).refresh()).notes.absences
 
     return asyncio.run(read())
 

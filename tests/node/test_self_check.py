@@ -58,7 +58,7 @@ class Cluster:
 
     async def update(self, change):
         self.page = change(self.page)
-        self.lists.append(self.page.slow)
+        self.lists.append(self.page.standings.slow)
 
     async def call(self, source, target, request):
         if source != target:
@@ -145,7 +145,7 @@ def test_a_slow_node_and_no_other_is_set_aside_until_it_recovers(site, fault, si
         await asyncio.sleep(30)
         setattr(cluster, fault, {"n1": size})
         await asyncio.sleep(within_s)
-        assert cluster.page.slow == ("n1",)
+        assert cluster.page.standings.slow == ("n1",)
         await asyncio.sleep(120)
         assert reason in cluster.nodes["n1"].reason
         setattr(cluster, fault, {})
@@ -179,7 +179,7 @@ def test_a_starved_node_is_found_before_the_period_ends():
         await asyncio.sleep(max(self_check.CORE_BEFORE_END_S) - 3)
 
     cluster.play(story)
-    assert cluster.page.slow == ("n1", "n9")
+    assert cluster.page.standings.slow == ("n1", "n9")
 
 
 def test_a_starved_node_stays_aside_when_its_peers_are_busy_too():
@@ -230,14 +230,14 @@ def test_a_node_that_keeps_relapsing_stays_aside():
                 await asyncio.sleep(for_s)
 
     cluster.play(story)
-    assert cluster.page.slow == ("n1",) and 1 < len(cluster.lists) <= 5
+    assert cluster.page.standings.slow == ("n1",) and 1 < len(cluster.lists) <= 5
 
 
 def test_only_a_tenth_of_the_nodes_are_set_aside():
     cluster = Cluster(25)
     cluster.delays_s = dict.fromkeys(["n1", "n7", "n13", "n19"], 0.2)
     cluster.play(lambda: asyncio.sleep(60))
-    assert len(cluster.page.slow) == 2 and set(cluster.page.slow) <= set(cluster.delays_s)
+    assert len(cluster.page.standings.slow) == 2 and set(cluster.page.standings.slow) <= set(cluster.delays_s)
 
 
 def test_a_share_of_a_core_is_this_process_s_time_over_the_time_that_passed(monkeypatch):

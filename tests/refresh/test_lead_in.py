@@ -46,8 +46,8 @@ def test_a_slot_is_opened_ahead_only_while_records_flow():
         while world.wall() < end - 2:
             assert await clients.send(world.ready()[0], [clients.line(world.wall())])
             await asyncio.sleep(0.5)
-        assert history.page.span(SETTINGS.slot(end))
+        assert history.page.was_opened(SETTINGS.slot(end))
         await asyncio.sleep(2 * EVERY_S)
-        assert not history.page.span(SETTINGS.slot(end) + 1)
+        assert not history.page.was_opened(SETTINGS.slot(end) + 1)
 
     perform(script)

@@ -8,7 +8,8 @@ import pytest
 from shoal.records.question import Question
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.region import Planner
-from shoal.windows.calendar import Page, Span
+from shoal.windows.calendar import Page
+from shoal.windows.calendar.openings import Openings, Span
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings, Window
 
@@ -21,7 +22,9 @@ def keeper_of(name, zones=3, trip_s=0.1, records=4_000, nodes=NODES):
     roster = Roster.founded([Member(f"n{n}", f"http://{n}", zones[n % len(zones)]) for n in range(nodes)], nodes)
     layout, zone_of = Placement(roster, ()), {member.name: member.zone for member in roster.members}
     ring = list(layout.ring_from(name))
-    page = Page(settings=Settings(lanes=nodes), first=0, closed=4, floor=0, clock=None, opened=(Span(0, 5, 0, ()),))
+    page = Page(
+        settings=Settings(lanes=nodes), first=0, closed=4, floor=0, clock=None, openings=Openings((Span(0, 5, 0, ()),))
+    )
     return SimpleNamespace(
         name=name,
         calendar=SimpleNamespace(urls={}, page=page, settings=page.settings, roster=roster, placement=lambda: layout),

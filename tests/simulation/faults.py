@@ -287,7 +287,7 @@ class Faults:
 
 def _list_as_slow(machine, is_slow):
     async def change(calendar):
-        if is_slow != (machine.name in calendar.page.slow):
+        if is_slow != (machine.name in calendar.page.standings.slow):
             with contextlib.suppress(*PASSING):
                 await calendar.update(lambda page: page.listing_slow(machine.name, is_slow, len(calendar.urls)))
 

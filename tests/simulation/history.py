@@ -56,6 +56,7 @@ class History:
         self.settings, self.timetable = settings, Timetable(settings)
         self.page, self.roster, self.head = None, None, Head()
         self.opened = set()  # slots, kept after the calendar forgets them
+        self.blocks = {}  # of the calendar's past, by key
         self.seals, self.pointers = {}, {}  # by window, and by version
         self.blobs = {}  # by digest
         self.results, self.newest = {}, {}  # by version, and by the range's end

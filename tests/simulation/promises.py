@@ -55,7 +55,7 @@ class Promises:
     def node_started(self, node):
         """A new node that starts after a slot was opened for it looks just like one that has restarted."""
         calendar = node.calendar
-        if any(calendar.placement(span.first).lanes_of(node.name) for span in calendar.page.opened[-1:]):
+        if any(calendar.placement(span.first).lanes_of(node.name) for span in calendar.page.openings.spans[-1:]):
             self.faulty.add(node.name)
 
     # Saving
@@ -63,7 +63,9 @@ class Promises:
     def batch_synced(self, machine, window, batch):
         for record in self._batches[window].records_in(unlisted(batch), self._settings.window_s):
             self.history.synced[window, record].add(machine.name)
-            if machine.name not in self.history.page.absences:  # an absent node stores a batch, and confirms nothing
+            if (
+                machine.name not in self.history.page.notes.absences
+            ):  # an absent node stores a batch, and confirms nothing
                 self.history.confirmable[window, record].add(machine.name)
 
     def call_answered(self, call, unsaved):
@@ -138,14 +140,18 @@ class Promises:
         kind, *numbers = key.split("/")
         if kind in ("life", "roll"):
             return
-        if value is None:
+        if kind == "past":
+            was = self.history.blocks.setdefault(key, value)
+            self._check(value in (None, was), WENT_BACK, key, "was changed")
+        elif value is None:
             page = self.history.page
-            oldest_roster = min([page.roster, *(span.roster for span in page.opened)])
+            oldest_roster = min([page.roster, *(span.roster for span in page.openings.spans)])
             floors = {"seal": page.alias_floor, "result": self.history.head.oldest, "roster": oldest_roster}
             self._check(kind == "range" or int(numbers[-1]) < floors[kind], WENT_BACK, key, "was deleted")
         elif kind == "calendar":
             self._world.tell(f"    {key} = {value.decode().partition('},')[2]}")
-            self._page_written(decode_page(value))
+            blocks = {key: each.value for key, each in self._world.book.entries.items() if key.startswith("past/")}
+            self._page_written(decode_page(value, blocks))
         elif kind in kinds:
             self._world.tell(f"    {key} = {value.decode().rpartition('},')[2]}")
             shape, written = kinds[kind]
@@ -163,8 +169,13 @@ class Promises:
         self._check(page.floor <= max(before.floor, self._settings.slot(kept_from)), FORGOT_EARLY, page, history.head)
         self._check(all(slot > before.closed for slot in opened - history.opened), WENT_BACK, "a closed slot opened")
         for slot in before.opened_in(page.alias_floor, 1 << 62):
-            was, now = before.span(slot), page.span(slot)
-            self._check(now and (now.roster, now.away) == (was.roster, was.away), WENT_BACK, "crews changed", slot)
+            was, now = before.openings.span(slot), page.openings.span(slot)
+            if not page.is_sealed(slot):
+                is_same = was and now and (now.roster, now.away) == (was.roster, was.away)
+                self._check(is_same, WENT_BACK, "crews changed", slot)
+            elif was:
+                unsealed = set(page.settings.windows_in([slot])) - history.seals.keys()
+                self._check(not unsealed, WENT_BACK, "the crews were forgotten of", unsealed)
         for slot in (*range(before.first - 1, before.closed + 1), *before.opened_in(before.closed, 1 << 62)):
             self._check(page.settings.lanes_in(slot) == before.settings.lanes_in(slot), WENT_BACK, "lanes of", slot)
         if page.floor > before.floor and not self.may_fail:

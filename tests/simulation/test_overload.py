@@ -305,7 +305,7 @@ def test_a_cluster_that_sheds_work_opens_slots_before_they_are_asked_for():
         async with shedding(world, clients, 8):
             for turn in range(40):
                 await asyncio.gather(*(clients.send(node, [clients.line(clients.now())]) for node in world.ready()))
-                assert turn < 5 or world.promises.history.page.span(SETTINGS.slot(clients.now()) + 1)
+                assert turn < 5 or world.promises.history.page.was_opened(SETTINGS.slot(clients.now()) + 1)
 
     perform(script)
 

@@ -77,7 +77,7 @@ def test_the_proof_lasts_while_the_rebuilt_mates_cannot_reach_the_survivor(close
         await asyncio.sleep(15)
         await stage.close()
         await asyncio.sleep(30)
-        assert stage.history.seals[WINDOW].records == 2 and not stage.history.page.returns
+        assert stage.history.seals[WINDOW].records == 2 and not stage.history.page.notes.returns
 
     perform(script)
 
@@ -113,7 +113,7 @@ async def rebuild_c_slowly(stage):
     with stage.lost(None, "Recall"):
         await stage.restart(stage.c)
         await asyncio.sleep(8)
-        assert stage.c.name in stage.history.page.returns
+        assert stage.c.name in stage.history.page.notes.returns
     await asyncio.sleep(8)
 
 
@@ -135,7 +135,7 @@ async def the_survivor_is_put_back_to_an_image_from_before_its_copy(stage):
 
 
 def _never_struck(self, name, through, with_return=Page.with_return):
-    return self if name in self.returns and name not in self.absences else with_return(self, name, through)
+    return self if name in self.notes.returns and name not in self.notes.absences else with_return(self, name, through)
 
 
 @contextlib.contextmanager

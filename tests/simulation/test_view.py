@@ -133,12 +133,12 @@ def test_two_full_disks_of_a_crew_make_no_window_missing():
         began, history = world.loop.now, world.promises.history
         machines[1].full = machines[2].full = 1
         await asyncio.sleep(30)
-        assert history.page.full == ("n1", "n2") and not away(world)
+        assert history.page.standings.full == ("n1", "n2") and not away(world)
         assert relays.silence_s(began) < LONGEST_SILENCE_S
         assert len(history.newest) >= 6 and not any(result.coverage.missing for result in history.newest.values())
         machines[1].full = machines[2].full = 0
         await asyncio.sleep(15)
-        assert not history.page.full
+        assert not history.page.standings.full
 
     perform(script, nodes=6, window_s=10)
 
@@ -150,6 +150,6 @@ def test_no_disk_is_listed_as_full_while_the_last_release_may_rewrite_the_calend
         machines[1].full = 1
         world.stop(machines[4])
         await asyncio.sleep(15)
-        assert away(world) == [machines[4]] and not world.promises.history.page.full
+        assert away(world) == [machines[4]] and not world.promises.history.page.standings.full
 
     perform(script, nodes=6)

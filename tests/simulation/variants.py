@@ -25,7 +25,7 @@ async def _confirm_in_no_epoch(self, call):
 
 
 def _vouch_once_closed(self, slot):
-    return self._page_at_start.span(slot) is None or slot <= self._page_at_start.closed
+    return not self._page_at_start.was_opened(slot) or slot <= self._page_at_start.closed
 
 
 async def _put_in_place(self, call):
@@ -59,7 +59,7 @@ async def _confirm_what_is_held(self, call):
 
 async def _confirm_before_sync(self, call):
     page = self._calendar.page
-    if call.window.slot <= page.closed or not page.span(call.window.slot):
+    if call.window.slot <= page.closed or not page.was_opened(call.window.slot):
         return await _append(self, call)
     self._disk.append(call.window, call.batch)
     return page.epoch

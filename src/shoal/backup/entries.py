@@ -10,12 +10,17 @@ from shoal.access import leavers
 from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
-from shoal.windows.calendar import KEY, Outage, Page, Span, encode_page, roster_key
+from shoal.windows.calendar import Outage, Page, entries_of, roster_key
+from shoal.windows.calendar.absence_notes import AbsenceNotes
+from shoal.windows.calendar.openings import Openings, Span
+from shoal.windows.calendar.stored import BLOCKS
+from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.settings import Member
+from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
 from shoal.windows.view import ROLL
 
@@ -37,7 +42,7 @@ def restored_entries(
 ) -> dict[str, bytes]:
     """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
     old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
-    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL
+    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL, BLOCKS
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
     for holding in backup.snapshot.holdings:
@@ -52,7 +57,7 @@ def restored_entries(
     if erasures:
         entries[DUE] = b"%d" % erasures[-1].last_step
     return entries | {
-        KEY: encode_page(page),
+        **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
     }
@@ -84,23 +89,29 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
-    page = replace(backup.page, level=level).with_absences_of_only(()).forgetting_below(backup.snapshot.floor)
+    page = replace(backup.page, level=level).forgetting_below(backup.snapshot.floor)
     settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:
             page = page.forgetting_below(settings.floor_for(settings.end_after(head.done)))
         page, kept_through = replace(page, lost_before=page.closed + 1), page.alias_floor - 1
-    outages, lost = page.outages, list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
+    outages, unkept = tuple(page.downtime.outages.overlapping()), page.downtime.unkept
+    lost = list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
     if lost:
         start, end = lost[0] * settings.window_s, max(int(backup.snapshot.now) + 1, (lost[-1] + 1) * settings.window_s)
         if start < head.done:
-            page, start = (
-                replace(page, unkept=Outage(min(start, page.unkept.start if page.unkept else start), head.done)),
-                head.done,
-            )
-        start = min([start, *(each.start for each in outages if each.end >= start)])
-        outages = (*(each for each in outages if each.end < start), Outage(start, end))
-    kept = (span for span in page.opened if span.first <= page.closed and (backup.has_messages or backup.has_aliases))
-    opened = tuple(Span(span.first, min(span.last, page.closed), 0, ()) for span in kept)
-    page = replace(page, roster=0, away=(), slow=(), full=(), opened=opened, outages=outages)
+            unkept, start = Outage(min(start, unkept.start if unkept else start), head.done), head.done
+        start = min([start, *(since for since, until in outages if until >= start)])
+        outages = (*(each for each in outages if each[1] < start), (start, end))
+    kept = page.openings if backup.has_messages or backup.has_aliases else Openings()
+    spans = (Span(span.first, min(span.last, page.closed), 0, ()) for span in kept.spans if span.first <= page.closed)
+    page = replace(
+        page,
+        roster=0,
+        standings=Standings(),
+        notes=AbsenceNotes(),
+        openings=Openings(tuple(spans), kept.past),
+        downtime=replace(page.downtime, outages=Stretches(outages), unkept=unkept),
+    )
+    page = page.with_outages_filed()
     return page.with_lanes(len(placement.crews))

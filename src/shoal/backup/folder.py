@@ -16,7 +16,7 @@ from shoal.node.snapshot import Snapshot
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder, sync
-from shoal.windows.calendar import KEY, Page, decode_page, roster_key
+from shoal.windows.calendar import Page, page_in, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
 from shoal.windows.seal.contents import digest_of
@@ -46,7 +46,7 @@ class Backup(msgspec.Struct, kw_only=True):
 
     @property
     def page(self) -> Page:
-        return decode_page(self.snapshot.entries[KEY])
+        return page_in(self.snapshot.entries)
 
     @property
     def roster(self) -> Roster:
@@ -126,7 +126,7 @@ class BackupFolder:
     def read(self) -> Backup:
         try:
             backup = msgspec.json.decode(zstandard.decompress(self.file.read_bytes()), type=Backup)
-            decode_page(backup.snapshot.entries[KEY])
+            page_in(backup.snapshot.entries)
         except (FileNotFoundError, NotADirectoryError):
             raise CommandError(f"{self.path} holds no finished backup: it has no {FILE_NAME}") from None
         except (zstandard.ZstdError, msgspec.DecodeError) as error:

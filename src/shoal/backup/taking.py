@@ -22,7 +22,7 @@ from shoal.node.status import Status
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import counted, moment, note, progress
-from shoal.windows.calendar import KEY, Page, decode_page
+from shoal.windows.calendar import Page, page_in
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Seal
@@ -57,7 +57,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
     backup = Backup(
         release=__version__,
         has_messages=with_messages,
-        has_aliases=decode_page(snapshot.entries[KEY]).level >= ALIASES_LEVEL,
+        has_aliases=page_in(snapshot.entries).level >= ALIASES_LEVEL,
         is_on_etcd=bool(status.ledger_members),
         secrets=_secrets(directory),
         files=_files(directory, earlier),
@@ -87,7 +87,7 @@ def _why_worse(backup: Backup, earlier: Backup) -> str | None:
 async def _wait_for_close(cluster: Cluster, now: float, page: Page) -> None:
     """Only sealed windows are copied. An acknowledged record may be in any slot that is open, also a later one."""
     settings = page.settings
-    end = (max([settings.slot(now), *(span.last for span in page.opened)]) + 1) * settings.window_s
+    end = (max([settings.slot(now), *(span.last for span in page.openings.spans)]) + 1) * settings.window_s
     note(f"Waiting for the windows that are open now, which close at {moment(end + settings.grace_s)}.")
     await asyncio.sleep(end + settings.grace_s - now)
     while (await cluster.get("/v1/status", Status)).closed_through < end:
@@ -97,7 +97,7 @@ async def _wait_for_close(cluster: Cluster, now: float, page: Page) -> None:
 async def _ledger(cluster: Cluster) -> tuple[Snapshot, Page]:
     snapshot = await cluster.get("/v1/backup", Snapshot)
     try:
-        return snapshot, decode_page(snapshot.entries[KEY])
+        return snapshot, page_in(snapshot.entries)
     except ReleaseTooOld as error:
         raise CommandError(str(error)) from None
 

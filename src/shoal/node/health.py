@@ -54,8 +54,7 @@ def unclosed_since(page: Page, now: float) -> int | None:
 
 def silent_since(page: Page, now: float) -> int | None:
     """The end of the last slot that took a record, if that is long ago. A replay clock may jump, so it never is."""
-    slot = page.settings.slot(now)
-    last = max((min(span.last, slot) for span in page.opened if span.first <= slot), default=None)
+    last = page.openings.last_before(page.settings.slot(now) + 1)
     if last is None or page.clock is not None:
         return None
     end = (last + 1) * page.settings.window_s

@@ -114,7 +114,7 @@ class SelfCheck:
 
     @property
     def is_set_aside(self) -> bool:
-        return self._calendar.page.standing(self._name) is Standing.SLOW
+        return self._calendar.page.standings.of(self._name) is Standing.SLOW
 
     @property
     def _strictness(self) -> float:

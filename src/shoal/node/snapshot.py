@@ -13,7 +13,7 @@ from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import KEY, Calendar, Page, decode_page
+from shoal.windows.calendar import Calendar, Page, page_in
 from shoal.windows.erasures import ERASURES
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.sealer import Sealer
@@ -52,7 +52,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     """
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
     entries = {key: entry.value for key, entry in found.items() if not key.startswith(LIVES)}
-    page, head = decode_page(entries[KEY]), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
+    page, head = page_in(entries), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     items = list[Stored]()
     for key, value in entries.items():
         if key.startswith(PARTS):

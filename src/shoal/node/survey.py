@@ -114,7 +114,7 @@ def _crowded_windows(calendar: Calendar, slots: range, sealed: set[Window]) -> i
     page = calendar.page
     crowded = 0
     for slot in page.opened_in(min(slots.start, page.closed + 1), sys.maxsize):
-        if (span := page.span(slot)) and (span.away or span.roster != page.roster):
+        if (span := page.openings.span(slot)) and (span.away or span.roster != page.roster):
             lanes = (lane for lane in page.settings.lanes_in(slot).all if (lane, slot) not in sealed)
             crowded += sum(map(calendar.placement(slot).is_crowded, lanes))
     return crowded
@@ -159,7 +159,7 @@ async def survey(parts: Parts) -> Surveyed:
     nodes = [heard.get(member.name) or NodeStatus(name=member.name, url=member.url, state="down") for member in members]
 
     def described(slot: int) -> Slot:
-        lanes = settings.lanes_in(slot).all if slot <= page.closed and page.span(slot) else ()
+        lanes = settings.lanes_in(slot).all if slot <= page.closed and page.openings.span(slot) else ()
         return Slot(slot * settings.window_s, slot > page.closed, [n for n in lanes if (n, slot) not in sealed])
 
     missing = await missing_windows(parts)
@@ -168,7 +168,7 @@ async def survey(parts: Parts) -> Surveyed:
     caution = zones_caution(keeper.calendar.roster)
     signs = Signs(
         aside=keeper.name if keeper.view.is_aside else None,
-        unwritable=page.full,
+        unwritable=page.standings.full,
         leap_s=keeper.liveness.clock.read().leap_s,
         calendar_ahead_s=keeper.liveness.clock.calendar_ahead_s(),
         crowded_windows=0 if caution else _crowded_windows(keeper.calendar, slots, sealed),

@@ -32,7 +32,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.runtime.network import RetryLater
-from shoal.windows.calendar import LEAST_LEAP_S, Calendar
+from shoal.windows.calendar import Calendar
+from shoal.windows.calendar.position import LEAST_LEAP_S
 
 PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
 OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
@@ -69,7 +70,7 @@ class MachineClock:
         self._sure_offset: float | None = None
         self._asleep_s, self._proven_offset = _asleep_s(), calendar.page.closed_through - self._started
         page = calendar.page
-        self._last_opened = page.opened[-1:]
+        self._last_opened = page.openings.last_before()
         if page.clock is None:
             slots = page.opened_in(page.closed + 1, sys.maxsize)
             self._prove((slot * page.settings.window_s for slot in slots), wall())
@@ -142,8 +143,8 @@ class MachineClock:
         if self._sure_offset is not None or leap_s < 0:
             return False
         page = self._calendar.page
-        if page.opened[-1:] != self._last_opened or page.span(page.closed + 1):
-            self._last_opened, self._used_at = page.opened[-1:], steady
+        if page.openings.last_before() != self._last_opened or page.was_opened(page.closed + 1):
+            self._last_opened, self._used_at = page.openings.last_before(), steady
         retain_s = page.timing.retain_s
         is_plain_stop = self._is_only_machine and leap_s < retain_s
         wait_s = min(PROBATION_S if is_plain_stop else max(leap_s, PROBATION_S), retain_s)

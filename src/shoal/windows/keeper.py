@@ -24,6 +24,7 @@ from shoal.windows.save.rerouting import Rerouting
 from shoal.windows.save.routing import Router
 from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.seal.open_windows import OpenWindows
+from shoal.windows.seal.sealed_slots import SealedSlots
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.second_opinion import SecondOpinion
@@ -169,6 +170,7 @@ class Keeper:
             liveness.open_ahead(),
             self.router.look_ahead(),
             self.sealer.run(),
+            SealedSlots(self.name, self.calendar, self.seals).run(),
             self.sealer.work_ahead(liveness.now),
             self._share_disk(),
             self.repair.read_all(),

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from functools import partial
 
 import msgspec
-from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.tasks import PASSING, Once
@@ -39,7 +38,7 @@ def _noting_outage(
         start, least_s = int(max(last_beat, closed_through)), DOWN_AFTER_S
     if now - (start := int(max(start, looked_at))) <= least_s:
         return page
-    return replace(page.with_outage(Outage(start, int(now))), had_one_clock=has_one_clock)
+    return page.with_outage(Outage(start, int(now)), has_one_clock)
 
 
 class OutageWatch:
@@ -59,7 +58,7 @@ class OutageWatch:
         """
         steady, page = asyncio.get_running_loop().time(), self._calendar.page
         now = self._now() if steady >= self._noted_at + _RETRY_S else None
-        if now is not None and page.span(page.settings.slot(now)):
+        if now is not None and page.was_opened(page.settings.slot(now)):
             is_unbroken = 0 <= now - self._saved_at <= DOWN_AFTER_S
             self._saving_since, self._saved_at, self._noted_at = self._saving_since if is_unbroken else now, now, steady
 

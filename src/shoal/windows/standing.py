@@ -17,7 +17,15 @@ work runs in child processes, so a busy node still answers, and slowness is judg
 No standing is ever held against a range or a query.
 """
 
+from collections.abc import Collection
 from enum import IntEnum
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.windows.settings import CREW_SIZE
+
+NODES_FOR_ONE_SLOW = 10
 
 
 class Standing(IntEnum):
@@ -26,3 +34,24 @@ class Standing(IntEnum):
     WELL = 0
     SLOW = 1
     DOWN = 2
+
+
+class Standings(msgspec.Struct, frozen=True):
+    """The nodes that are down or slow, and those that are present but cannot write. Each list is sorted."""
+
+    away: tuple[str, ...] = ()
+    slow: tuple[str, ...] = ()
+    full: tuple[str, ...] = ()
+
+    def of(self, name: str) -> Standing:
+        return Standing.DOWN if name in self.away else Standing.SLOW if name in self.slow else Standing.WELL
+
+    def listing_slow(self, name: str, is_slow: bool, nodes: int) -> "Standings":
+        """Lists or unlists a node, unless too many of the cluster's `nodes` are listed: the rest must do their work."""
+        others = set(self.slow) - {name}
+        room = max(nodes // NODES_FOR_ONE_SLOW, 1) if nodes >= CREW_SIZE else 0
+        is_listed = is_slow and (name in self.slow or len(others) < room)
+        return replace(self, slow=tuple(sorted(others | {name} if is_listed else others)))
+
+    def of_only(self, names: Collection[str]) -> "Standings":
+        return Standings(*(tuple(filter(names.__contains__, some)) for some in (self.away, self.slow, self.full)))

@@ -26,6 +26,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness, Probe
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.sides import Sides
+from shoal.windows.standing import Standings
 from shoal.windows.store.interface import Disk
 
 ROLL = "roll"  # every key of a roll call begins so
@@ -162,7 +163,7 @@ class View:
         complaint = _Complaint(self._suspects(), self._name in page.away, disk, self._is_stuck())
         if disk == "hung":
             return None if complaint.is_away else complaint
-        is_mislisted = page.level >= VIEW_LEVEL and (disk == "full") != (self._name in page.full)
+        is_mislisted = page.level >= VIEW_LEVEL and (disk == "full") != (self._name in page.standings.full)
         return complaint if complaint.suspects or complaint.is_away or complaint.is_stuck or is_mislisted else None
 
     def _suspects(self) -> frozenset[str]:
@@ -208,7 +209,7 @@ class View:
         before = calendar.page
         if change(before) != before:
             page = await calendar.update(change)
-            left_out = some([*page.away, *(f"{name} (full)" for name in page.full)], MOST_NAMED)
+            left_out = some([*page.away, *(f"{name} (full)" for name in page.standings.full)], MOST_NAMED)
             log.warning("New windows will now avoid: %s.", left_out or "nobody")
 
     async def _answers(self) -> dict[str, RollAnswer]:
@@ -283,13 +284,13 @@ class RollFindings:
         if page.level >= VIEW_LEVEL:
             unfit |= self._deaf & self._sides.heard
             full = {name for name, each in self._answers.items() if each.disk == "full"}
-            full |= set(page.full).difference(self._answers)
+            full |= set(page.standings.full).difference(self._answers)
         kept = self._sides.chosen(present, unfit, may_keep_bad_links=not full) or present
         if not any(each.is_sure for each in self._answers.values()):  # the roll was called for something else
             kept = kept | (present - unfit)
-        return replace(
-            page,
+        standings = Standings(
             away=tuple(sorted(self._names - kept)),
             full=tuple(sorted(full & kept)),
-            slow=tuple(name for name in page.slow if name in kept),
+            slow=tuple(name for name in page.standings.slow if name in kept),
         )
+        return replace(page, standings=standings)

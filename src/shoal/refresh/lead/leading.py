@@ -137,7 +137,7 @@ class Lead:
         candidates = [name for name in names if name not in avoided] or names
         refresh = duty // self._calendar.settings.at(duty).every_s
         until = loop.time() + TURN_S * schedule.turn(self._name, candidates, refresh)
-        if self._calendar.page.standing(self._name) is Standing.SLOW:
+        if self._calendar.page.standings.of(self._name) is Standing.SLOW:
             until += TURN_S * len(candidates)
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())

@@ -58,7 +58,7 @@ class Remains:
         return None in answers or {digest for held in answers for digest in held or ()} == set(digests)
 
     async def _may_be_sealed(self, window: Window) -> bool:
-        crew = self._calendar.placement(window.slot).crews[window.lane]
+        crew = self._calendar.crew(window)
         unheard = set(crew).intersection(self._calendar.urls)
 
         async def ask(name: str, after: Bookmark) -> Testimony:

@@ -72,7 +72,7 @@ class Reader:
     async def until_readable(self, scope: Scope, from_drafts: bool) -> None:
         """Once its last slot is open, a range's lanes are fixed, and the rest of it can be read before that closes."""
         calendar = self.calendar
-        is_early = from_drafts and calendar.page.span(calendar.settings.slot(scope.read_through - 1))
+        is_early = from_drafts and calendar.page.was_opened(calendar.settings.slot(scope.read_through - 1))
         await calendar.until_closed(scope.read_through - (calendar.settings.window_s if is_early else 0))
 
     async def lane(

@@ -13,7 +13,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from shoal.runtime.tasks import Once, first_done, keep_trying, or_none
-from shoal.windows.calendar import Absence, Calendar, Page
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar.absence_notes import Absence
 from shoal.windows.settings import Window
 
 SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by then
@@ -52,7 +53,7 @@ class Absences:
 
     def _returned(self, page: Page) -> Page:
         """While it is marked away, its mates would only note the absence again, each time in a new epoch."""
-        if self._name in page.away or not (self._name in page.absences or self._name in page.returns):
+        if self._name in page.away or self._name not in page.notes:
             return page
         return page.with_return(self._name, self._absent_through(page))
 
@@ -65,7 +66,8 @@ class Absences:
     async def _cover(self) -> None:
         calendar, away = self._calendar, await self._staying_away()
         windows = calendar.crewed_by(self._name, calendar.page.closed + 1)
-        if any(name in away and name not in calendar.page.absences for each in windows for name in self._mates(each)):
+        unnoted = away.difference(calendar.page.notes.absences)
+        if any(name in unnoted for each in windows for name in self._mates(each)):
             await calendar.update(lambda page: page.with_absences(away))
         self._closed_with_all = set(filter(self._is_unsealed, self._closed_with_all))
         self._copied = {
@@ -96,6 +98,6 @@ class Absences:
     def _of(self, window: Window) -> dict[Absence, str]:
         """The absences in a window's crew, each with the third member."""
         page = self._calendar.page
-        if not (page.absences or page.returns) or not page.span(window.slot) or len(mates := self._mates(window)) != 2:
+        if not page.notes or not page.openings.span(window.slot) or len(mates := self._mates(window)) != 2:
             return {}
-        return {each: third for name, third in (mates, mates[::-1]) for each in page.absences_in(window.slot, name)}
+        return {each: third for name, third in (mates, mates[::-1]) for each in page.notes.on(name, window.slot)}

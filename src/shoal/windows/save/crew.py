@@ -102,7 +102,8 @@ class CrewMember:
         if self._is_blank(call.window):
             await self._has_had_time.wait()
         await self._calendar.require(
-            lambda page: slot <= page.closed or (page.span(slot) and page.epoch >= call.epoch), "the slot is not open"
+            lambda page: slot <= page.closed or (page.was_opened(slot) and page.epoch >= call.epoch),
+            "the slot is not open",
         )
         await self._absences.end_own()
         if (batch := self._calendar.erased.from_batch(call.batch)) is not call.batch:
@@ -115,14 +116,14 @@ class CrewMember:
         is_barred = self._is_barred(call.window, page)
         await self._disk.append(call.window, batch)  # queued with no wait since the check: before any later read
         self.on_append()
-        if self._name in page.absences:
+        if self._name in page.notes.absences:
             raise RetryLater(f"{self._name} is marked away")
         return None if is_barred else page.epoch
 
     def _is_barred(self, window: Window, page: Page) -> bool:
         """Two members that have lost batches could acknowledge records into a window that can never be sealed."""
         has_lost_batches = self._is_blank(window) or window in self._disk.damaged()
-        return has_lost_batches or bool(page.absences_in(window.slot, self._name))
+        return has_lost_batches or bool(page.notes.on(self._name, window.slot))
 
     def _is_blank(self, window: Window) -> bool:
         return window not in self._caught_up and self._lineage.is_blank(window.slot)
@@ -179,7 +180,7 @@ class CrewMember:
         return replace(testimony, has_all=is_enough and testimony.vouches)
 
     def was_present_for(self, slot: int) -> bool:
-        return self._page_at_start.span(slot) is None
+        return not self._page_at_start.was_opened(slot)
 
     def windows_behind(self) -> int | None:
         """How many unsealed windows this disk may lack batches of. None until the node knows."""
@@ -190,7 +191,8 @@ class CrewMember:
         return behind or (None if self._lineage.has_blanks else 0)
 
     def _is_unsealed(self, window: Window) -> bool:
-        return window not in self._seals.known and window.slot >= self._calendar.page.alias_floor
+        page = self._calendar.page
+        return window not in self._seals.known and window.slot >= page.alias_floor and not page.is_sealed(window.slot)
 
     async def catch_up(self) -> None:
         """Copies each open window from both mates, so that one of them may fail next and the window still seal.
@@ -200,7 +202,7 @@ class CrewMember:
         """
         start = self._page_at_start
         crewed = self._calendar.crewed_by(self._name, start.alias_floor)
-        self._doubted = {window for window in crewed if start.span(window.slot)}
+        self._doubted = {window for window in crewed if start.was_opened(window.slot)}
         windows = sorted(window for window in self._doubted if window.slot > start.closed)
         await keep_trying(partial(self._lineage.read, start), "compare the disk with the ledger")
         self._knows_its_past.set()
@@ -272,7 +274,7 @@ class CrewMember:
 
         A mate may drop its batches once the window is sealed, but then no testimony matters any more.
         """
-        crew = self._calendar.placement(window.slot).crews[window.lane]
+        crew = self._calendar.crew(window)
         own = await self._take_from(self._name, window, epoch, known := set[str]())
         heard = [
             own,

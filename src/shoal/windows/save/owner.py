@@ -54,7 +54,9 @@ class Owner:
         fresh, refused = await self._tallies.admit(window, records, token)
         if not fresh:
             return refused
-        crew = self._calendar.placement(window.slot).crews[window.lane]
+        if window.slot <= self._calendar.page.closed:
+            return "closed"
+        crew = self._calendar.crew(window)
         call = Append(window, self._calendar.page.epoch, blobs.listed(b"".join(each.for_crew for each in fresh)))
         epochs: list[int | None] = []
         for answer in asyncio.as_completed([spawn(self._network.call(name, call)) for name in crew]):

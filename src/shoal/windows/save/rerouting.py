@@ -45,7 +45,7 @@ class Rerouting:
         if settings.clock is not None:
             last = max(own_slot, page.closed + 1) + MOST_SKIPPED
         else:
-            last = max(page.last_used, window.slot) + (page.room_for_away > 0)
+            last = max(page.last_used, window.slot) + (page.openings.room_for_away > 0)
         lanes = settings.lanes_in(window.slot)
         for slot in range(window.slot + 1, last + 1):
             if self._lost_lanes(slot).isdisjoint(lanes.overlapping(window.lane, settings.lanes_in(slot))):

@@ -100,7 +100,7 @@ class OpenWindows:
         await self._require_open(call)
         if call.window.slot <= self._calendar.page.closed:
             return None
-        crew = self._calendar.placement(call.window.slot).crews[call.window.lane]
+        crew = self._calendar.crew(call.window)
         late, has_closed = Distinct(self._calendar.settings.window_s), False
 
         async def ask(name: str, after: Bookmark) -> Testimony:

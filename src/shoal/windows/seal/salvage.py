@@ -37,7 +37,7 @@ async def salvaged(window: Window, calendar: Calendar, network: Messenger, disk:
 
 
 async def _gather(union: Union, window: Window, calendar: Calendar, network: Messenger) -> None:
-    crew, known, has_answer = calendar.placement(window.slot).crews[window.lane], frozenset[str](), False
+    crew, known, has_answer = calendar.crew(window), frozenset[str](), False
     for name in crew:
         after: Bookmark | None = START
         while after and (testimony := await or_none(network.call(name, Fence(window, known, after)))):

@@ -69,6 +69,7 @@ class Sealer:
         page = self._calendar.page
         first = page.alias_floor if self._tended_through is None else self._tended_through + 1
         windows = self._calendar.crewed_by(self._name, first, page.closed + 1)
+        windows += (each for each in self._disk.windows() if page.is_sealed(each.slot))  # so that its batches can go
         if self._tended_through is None:
             await self._seals.catch_up_on(windows)
             self.sealed.fire()
@@ -105,7 +106,7 @@ class Sealer:
     def _at_hand(self, window: Window) -> Seal | None:
         if seal := self._seals.known.get(window):
             return seal
-        return None if self._calendar.page.span(window.slot) else self._seals.of_unopened(window)
+        return None if self._calendar.page.was_opened(window.slot) else self._seals.of_unopened(window)
 
     async def _ask_owners(self, call: Settle | Draft) -> Seal:
         nodes = dict.fromkeys((*self._calendar.owners(call.window), self._name))
@@ -133,7 +134,7 @@ class Sealer:
                 return seal
             if not self._is_first_try(window) and (seal := await self._seals.get(window)):
                 return seal
-            if window.slot < self._calendar.page.alias_floor or self._calendar.page.span(window.slot) is None:
+            if window.slot < self._calendar.page.alias_floor or not self._calendar.page.openings.span(window.slot):
                 raise RetryLater("the window is not retained")
             if window in self._ahead and self._ahead[window].is_outdated:
                 await self._drop_ahead(window)
@@ -166,7 +167,7 @@ class Sealer:
                 until_close_s, size = partial(self._until_close_s, window, now), self._disk.size(window)
                 if size - taken[window] >= AHEAD_BYTES or (taken[window] and until_close_s() < LAST_STRETCH_S):
                     taken[window], page = size, calendar.page
-                    crew = calendar.placement(window.slot).crews[window.lane]
+                    crew = calendar.crew(window)
                     mates = [name for name in crew if name != self._name and name not in page.avoided]
                     if window not in self._ahead:
                         self._ahead[window] = self._begin(window)

@@ -40,7 +40,7 @@ class Sealing:
         self.late_bytes_stored = self._late_bytes_packed = self._bytes_taken = 0
         self._name, self._window, self._union = name, window, union
         self._calendar, self._network, self._objects = calendar, network, objects
-        self._crew, self._erasure_step = calendar.placement(window.slot).crews[window.lane], calendar.page.erasure_step
+        self._crew, self._erasure_step = calendar.crew(window), calendar.page.erasure_step
         self._known, self._bookmarks = frozenset[str](), defaultdict[str, Bookmark](lambda: START)
         self._parts, self._late_slots, self._unsent = list[LatePart](), set[int](), dict[Copy, bytes]()
         self._using_union, self._is_finishing = asyncio.Lock(), False

@@ -114,7 +114,7 @@ class Repair:
 
     async def _change_from(self, page: Page) -> None:
         """A slot's opening does not count. It comes just before a close, when the ledger is at its busiest."""
-        while replace(self._calendar.page, opened=page.opened) == page:
+        while replace(self._calendar.page, openings=page.openings) == page:
             await self._calendar.changed.after(self._calendar.changed.count)
 
     async def _pass(self) -> bool:

@@ -1,0 +1,70 @@
+"""How far the cluster has got: which slots are closed, which are retained, and the counters that order its changes."""
+
+import sys
+
+import msgspec
+
+from shoal.windows.erasures import STEPS
+from shoal.windows.levels import NEWEST_LEVEL
+from shoal.windows.settings import Settings, Timing
+
+LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
+
+
+class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
+    """The calendar's plain numbers. Slots up to `closed` take no writes; slots below `floor` have no messages left."""
+
+    level: int = msgspec.field(default=NEWEST_LEVEL, name="format")
+    settings: Settings
+    first: int
+    closed: int
+    floor: int
+    clock: float | None
+    lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
+    given_up: int = 0  # an admin has let the uncounted ranges that end by then expire
+    epoch: int = 0  # see save/crew.py
+    roster: int = 0
+    erasure_step: int = 0  # see erasures.py
+    erasure_edits: int = 0  # how often an erasure's entry has been narrowed
+    rebuilds: dict[str, int] = {}  # see save/lineage.py
+
+    @property
+    def is_erasing(self) -> bool:
+        return self.erasure_step % STEPS > 0
+
+    @property
+    def closed_through(self) -> int:
+        return (self.closed + 1) * self.settings.window_s
+
+    @property
+    def timing(self) -> Timing:
+        """That of the first open slot."""
+        return self.settings.at((self.closed + 2) * self.settings.window_s)
+
+    @property
+    def alias_floor(self) -> int:
+        """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
+        return self.settings.first_alias_slot(self.floor * self.settings.window_s)
+
+    @property
+    def least_leap_s(self) -> float:
+        return min(max(self.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
+
+    def retains(self, end: int) -> bool:
+        """Whether the range that ends then can still be made, with its whole look-back.
+
+        One that had ended before a restore without messages would come out empty.
+        """
+        is_lost = self.lost_before and end <= self.lost_before * self.settings.window_s
+        return not is_lost and self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
+
+    def oldest_taken(self, now: float) -> float:
+        """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
+        settings = self.settings
+        oldest = settings.message_life.oldest_at(max(now, (self.closed + 1) * settings.window_s))
+        oldest = max(oldest, settings.period_of(self.lost_before)) if self.lost_before else oldest
+        end, look_back = settings.last_range_with(oldest), oldest - settings.at(settings.end_after(oldest)).horizon_s
+        if settings.slot(look_back) < self.floor if end is None else not self.retains(end):
+            ends = settings.ends(self.floor * settings.window_s, sys.maxsize)  # after a restore, or release 0.1.0
+            return max(oldest, settings.start_of(next(filter(self.retains, ends))))
+        return oldest
