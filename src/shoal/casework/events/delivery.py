@@ -8,10 +8,10 @@ from collections.abc import Sequence
 import aiohttp
 from msgspec.structs import replace
 
-from shoal.casework.events.feed import Feed, Owed
+from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Subscription
 from shoal.casework.events.log_feed import LogFeed
-from shoal.casework.events.receiver import Backoff, Failure, post, request_for
+from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
 from shoal.casework.events.verdicts import VerdictEvents
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhooks import Webhook
@@ -26,7 +26,7 @@ LONGEST_PAUSE_S, LONGEST_RETRY_PAUSE_S = 15.0, 60.0
 log = logging.getLogger(__name__)
 
 
-class Delivery:
+class WebhookCalls:
     """A receiver that seems down gets a pause before any call. One that only refuses a call gets it before repeats.
 
     So an event that it will never take holds up no other. Links lead to `console`, unless the webhook names its own.
@@ -48,7 +48,7 @@ class Delivery:
         self.is_failing = bool(before.webhook.trouble)  # perhaps from before a restart, or from another sender
         versions = VersionFeed(before, self._archive, casework.report)
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
-        feeds: list[Feed] = [logged, versions] if logged else [versions]
+        feeds: list[EventFeed] = [logged, versions] if logged else [versions]
         has_more = any([await feed.queue_more() for feed in feeds])
         webhook = await self._call(before.webhook, [each for each in _owed(feeds) if not (has_more and each.tries)])
 
@@ -100,18 +100,18 @@ class Delivery:
                 webhook = replace(webhook, trouble=failure.trouble if failure else webhook.trouble, paused_until=until)
         return webhook
 
-    async def _try(self, session: aiohttp.ClientSession, webhook: Webhook, owed: Owed) -> Failure | None:
+    async def _try(self, session: aiohttp.ClientSession, webhook: Webhook, owed: Owed) -> CallFailure | None:
         try:
             event = await owed.make()
         except RetryLater as error:
-            return Failure(str(error), is_general=False)
+            return CallFailure(str(error), is_general=False)
         if event is None:
             return None
         event.url = (webhook.console or self._console) + event.url
         request = await asyncio.to_thread(request_for, event, webhook.format, webhook.secret or None)
         return await post(session, webhook.url, *request)
 
-    def _pace(self, owed: Owed, failure: Failure | None) -> None:
+    def _pace(self, owed: Owed, failure: CallFailure | None) -> None:
         if failure and failure.is_general:
             self._any_call.fail()
         else:
@@ -122,6 +122,6 @@ class Delivery:
             self._repeats.reset()
 
 
-def _owed(feeds: Sequence[Feed]) -> list[Owed]:
+def _owed(feeds: Sequence[EventFeed]) -> list[Owed]:
     """Those with the fewest tries go first."""
     return sorted((each for feed in feeds for each in feed.owed()), key=lambda each: each.tries)

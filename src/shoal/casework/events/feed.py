@@ -18,7 +18,7 @@ class Owed(NamedTuple):
     settle: Callable[[bool], None]
 
 
-class Feed(Protocol):
+class EventFeed(Protocol):
     """One webhook's progress through a source, during one round of calls."""
 
     expired: int

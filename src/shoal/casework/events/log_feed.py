@@ -16,7 +16,7 @@ MOST_PASSED_OVER = 20
 
 
 class LogFeed:
-    """Implements `Feed`. The messages of the slots before `floor` have expired."""
+    """Implements `EventFeed`. The messages of the slots before `floor` have expired."""
 
     def __init__(
         self,

@@ -25,7 +25,7 @@ Format = Literal["json", "slack", "discord"]
 _FORMATS: dict[Format, Callable[[Event], object]] = {"json": lambda it: it, "slack": for_slack, "discord": for_discord}
 
 
-class Failure(NamedTuple):
+class CallFailure(NamedTuple):
     """Why a call was not taken. The trouble `is_general` if a call about another event would likely meet it too."""
 
     trouble: str
@@ -49,7 +49,7 @@ def request_for(event: Event, format: Format, secret: str | None) -> tuple[dict[
     return headers, body
 
 
-async def post(session: aiohttp.ClientSession, url: str, headers: dict[str, str], body: bytes) -> Failure | None:
+async def post(session: aiohttp.ClientSession, url: str, headers: dict[str, str], body: bytes) -> CallFailure | None:
     timeout = aiohttp.ClientTimeout(total=ANSWER_S)
     try:
         async with session.post(url, data=body, headers=headers, allow_redirects=False, timeout=timeout) as answer:
@@ -57,13 +57,13 @@ async def post(session: aiohttp.ClientSession, url: str, headers: dict[str, str]
                 return None
             is_general = answer.status >= 500 or answer.status in (408, 429)
             asked_s = retry_after_s(answer.headers.get("Retry-After", ""), time.time())
-            return Failure(f"the receiver answered {answer.status}", is_general, asked_s)
+            return CallFailure(f"the receiver answered {answer.status}", is_general, asked_s)
     except TimeoutError:
-        return Failure(f"the receiver did not answer within {ANSWER_S:.0f} s")
+        return CallFailure(f"the receiver did not answer within {ANSWER_S:.0f} s")
     except aiohttp.ClientResponseError:
-        return Failure("the receiver's answer was not HTTP")
+        return CallFailure("the receiver's answer was not HTTP")
     except (aiohttp.ClientError, OSError, ValueError) as error:
-        return Failure(f"the call failed: {error}")
+        return CallFailure(f"the call failed: {error}")
 
 
 def retry_after_s(header: str, now: float) -> float:

@@ -5,7 +5,7 @@ from functools import partial
 
 from shoal.casework.events import log as event_log
 from shoal.casework.events import webhooks
-from shoal.casework.events.delivery import Delivery
+from shoal.casework.events.delivery import WebhookCalls
 from shoal.casework.service import Casework
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive
@@ -21,7 +21,7 @@ class Sender:
         self._name, self._calendar, self._ledger = name, calendar, ledger
         self._archive, self._casework = archive, casework
         self._delivering, self._news = Once[str, None](), Signal()
-        self._deliveries = dict[str, Delivery]()
+        self._deliveries = dict[str, WebhookCalls]()
 
     @property
     def failing(self) -> list[str]:
@@ -71,7 +71,7 @@ class Sender:
 
     async def _deliver(self, id: str) -> None:
         """Until the webhook is removed, or another node takes over."""
-        delivery = Delivery(id, self._calendar.urls[self._name], self._calendar, self._archive, self._casework)
+        delivery = WebhookCalls(id, self._calendar.urls[self._name], self._calendar, self._archive, self._casework)
         self._deliveries[id] = delivery
         while self._is_ours():
             count = self._news.count

@@ -20,7 +20,7 @@ MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledge
 
 
 class VersionFeed:
-    """Implements `Feed`."""
+    """Implements `EventFeed`."""
 
     def __init__(
         self, progress: Progress, archive: Archive, report: Callable[[Result, None], Awaitable[Report]]
