@@ -18,6 +18,7 @@ from shoal.windows.erasures import Erased
 from shoal.windows.save import tallies
 from shoal.windows.save.quota import Bill, exemptions, name_bytes
 from shoal.windows.seal.contents import pack, unpack
+from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import EarlierTiming, Settings, Window
 from shoal.windows.store.interface import Batches, Bookmark
 from tests.identity.test_older_records import saved
@@ -48,9 +49,11 @@ def owner(monkeypatch):
             return Batches(list(map(blobs.listed, batches[after.row :])), True, None, Bookmark(len(batches)))
 
         disk = SimpleNamespace(size=lambda _: sum(map(len, batches)), read=read)
+        seals = Seals(None, calendar, None)
+        seals.known.update(enumerate(known))
         kept = tallies.SlotTallies(
             calendar,
-            SimpleNamespace(known=dict(enumerate(known))),
+            seals,
             None,
             disk,
             lambda: now[0],

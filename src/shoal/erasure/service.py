@@ -158,7 +158,7 @@ class Eraser:
 
     async def _clear_memory(self) -> None:
         seals, refresher = self._keeper.seals, self._refresher
-        await seals.catch_up_on(list(seals.known), afresh=True)
+        await seals.reread()
         sealed = {copy.digest for seal in seals.known.values() for copy in seal.copies}
         refresher.tables.forget_all_but(sealed)
         refresher.reader.aliases.forget_all_but(sealed)

@@ -92,7 +92,7 @@ def handlers(parts: Parts) -> Handlers:
         away = keeper.calendar.page.away
         rest = ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots, call.marks), away)
         lack, others = await asyncio.gather(own_lack(parts, call.marks), rest)
-        sealed = [window for window in keeper.calendar.crewed_by(keeper.name, *slots) if window in keeper.seals.known]
+        sealed = list(filter(keeper.seals.is_sealed, keeper.calendar.crewed_by(keeper.name, *slots)))
         relays = last_heard([parts.relays.heard, *(each.relays for each in others)])
         own = _Answer(own_status(parts, lack), sealed, relays)
         return [own, *(_Answer(each.node, each.sealed, {}) for each in others)]

@@ -176,9 +176,9 @@ class TwinSearch:
             Window(old, slot) for slot in reversed(slots) for old in cut.overlapping(lane, settings.lanes_in(slot))
         ]
         await self._seals.catch_up_on(windows)
-        unsealed = (each for each in windows if each not in self._seals.known and each.slot in call.slots)
+        unsealed = (each for each in windows if not self._seals.is_sealed(each) and each.slot in call.slots)
         await together(or_none(self._sealer.settled(each)) for each in unsealed if call.must_seal)
-        seals = filter(None, map(self._seals.known.get, windows))
+        seals = await self._seals.all_at_hand(windows)
         return [source for seal in seals for source in sources_in(seal, range(page.floor, last + 1), settings)]
 
     async def _read(self, source: Source) -> _Indexed | None:

@@ -66,13 +66,13 @@ class Keeper:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
         self._arrivals, self._rebuilds = calendar.roster.arrivals.count(me.name), calendar.page.rebuilds.get(me.name, 0)
-        self.seals = Seals(ledger, calendar)
+        self.objects = Objects(me.name, calendar, network, disk)
+        self.seals = Seals(ledger, calendar, self.objects)
         self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
         self.caught_up = asyncio.Event()
         self.nodes_here = 1  # on this node's host
         self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
         self.is_shedding = False  # while that result is late, and this node is short of CPU
-        self.objects = Objects(me.name, calendar, network, disk)
         self.derived = DerivedFiles(derived_folder, calendar, lambda: not disk.is_full())
         self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.is_shedding)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)

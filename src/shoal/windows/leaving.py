@@ -83,7 +83,7 @@ class Leaving:
 
     def _all_sealed(self, name: str) -> bool:
         crewed = self._calendar.crewed_by(name, self._calendar.page.alias_floor)
-        return all(window in self._seals.known for window in crewed)
+        return all(map(self._seals.is_sealed, crewed))
 
     async def _relying_on(self, name: str, lanes: Sequence[int]) -> Sequence[int]:
         return list(compress(lanes, await together(self._relies_on(name, lane) for lane in lanes)))

@@ -56,7 +56,7 @@ async def unsealed_windows(head: Head, page: Page, seals: Seals) -> list[Window]
     settings = page.settings
     first = max(min([settings.slot(head.reviewed), *(head.unsealed_slots or ())]), page.floor)
     windows = {*settings.windows_in(list(page.opened_in(first, page.closed + 1))), *head.unsealed}
-    windows -= {seal.window for seal in await seals.of_windows(windows)}
+    windows = await seals.unsealed(windows)
     return sorted((each for each in windows if each.slot >= page.floor), key=lambda each: (each.slot, each.lane))
 
 

@@ -10,7 +10,7 @@ from shoal.windows.save.crew import Fence, Testimony
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.testimonies import hear_crew
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Bookmark
+from shoal.windows.store.interface import Bookmark, Copy
 from shoal.windows.store.objects import Holds
 
 
@@ -50,10 +50,19 @@ class Remains:
         return not all(await together(map(self._may_come_back, set(settings.windows_in(list(slots))) - missing)))
 
     async def _may_come_back(self, window: Window) -> bool:
-        if (seal := await self._seals.get(window)) is None:
+        try:
+            seal = await self._seals.get(window)
+        except RetryLater:
+            if (manifest := self._seals.listed(window.lane).covering(window.slot)) is None:
+                return True
+            return await self._may_be_held([manifest.copy], manifest.holders, window.lane)
+        if seal is None:
             return await self._may_be_sealed(window)
-        digests = [copy.digest for copy in seal.retained(self._calendar.page)]
-        names = {*seal.holders, *self._calendar.placement().crews[window.lane]}.intersection(self._calendar.urls)
+        return await self._may_be_held(seal.retained(self._calendar.page), seal.holders, window.lane)
+
+    async def _may_be_held(self, copies: list[Copy], holders: tuple[str, ...], lane: int) -> bool:
+        digests = [copy.digest for copy in copies]
+        names = {*holders, *self._calendar.placement().crews[lane]}.intersection(self._calendar.urls)
         answers = await together(or_none(self._network.call(name, Holds(digests))) for name in sorted(names))
         return None in answers or {digest for held in answers for digest in held or ()} == set(digests)
 

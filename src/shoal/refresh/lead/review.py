@@ -197,7 +197,7 @@ class Review:
         return sorted(window for window in missing if window.slot >= floor)
 
     async def _is_readable(self, window: Window) -> bool:
-        if (seal := await self._seals.get(window)) is None:
+        if (seal := await or_none(self._seals.get(window))) is None:
             return False
         kept, locate = seal.retained(self._calendar.page), self._objects.locate
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])

@@ -192,7 +192,7 @@ class CrewMember:
 
     def _is_unsealed(self, window: Window) -> bool:
         page = self._calendar.page
-        return window not in self._seals.known and window.slot >= page.alias_floor and not page.is_sealed(window.slot)
+        return not self._seals.is_sealed(window) and window.slot >= page.alias_floor and not page.is_sealed(window.slot)
 
     async def catch_up(self) -> None:
         """Copies each open window from both mates, so that one of them may fail next and the window still seal.

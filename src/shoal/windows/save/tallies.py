@@ -33,8 +33,9 @@ from shoal.windows.save.quota import (
     name_bytes,
 )
 from shoal.windows.seal.contents import records_in
+from shoal.windows.seal.manifests import Manifest
 from shoal.windows.seal.sealing import STORED_BYTES_A_SECOND
-from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Disk
@@ -132,7 +133,7 @@ class _OpenWindow:
         self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.known_bytes, self.read_to = 0, START  # of this node's own batches
-        self.slots_seen, self.seals_seen = set[int](), 0
+        self.slots_seen, self.seals_seen, self.manifests_seen = set[int](), -1, set[str]()
 
 
 class SlotTallies:
@@ -165,7 +166,7 @@ class SlotTallies:
         slots = by_slot(united(records, settings.window_s), settings.window_s)
         offers = {self._tally(state, slot): blob for slot, blob in slots.items()}
         if late := {tally: blob for tally, blob in offers.items() if tally.slot < window.slot}:
-            self._list_sealed(window, state)
+            await self._list_sealed(window, state, [tally.slot for tally in late])
             if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
                 await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
         fresh, refused, is_full = list[Admitted](), dict[int, Limit](), self._is_full(window, state)
@@ -202,6 +203,8 @@ class SlotTallies:
         page, seals = self._calendar.page, self._seals.known.values()  # a floor that waits must take no room
         first = page.settings.first_alias_slot(page.settings.floor_at(page.closed_through) * page.settings.window_s)
         taken = sum(seal.alias_bytes for seal in seals if seal.lane == window.lane and seal.slot >= first)
+        for each in self._seals.listed(window.lane).overlapping(range(first, window.slot)):
+            taken += each.alias_bytes * (each.stop - max(each.first, first)) // len(each.slots)
         taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
         return state.alias_bytes < self._memory * ALIAS_SHARE / self._lanes_a_node() - taken
 
@@ -236,17 +239,31 @@ class SlotTallies:
             if self._bytes > most:
                 self._bytes -= state.tallies.pop(tally.slot).nbytes
 
-    def _list_sealed(self, window: Window, state: _OpenWindow) -> None:
-        page, known = self._calendar.page, self._seals.known
-        if state.seals_seen == len(known):
-            return
-        state.seals_seen, retained = len(known), range(page.floor, window.slot)
-        for slot in page.opened_in(page.floor, page.closed + 1):
-            if slot not in state.slots_seen and (seal := known.get(Window(window.lane, slot))):
-                state.slots_seen.add(slot)
-                for source in sources_in(seal, retained, page.settings):
-                    for own in range(source.first, source.last + 1) if source.within is None else ():
-                        state.sealed[own].append(source)
+    async def _list_sealed(self, window: Window, state: _OpenWindow, slots: list[int]) -> None:
+        """Notes which of the lane's sealed objects have records of which slots, as far as these need."""
+        page, seals = self._calendar.page, self._seals
+
+        def note(found: Iterable[Seal]) -> None:
+            for seal in found:
+                if seal.lane == window.lane and seal.slot >= page.floor and seal.slot not in state.slots_seen:
+                    state.slots_seen.add(seal.slot)
+                    for source in sources_in(seal, range(page.floor, window.slot), page.settings):
+                        for own in range(source.first, source.last + 1) if source.within is None else ():
+                            state.sealed[own].append(source)
+
+        async def note_folded(manifests: list[Manifest]) -> None:
+            for each in manifests:
+                if (found := await or_none(seals.unfold(each))) is None:
+                    state.manifests_seen.discard(each.digest)
+                note(found or ())
+
+        if state.seals_seen != seals.changed.count:
+            state.seals_seen = seals.changed.count
+            note(seals.known.values())
+        later = seals.listed(window.lane).overlapping(range(min(slots), window.slot))
+        if unseen := [each for each in later if each.oldest <= max(slots) and each.digest not in state.manifests_seen]:
+            state.manifests_seen.update(each.digest for each in unseen)
+            await asyncio.wait([spawn(note_folded(unseen))], timeout=READ_WAIT_S)
 
     def _is_worth_reading(self, state: _OpenWindow, tally: SlotTally, offered: bytes) -> bool:
         """A few stragglers come after every close, and must not cost a refresh the reading of a whole window.

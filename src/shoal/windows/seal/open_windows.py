@@ -85,7 +85,7 @@ class OpenWindows:
         await self._require_open(call)
         wanted = partial(_wanted_batches, call, self._calendar.settings.window_s)
         testimony = await self._member.testify(call.window, call.after, wanted)
-        if call.window.slot <= self._calendar.page.closed or call.window in self._seals.known:
+        if call.window.slot <= self._calendar.page.closed or self._seals.is_sealed(call.window):
             return None  # its batches may have been dropped
         return testimony
 

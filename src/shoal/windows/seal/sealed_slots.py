@@ -47,13 +47,10 @@ class SealedSlots:
         page = self._calendar.page
         slots = list(page.openings.unsealed_in(page.alias_floor, self._next_slot))
         awaited = filter(None, map(self._awaited.get, slots))
-        self._awaited = {window.slot: window for window in awaited if await self._unsealed({window})}
+        self._awaited = {window.slot: window for window in awaited if await self._seals.unsealed({window})}
         slots = [slot for slot in slots if slot not in self._awaited]
         step = min(max(MOST_WINDOWS_A_STEP // page.settings.lanes, 1), MOST_SLOTS_A_STEP)
         for some in (slots[first : first + step] for first in range(0, len(slots), step)):
-            unsealed = {each.slot: each for each in await self._unsealed(set(page.settings.windows_in(some)))}
+            unsealed = {each.slot: each for each in await self._seals.unsealed(set(page.settings.windows_in(some)))}
             self._awaited |= unsealed
             await self._calendar.update(partial(Page.with_sealed, slots=set(some).difference(unsealed)))
-
-    async def _unsealed(self, windows: set[Window]) -> set[Window]:
-        return windows - {seal.window for seal in await self._seals.of_windows(windows)}

@@ -74,7 +74,7 @@ class Sealer:
             await self._seals.catch_up_on(windows)
             self.sealed.fire()
         for window in windows:
-            if window not in self._seals.known:
+            if not self._seals.is_sealed(window):
                 self._tending.start(window, partial(self._tend, window))
         self._tended_through = page.closed
 
@@ -87,7 +87,7 @@ class Sealer:
 
     async def settled(self, window: Window) -> Seal:
         """A closed window's seal. The owner makes it, or else the first node after it that can."""
-        if seal := self._at_hand(window):
+        if seal := await self._at_hand(window):
             return seal
         seal = self._seals.learn(await self._ask_owners(Settle(window)))
         self.sealed.fire()
@@ -95,7 +95,7 @@ class Sealer:
 
     async def drafted(self, window: Window) -> Seal:
         """What a closed window's seal will almost surely be. Nothing made from it may be shown before `confirm`."""
-        return self._at_hand(window) or await self._ask_owners(Draft(window))
+        return await self._at_hand(window) or await self._ask_owners(Draft(window))
 
     async def confirm(self, draft: Seal) -> None:
         """Raises RetryLater unless the ledger has sealed the same records."""
@@ -103,8 +103,8 @@ class Sealer:
         if seal.copies != draft.copies:
             raise RetryLater(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
 
-    def _at_hand(self, window: Window) -> Seal | None:
-        if seal := self._seals.known.get(window):
+    async def _at_hand(self, window: Window) -> Seal | None:
+        if seal := await self._seals.at_hand(window):
             return seal
         return None if self._calendar.page.was_opened(window.slot) else self._seals.of_unopened(window)
 
@@ -130,7 +130,7 @@ class Sealer:
     async def _seal(self, window: Window) -> Seal:
         await self._calendar.require(lambda page: window.slot <= page.closed, "the slot is not closed")
         async with next(room for most, room in self._rooms.items() if self._disk.size(window) <= most):
-            if seal := self._seals.known.get(window):
+            if seal := await self._seals.at_hand(window):
                 return seal
             if not self._is_first_try(window) and (seal := await self._seals.get(window)):
                 return seal
@@ -158,7 +158,7 @@ class Sealer:
         while calendar.settings.clock is None:
             await asyncio.sleep(AHEAD_EVERY_S)
             for window, sealing in list(self._ahead.items()):
-                if window in self._seals.known or window.slot < calendar.page.closed or sealing.is_outdated:
+                if self._seals.is_sealed(window) or window.slot < calendar.page.closed or sealing.is_outdated:
                     await self._drop_ahead(window)
             taken = Counter({window: size for window, size in taken.items() if window.slot > calendar.page.closed})
             for window in () if calendar.page.is_erasing else self._disk.windows():

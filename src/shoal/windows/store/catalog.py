@@ -41,7 +41,7 @@ class SealCatalog:
         slots = list(page.opened_in(page.alias_floor, page.closed + 1))
         await together(self._seals.catch_up(lane, page.settings.slots_with(lane, slots), afresh) for lane in lanes)
         expired = [lane for lane in lanes if self._deleted_below.get(lane, page.first) < page.alias_floor]
-        await together(self._seals.delete_below(lane, page.alias_floor) for lane in expired)
+        await together(self._seals.delete(lane, range(page.alias_floor)) for lane in expired)
         self._deleted_below |= dict.fromkeys(expired, page.alias_floor)
         return [seal for slot in reversed(slots) for lane in lanes if (seal := known.get(Window(lane, slot)))]
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -117,6 +117,14 @@ class Objects:
         """From this node if it can, else from a holder or the lane's present crew."""
         sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
         return await first_answer(sources, FETCH_PATIENCE_S)
+
+    async def fetch_many(
+        self, digests: Sequence[str], holders: Sequence[str], lane: int | None = None
+    ) -> AsyncIterator[dict[str, bytes]]:
+        """The objects by digest, a few megabytes at a time. Those that no node can give are left out."""
+        for digest in digests:
+            if blob := await or_none(self.fetch(digest, holders, lane)):
+                yield {digest: blob}
 
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
         """A node that has the object."""
