@@ -55,6 +55,13 @@ async def test_a_swap_writes_only_at_the_expected_revision(ledger):
     assert await ledger.scan("", "z") == {"k": Entry(b"two", second), "other": Entry(b"too", second)}
 
 
+async def test_a_swap_also_needs_every_given_revision(ledger):
+    other = await ledger.swap("other", 0, b"")
+    for given in ({"other": 0}, {"other": other, "absent": other}):
+        assert await ledger.swap("k", 0, b"lost", None, given) is None
+    assert await ledger.swap("k", 0, b"won", None, {"other": other, "absent": 0})
+
+
 @pytest.mark.parametrize("value", [b"", bytes(range(256)), b"x" * (MOST_BYTES - 1)], ids=["empty", "binary", "largest"])
 async def test_values_come_back_exactly(ledger, value):
     before = await ledger.swap("k", 0, b"before")

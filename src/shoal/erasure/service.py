@@ -13,6 +13,7 @@ from shoal.casework.service import Casework
 from shoal.erasure.contents import predates
 from shoal.erasure.finding import Finder, InDoubt, Request, Subject
 from shoal.erasure.following import ErasureFollower
+from shoal.erasure.keyring import Keyring
 from shoal.erasure.late_names import LateNames
 from shoal.erasure.leftovers import LeftoverSearch
 from shoal.erasure.rewriting import Rewriter
@@ -59,11 +60,18 @@ class ErasedPerson(msgspec.Struct):
 
 class Eraser:
     def __init__(
-        self, keeper: Keeper, store: Store, refresher: Refresher, casework: Casework, audit: Audit, folder: Path
+        self,
+        keeper: Keeper,
+        store: Store,
+        refresher: Refresher,
+        casework: Casework,
+        audit: Audit,
+        keyring: Keyring,
+        folder: Path,
     ) -> None:
         name, calendar, ledger, network = keeper.name, keeper.calendar, keeper.ledger, keeper.network
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
-        self._refresher, self._casework = refresher, casework
+        self._refresher, self._casework, self.keyring = refresher, casework, keyring
         self._finder = Finder(calendar, casework, refresher.archive)
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
@@ -74,10 +82,10 @@ class Eraser:
         )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.repair.catalogs
         rewriter = Rewriter(calendar, ledger, *stored, refresher.pool, lambda: keeper.is_refreshing)
-        self.handlers: Handlers = rewriter.handlers | self.follower.handlers
+        self.handlers: Handlers = rewriter.handlers | self.follower.handlers | keyring.handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._take_steps(), self.follower.run(), self._look_for_leftovers()]
+        return [self._take_steps(), self.follower.run(), self._look_for_leftovers(), self.keyring.run()]
 
     async def _take_steps(self) -> None:
         self.follower.due_step = step = await due_step(self._keeper.ledger)
@@ -122,7 +130,7 @@ class Eraser:
                 while await self._steps.is_unpurged():
                     await asyncio.sleep(POLL_S)
         except TimeoutError:
-            raise RetryLater("earlier erasures are still being taken out of the ledger's log; ask again") from None
+            raise RetryLater("names are still being taken out of the ledger's files; ask again") from None
 
     async def _begin(self, asked: Request) -> Subject | CannotErase:
         """Erasures take turns, since each is worked out from what the last has left.
@@ -190,3 +198,4 @@ class Eraser:
             await self._casework.sightings.erase(erasure.sightings)
         if await self._audit.erase(erased, only_own=True):  # it was cut off, and wrote them before it knew
             await self._keeper.ledger.drop_history()
+        await self.keyring.destroy_obsolete()

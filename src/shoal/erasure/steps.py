@@ -8,9 +8,11 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from shoal.erasure import keyring
 from shoal.erasure.late_freeings import late_freeings_key
 from shoal.erasure.late_names import late_names_key
 from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
+from shoal.ledger.encrypted import PLAIN_HISTORY
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.everyone import Route
@@ -50,7 +52,7 @@ class Steps:
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._settled_step, self._is_purged = 0, False
+        self._settled_step, self._purged_level = 0, 0
 
     @property
     def is_ours(self) -> bool:
@@ -96,14 +98,19 @@ class Steps:
         log.info("Erasure %d has %s.", number_at(step), "left the windows" if step % STEPS == 1 else "ended")
 
     async def is_unpurged(self) -> bool:
-        """Whether an erasure from before format level 4 is still to leave the ledger's log."""
-        if self._is_purged or not self._calendar.page.erasure_step:
+        """Whether the ledger's files may have names that its format level no longer allows there."""
+        if self._purged_level == (page := self._calendar.page).level:
             return False
-        self._is_purged = await self._ledger.get(PURGED) is not None
-        return not self._is_purged
+        if page.level >= keyring.LEVEL:
+            is_unpurged = await self._ledger.get(PLAIN_HISTORY) is not None
+        else:
+            is_unpurged = page.erasure_step > 0 and await self._ledger.get(PURGED) is None
+        self._purged_level = 0 if is_unpurged else page.level
+        return is_unpurged
 
     async def _purge(self) -> None:
-        await self._until_between_refreshes()
+        if self._calendar.page.level < keyring.LEVEL or await self.is_unpurged():
+            await self._until_between_refreshes()
         await self._ledger.drop_history()
         await self._ledger.swap(PURGED, 0, b"1")
 
@@ -137,7 +144,7 @@ class Steps:
             await self._archive.advance(head, replace(head, term=term + 1))
 
     async def _until_between_refreshes(self) -> None:
-        """The ledger pauses while it drops its history."""
+        """The ledger pauses while it writes its files anew."""
         for _ in range(int(MOST_WAIT_FOR_REFRESH_S / POLL_S)):
             if self._archive.head.claimed_for <= self._archive.head.done:
                 return

@@ -21,9 +21,17 @@ class Ledger(Protocol):
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         """Every entry with `start <= key < stop`, in key order, as of one moment."""
 
-    async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
+    async def swap(
+        self,
+        key: str,
+        expected: int,
+        value: bytes,
+        also: Mapping[str, bytes] | None = None,
+        given: Mapping[str, int] | None = None,
+    ) -> int | None:
         """Writes `key`, and `also` with it, if its revision is `expected` (0 when absent).
 
+        The keys in `given` must have their revisions too.
         Returns the new revision, or None when the race was certainly lost and nothing was written.
         """
 
@@ -37,6 +45,6 @@ class Ledger(Protocol):
         """Whether each of the ledger's servers can answer now, by address. A ledger on one machine lists none."""
 
     async def drop_history(self) -> None:
-        """Takes the values that have been replaced or deleted out of every file that it has."""
+        """Afterwards, no value that has been replaced or deleted can be read from its files."""
 
     async def close(self) -> None: ...

@@ -70,13 +70,20 @@ class MarkedLedger:
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         return await self._checked(lambda: self._ledger.scan(start, stop))
 
-    async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
+    async def swap(
+        self,
+        key: str,
+        expected: int,
+        value: bytes,
+        also: Mapping[str, bytes] | None = None,
+        given: Mapping[str, int] | None = None,
+    ) -> int | None:
         marked = {**(also or {}), self._write_key: b""}
         try:
             writes_of(key, value, marked)
         except ValueError:  # it has no room for one more key, so the next write stands for both
-            return await self._checked(lambda: self._ledger.swap(key, expected, value, also))
-        revision = await self._checked(lambda: self._ledger.swap(key, expected, value, marked))
+            return await self._checked(lambda: self._ledger.swap(key, expected, value, also, given))
+        revision = await self._checked(lambda: self._ledger.swap(key, expected, value, marked, given))
         if revision and revision > self._wrote:
             self._wrote = revision
             self._note.keep(revision)

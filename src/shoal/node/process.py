@@ -18,8 +18,11 @@ from shoal.access.service import Access
 from shoal.access.table import first_tokens, found_table
 from shoal.casework.events.sending import Sender
 from shoal.casework.service import Casework
+from shoal.erasure.keyring import Keyring
 from shoal.erasure.service import Eraser
+from shoal.ledger.encrypted import EncryptedLedger
 from shoal.ledger.interface import Ledger
+from shoal.ledger.key_file import KeyFile
 from shoal.ledger.mark import MarkedLedger
 from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, migration, namesake, seed, survey, upgrade
@@ -78,7 +81,8 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         stack.callback(store.close)
         ledger_tls, barred = config.ledger_tls or config.tls, KeptSet(folder / "revoked-certificates")
         context = refusing(client_context(ledger_tls), barred) if ledger_tls else None
-        ledger = MarkedLedger(open_ledger(config.ledger, context, folder / "ledger-revision"), me.name, folder)
+        marked = MarkedLedger(open_ledger(config.ledger, context, folder / "ledger-revision"), me.name, folder)
+        ledger = EncryptedLedger(marked, keyring := Keyring(marked, KeyFile(folder)))
         stack.push_async_callback(ledger.close)
         readiness, connections = Readiness(), Connections(server_context(config.tls) if config.tls else None)
         runner = runner_of(_application(config, readiness, connections))
@@ -87,7 +91,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         assert runner.server
         stack.enter_context(connections.listening(partial(HttpProtocol, runner.server), config.host, config.port))
         async with Audit(ledger).writing() as audit:
-            life = _live(config, me, ledger, Gate(ledger, barred), store, audit, forker, readiness)
+            life = _live(config, me, marked, keyring, Gate(ledger, barred), store, audit, forker, readiness)
             await first_done(stop_now.wait(), _finish_after(stop, readiness), life)
     return stop.is_set() or stop_now.is_set()
 
@@ -125,18 +129,20 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
 async def _live(
     config: NodeConfig,
     me: Member,
-    ledger: MarkedLedger,
+    marked: MarkedLedger,
+    keyring: Keyring,
     gate: Gate,
     store: Store,
     audit: Audit,
     forker: Forker,
     readiness: Readiness,
 ) -> None:
+    ledger = EncryptedLedger(marked, keyring)
     calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
-    await keep_trying(ledger.check, "read the ledger")
+    await keep_trying(marked.check, "read the ledger")
     if config.seed:
         readiness.waiting_for = f"{config.founders[0].name} to restore the ledger"
-        await seed.plant(Path(config.seed), ledger, store)
+        await seed.plant(Path(config.seed), marked, store, keyring.file)
     await keep_trying(lambda: calendar.join(config.settings, config.founders, time.time()), "read the ledger")
     migrate = partial(migration.migrate, calendar, ledger, tls, partial(_wait_for, readiness))
     await keep_trying(migrate, "migrate the ledger")
@@ -160,6 +166,7 @@ async def _live(
         dialler,
         lambda name: go_betweens(calendar.placement(), me.name, name),
     )
+    keyring.join(me.name, calendar, links)
     keeper = Keeper(me, calendar, ledger, links, store, time.time, Path(config.dir, "derived"))
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)
@@ -174,7 +181,7 @@ async def _live(
         disk_watch.sync_s,
     )
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
-    eraser = Eraser(keeper, store, refresher, casework, audit, Path(config.dir))
+    eraser = Eraser(keeper, store, refresher, casework, audit, keyring, Path(config.dir))
     parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays, eraser)
     dispatcher.open(
         links.handlers
@@ -190,7 +197,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
-        ledger.keep_renewing(),
+        marked.keep_renewing(),
         disk_watch.run(),
         disk_watch.stand_still_when(keeper.view.until_given_up, store.stalled_s),
         relays.keep_saving(),

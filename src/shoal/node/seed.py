@@ -5,17 +5,20 @@ the calendar last. The others wait for the calendar, so none serves from half a 
 """
 
 import asyncio
-from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
 import msgspec
 import zstandard
 
-from shoal.ledger.calls import MOST_BYTES, MOST_KEYS
+from shoal.erasure import keyring
+from shoal.ledger.calls import batches_of
+from shoal.ledger.cipher import LedgerKey
+from shoal.ledger.encrypted import KEY_IN_USE, PLAIN_HISTORY, KeyInUse, encrypted
 from shoal.ledger.interface import Ledger
+from shoal.ledger.key_file import KeyFile
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.calendar import KEY
+from shoal.windows.calendar import KEY, decode_page
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
@@ -36,7 +39,7 @@ def _read_entries(file: Path) -> dict[str, bytes]:
     return msgspec.msgpack.decode(zstandard.decompress(file.read_bytes()), type=dict[str, bytes])
 
 
-async def plant(folder: Path, ledger: Ledger, disk: Disk) -> None:
+async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None:
     """Returns once the ledger is whole. It empties the folder as it goes, and can be stopped and run again."""
     for path in sorted(folder.glob(f"{OBJECTS}/*")):
         kind, lane, serial, digest = path.name.split("-")
@@ -50,20 +53,17 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk) -> None:
             continue
         entries = _read_entries(file) | (_read_entries(newest) if newest.exists() else {})
         calendar = {KEY: entries.pop(KEY)}
-        for batch in (*_batches(entries), calendar):
+        if decode_page(calendar[KEY]).level >= keyring.LEVEL:
+            entries = await keep_trying(partial(_under_a_new_key, entries, keys), "store the ledger's key")
+        for batch in (*batches_of(entries.items()), calendar):
             first = next(iter(batch))  # if that is there, an earlier try wrote the whole batch
             await keep_trying(partial(ledger.swap, first, 0, batch[first], batch), "restore the ledger")
     file.unlink(missing_ok=True)
     newest.unlink(missing_ok=True)
 
 
-def _batches(entries: dict[str, bytes]) -> Iterator[dict[str, bytes]]:
-    batch, size = dict[str, bytes](), 0
-    for key, value in entries.items():
-        more = len(key.encode()) + len(value)
-        if batch and (len(batch) == MOST_KEYS or size + more > MOST_BYTES // 2):
-            yield batch
-            batch, size = {}, 0
-        batch[key], size = value, size + more
-    if batch:
-        yield batch
+async def _under_a_new_key(entries: dict[str, bytes], keys: KeyFile) -> dict[str, bytes]:
+    """A backup has plain values. A second try uses the first one's key."""
+    await keys.add(key := next(iter(keys.keys.values()), None) or LedgerKey.random())
+    stored = encrypted({name: value for name, value in entries.items() if name != PLAIN_HISTORY}, key)
+    return stored | {KEY_IN_USE: msgspec.json.encode(KeyInUse(key.id, is_shared=False))}

@@ -49,7 +49,8 @@ async def own_lack(parts: Parts, marks: Marks) -> Lack:
         page = keeper.calendar.require(lambda _: keeper.calendar.revision >= marks.calendar, "the ledger is behind")
         await (asyncio.gather(page, archive.fresh_head()) if archive.head.version < marks.version else page)
         parts.casework.catalog.expect(marks.case)
-        return await keeper.lack()
+        lack, has_key = await asyncio.gather(keeper.lack(), parts.eraser.keyring.is_on_disk())
+        return lack if has_key or lack.doing else lack._replace(doing="fetching the ledger's key")
 
     return await parts.comparisons.lack(marks, compare)
 

@@ -89,10 +89,18 @@ class EtcdLedger:
             start, revision = page.kvs[-1].key.decode() + "\0", revision or read_at
         return entries
 
-    async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
-        compare = {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": expected}
+    async def swap(
+        self,
+        key: str,
+        expected: int,
+        value: bytes,
+        also: Mapping[str, bytes] | None = None,
+        given: Mapping[str, int] | None = None,
+    ) -> int | None:
+        revisions = {**(given or {}), key: expected}.items()
+        compare = [{"key": k.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": r} for k, r in revisions]
         puts = [{"request_put": {"key": k.encode(), "value": v}} for k, v in writes_of(key, value, also).items()]
-        answer = await self._swaps.ask({"compare": [compare], "success": puts})
+        answer = await self._swaps.ask({"compare": compare, "success": puts})
         return answer.header.revision if answer.succeeded else None
 
     async def delete(self, start: str, stop: str) -> None:

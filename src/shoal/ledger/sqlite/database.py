@@ -68,9 +68,9 @@ class Database:
         self._db.close()
 
     def _swap(self, call: Swap, revision: int) -> bool:
-        current = self.get(call.key)
-        if (current.revision if current else 0) != call.expected:
-            return False
+        for key, expected in (call.given | {call.key: call.expected}).items():
+            if (current.revision if (current := self.get(key)) else 0) != expected:
+                return False
         rows = [(key, value, revision) for key, value in call.writes.items()]
         self._db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
         return True

@@ -23,6 +23,7 @@ class Swap(LedgerCall, frozen=True):
     key: str
     expected: int
     writes: dict[str, bytes]
+    given: dict[str, int] = {}
 
 
 class Delete(LedgerCall, frozen=True):

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import os
 import random
+import signal
+import socket
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -42,8 +44,15 @@ class SqliteLedger:
     async def scan(self, start: str, stop: str) -> dict[str, Entry]:
         return ENTRIES.decode(await self._call(Scan(start, stop)))
 
-    async def swap(self, key: str, expected: int, value: bytes, also: Mapping[str, bytes] | None = None) -> int | None:
-        return REVISION.decode(await self._call(Swap(key, expected, writes_of(key, value, also))))
+    async def swap(
+        self,
+        key: str,
+        expected: int,
+        value: bytes,
+        also: Mapping[str, bytes] | None = None,
+        given: Mapping[str, int] | None = None,
+    ) -> int | None:
+        return REVISION.decode(await self._call(Swap(key, expected, writes_of(key, value, also), dict(given or {}))))
 
     async def delete(self, start: str, stop: str) -> None:
         await self._call(Delete(start, stop))
@@ -75,6 +84,8 @@ class SqliteLedger:
                 while True:
                     line = await self._connected()
                     with suppress(ConnectionError):
+                        if isinstance(call, Swap) and any(call.given.values()) and await self._end_if_old(line):
+                            continue
                         return await self._ask(line, call)
                     if isinstance(call, Swap | Delete):
                         raise LedgerUnavailable(f"the server of {self._path} stopped during a write")
@@ -88,6 +99,14 @@ class SqliteLedger:
             raise LedgerUnavailable(f"{self._path}: {reply.error}")
         self._guard.check(floor, reply.revision)
         return reply.answer
+
+    async def _end_if_old(self, line: "Line") -> bool:
+        """A server of release 0.4.0 ignores `given`, and may outlive an upgrade. Only format level 5 relies on that."""
+        if not line.checks_given:
+            line.checks_given = REVISION.decode(await self._ask(line, Swap("/", 0, {}, {"//": 1}))) is None
+        if not line.checks_given:
+            await line.end_server()
+        return not line.checks_given
 
     async def _connected(self) -> "Line":
         """A line that has answered a read, so no write goes to a server that is leaving or a file that went back."""
@@ -132,7 +151,7 @@ class Line:
     """One connection to a server, carrying any number of calls at once."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.answered = False
+        self.answered = self.checks_given = False
         self._writer = writer
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[Reply]] = {}
@@ -160,6 +179,13 @@ class Line:
             return await self._waiting[number]
         finally:
             del self._waiting[number]
+
+    async def end_server(self) -> None:
+        peer = self._writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        with suppress(ProcessLookupError):
+            if pid := int.from_bytes(peer[:4], sys.byteorder):  # it is 0 for a process in another container
+                os.kill(pid, signal.SIGTERM)
+        await asyncio.wait([self._listening])
 
     async def close(self) -> None:
         self._writer.transport.abort()

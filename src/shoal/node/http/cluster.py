@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
+from shoal.erasure import keyring
+from shoal.ledger.encrypted import PLAIN_HISTORY
 from shoal.node import upgrade
 from shoal.node.addresses import Addresses
 from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
@@ -79,6 +81,8 @@ async def finish_upgrade(request: web.Request) -> web.Response:
         level = upgrade.level_for_all(nodes)
     except ValueError as error:
         raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
+    if parts.keeper.calendar.page.level < keyring.LEVEL:
+        await parts.keeper.ledger.swap(PLAIN_HISTORY, 0, b"1")
     page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
     await parts.eraser.until_purged()
     return json(upgrade.described(page.level, nodes))

@@ -1,0 +1,170 @@
+"""Keeps names out of the ledger's files. Private values are encrypted, with a key that only the nodes have.
+
+A ledger keeps replaced values in its log and its free pages. Destroying their key erases them, and touches no file.
+"""
+
+import itertools
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import Literal, Protocol
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.ledger.calls import batches_of
+from shoal.ledger.cipher import PRIVATE, LedgerKey, is_encrypted, key_id_of
+from shoal.ledger.interface import Entry, Ledger
+from shoal.runtime.tasks import in_thread_if_large
+
+KEY_IN_USE = "key"
+PLAIN_HISTORY = "plain-history"  # is there from the end of an upgrade until the ledger's files have no plain value
+
+
+class KeyInUse(msgspec.Struct, frozen=True):
+    """Writers use `generation`, and no present value is of one before `oldest`.
+
+    Nobody writes until the key `is_shared`, which means on two disks. `lost` has the keys that no node had any more.
+    """
+
+    id: bytes
+    generation: int = 0
+    oldest: int = 0
+    is_shared: bool = True
+    lost: tuple[bytes, ...] = ()
+    format: Literal[1] = 1
+
+
+class KeySource(Protocol):
+    """`in_use` is what the ledger had at `revision`. Below format level 5 there is none, and values are plain."""
+
+    in_use: KeyInUse | None
+    revision: int
+
+    def usable(self) -> Mapping[bytes, LedgerKey]:
+        """By their ids."""
+
+    async def refresh(self) -> None:
+        """Reads the entry again. Raises RetryLater unless this node then has the key."""
+
+    async def for_writing(self) -> tuple[LedgerKey | None, int]:
+        """With the revision of the entry that says so."""
+
+    async def change(self, change: Callable[[KeyInUse], KeyInUse]) -> KeyInUse: ...
+
+
+class EncryptedLedger:
+    """Implements `Ledger` over another. Encrypting a value again leaves the revision that callers see as it was."""
+
+    def __init__(self, ledger: Ledger, keys: KeySource) -> None:
+        self._ledger, self._keys = ledger, keys
+
+    async def get(self, key: str) -> Entry | None:
+        if not key.startswith(PRIVATE):
+            return await self._ledger.get(key)
+        return (await self.scan(key, key + "\0")).get(key)
+
+    async def scan(self, start: str, stop: str) -> dict[str, Entry]:
+        return (await self._read(partial(self._ledger.scan, start, stop)))[1]
+
+    async def watch(self, key: str, seen: int) -> Entry:
+        stored = await self._ledger.watch(key, seen)
+        while is_encrypted(key, stored.value):
+            if (entry := await self.get(key)) and entry.revision > seen:
+                return entry
+            stored = await self._ledger.watch(key, stored.revision)
+        return stored
+
+    async def swap(
+        self,
+        key: str,
+        expected: int,
+        value: bytes,
+        also: Mapping[str, bytes] | None = None,
+        given: Mapping[str, int] | None = None,
+    ) -> int | None:
+        """A private write lands only while its generation is in use, however long it has been on its way."""
+        writes, wanted = {**(also or {}), key: value}, {**(given or {}), key: expected}
+        if not any(name.startswith(PRIVATE) for name in (*writes, *wanted)):
+            return await self._ledger.swap(key, expected, value, also, given)
+        cipher, revision = await self._keys.for_writing()
+        tried, revisions = None, wanted | {KEY_IN_USE: revision}
+        while revisions != tried:
+            stored = encrypted(writes, cipher) if cipher else writes
+            if written := await self._ledger.swap(key, revisions[key], stored[key], stored, revisions):
+                return written
+            await self._keys.refresh()
+            cipher, revision = await self._keys.for_writing()
+            tried, revisions = revisions, wanted | {KEY_IN_USE: revision}
+            for name in (name for name in wanted if name.startswith(PRIVATE)):
+                raw, plain = await self._read(partial(self._ledger.scan, name, name + "\0"))
+                if (plain[name].revision if plain else 0) != wanted[name]:
+                    return None
+                revisions[name] = raw[name].revision if raw else 0
+        return None
+
+    async def delete(self, start: str, stop: str) -> None:
+        await self._ledger.delete(start, stop)
+
+    async def members(self) -> dict[str, bool]:
+        return await self._ledger.members()
+
+    async def close(self) -> None:
+        await self._ledger.close()
+
+    async def drop_history(self) -> None:
+        """Moves every present value to the next generation. Each node then destroys the earlier ones."""
+        await self._keys.refresh()
+        if (await self._keys.for_writing())[0] is None:
+            return await self._ledger.drop_history()
+        new = await self._keys.change(lambda old: replace(old, generation=old.generation + 1))
+        for prefix in PRIVATE:
+            await self._encrypt_again(prefix, prefix + "\U0010ffff")
+        await self._keys.change(lambda old: replace(old, oldest=max(old.oldest, new.generation), lost=()))
+        if await self._ledger.get(PLAIN_HISTORY):
+            await self._ledger.drop_history()
+            await self._ledger.delete(PLAIN_HISTORY, PLAIN_HISTORY + "\0")
+        return None
+
+    async def _encrypt_again(self, start: str, stop: str) -> None:
+        """Whatever has been written since the generation changed is of the new one already."""
+        await self._keys.refresh()
+        cipher, revision = await self._keys.for_writing()
+        raw, plain = await self._read(partial(self._ledger.scan, start, stop))
+        assert cipher
+        for batch in batches_of((key, each.value) for key, each in plain.items() if raw[key].revision < revision):
+            stored = {key: cipher.encrypt(*plain[key]) for key in batch}
+            given, first = {key: raw[key].revision for key in batch} | {KEY_IN_USE: revision}, min(batch)
+            if not await self._ledger.swap(first, given[first], stored[first], stored, given):
+                await self._encrypt_again(first, max(batch) + "\0")
+
+    async def _read(self, read: Callable[[], Awaitable[dict[str, Entry]]]) -> tuple[dict[str, Entry], dict[str, Entry]]:
+        """The entries as they are stored, and as they were given. The second lacks those whose key is lost."""
+        for turn in itertools.count():
+            raw = await read()
+            if not (size := sum(len(each.value) for key, each in raw.items() if is_encrypted(key, each.value))):
+                break
+            plain = await in_thread_if_large(size, partial(_decrypted, raw, self._keys.usable()))
+            if len(plain) == len(raw):
+                return raw, plain
+            before = self._keys.revision, self._keys.usable()
+            await self._keys.refresh()
+            if turn and before == (self._keys.revision, self._keys.usable()):
+                unread = {key_id_of(each.value) for key, each in raw.items() if key not in plain}
+                assert self._keys.in_use and self._keys.in_use.id not in unread
+                return raw, plain
+        return raw, raw
+
+
+def encrypted(values: Mapping[str, bytes], cipher: LedgerKey) -> dict[str, bytes]:
+    """As they are stored."""
+    return {key: cipher.encrypt(value, 0) if key.startswith(PRIVATE) else value for key, value in values.items()}
+
+
+def _decrypted(raw: Mapping[str, Entry], keys: Mapping[bytes, LedgerKey]) -> dict[str, Entry]:
+    plain = dict[str, Entry]()
+    for key, each in raw.items():
+        if not is_encrypted(key, each.value):
+            plain[key] = each
+        elif (cipher := keys.get(key_id_of(each.value))) and (entry := cipher.decrypt(each.value)):
+            plain[key] = Entry(entry.value, entry.revision or each.revision)
+    return plain

@@ -1,0 +1,59 @@
+"""A node's copy of the keys that the ledger's private values are encrypted with."""
+
+import asyncio
+import contextlib
+import zlib
+from collections.abc import Collection
+from pathlib import Path
+
+import msgspec
+
+from shoal.ledger.cipher import LedgerKey
+from shoal.runtime.network import RetryLater
+from shoal.runtime.syncing import write_whole
+from shoal.runtime.tasks import spawn
+
+
+class KeyFile:
+    """`keys` are by their ids. A change applies to them even if it raises RetryLater, for want of a disk."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path, self._turn = folder / "ledger-key", asyncio.Lock()
+        self.keys = self._saved = self._read()
+
+    def has_saved(self, id: bytes) -> bool:
+        return id in self._saved
+
+    async def add(self, key: LedgerKey) -> None:
+        self.keys = {key.id: key} | self.keys
+        await self.save()
+
+    async def keep_only(self, ids: Collection[bytes], generation: int) -> None:
+        """Destroys every other key, and the earlier generations of these."""
+        self.keys = {id: key.at(generation) for id, key in self.keys.items() if id in ids}
+        await self.save()
+
+    async def save(self) -> None:
+        """Writes the file only if it differs, as it does if it has been damaged."""
+
+        async def in_turn() -> None:
+            async with self._turn:
+                await asyncio.to_thread(self._write, self.keys)
+
+        await asyncio.shield(spawn(in_turn()))
+
+    def _read(self) -> dict[bytes, LedgerKey]:
+        with contextlib.suppress(OSError):
+            content = self.path.read_bytes()
+            if content[4:] and content[:4] == zlib.crc32(content[4:]).to_bytes(4):
+                return {key.id: key for key in msgspec.msgpack.decode(content[4:], type=list[LedgerKey])}
+        return {}
+
+    def _write(self, keys: dict[bytes, LedgerKey]) -> None:
+        self._saved, body = self._read(), msgspec.msgpack.encode(list(keys.values()))
+        try:
+            if self._saved != keys:
+                write_whole(self.path, zlib.crc32(body).to_bytes(4) + body)
+        except OSError as error:
+            raise RetryLater(f"{self.path} cannot be written: {error.strerror}") from error
+        self._saved = keys
