@@ -21,11 +21,12 @@ SETTINGS = Settings(lanes=1)
 class Nodes:
     """On a grid of three rows. `frozen` is in the crew and never answers, and the lead's first way round is `dead`."""
 
-    def __init__(self):
+    def __init__(self, crew=("frozen", "keeper")):
         names = ["keeper", "corner", "frozen", "dead", "lead", "spare", "other", "entry", "last"]
         seats = {name: seat for seat, name in enumerate(names)}
-        layout = SimpleNamespace(crews=[("frozen", "keeper")], names=names, seats=seats, grid=Grid(9, 3))
+        layout = SimpleNamespace(crews=[crew], names=names, seats=seats, grid=Grid(9, 3))
         calendar = SimpleNamespace(settings=SETTINGS, placement=lambda: layout)
+        self.restart = lambda name: self._boards.update({name: WatermarkBoard(name, calendar, self)})
         self._boards = {name: WatermarkBoard(name, calendar, self) for name in names}
         self.entry, self.lead = self._boards["entry"], self._boards["lead"]
         self.was_read = asyncio.Event()
@@ -61,7 +62,7 @@ async def test_a_watermark_counts_after_the_close_but_not_for_late_records_that_
     async def after_the_close():
         await nodes.entry.vouch([("repeats", (0, END - 2))])
         lines = json_lines(sighting("1", END - 5, relay=relay) for relay in ("held", "repeats"))
-        nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
+        await nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
         await nodes.entry.vouch((relay, (0, END)) for relay in ("held", "repeats", "prompt"))
 
     first = await nodes.states("refresh", END, after_the_close())
@@ -69,3 +70,16 @@ async def test_a_watermark_counts_after_the_close_but_not_for_late_records_that_
     assert (
         await nodes.states("reissue", END + 900) == await nodes.states("query", END) == dict.fromkeys(first, complete)
     )
+
+
+async def test_late_records_are_known_once_they_are_acknowledged_though_nodes_then_restart():
+    nodes = Nodes(crew=("other", "keeper"))
+    lines = json_lines([sighting("1", END - 5, relay="held")])
+    await nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
+    for task in asyncio.all_tasks() - {asyncio.current_task()}:
+        task.cancel()
+    nodes.restart("entry")
+    nodes.restart("keeper")
+    await nodes.lead.vouch([("held", (0, END))])
+    nodes.restart("other")
+    assert await nodes.states("refresh", END) == {"held": ("behind", ((END - 150, END),))}

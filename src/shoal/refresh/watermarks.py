@@ -8,6 +8,7 @@ or unknown until its sender speaks again, so none of it is synced, or kept in th
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
@@ -21,13 +22,13 @@ from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import or_none, spawn, together
+from shoal.runtime.tasks import Once, first_done, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 
 LANE = 5  # its crew knows every relay's; other duties have the lanes before it
 PASS_ON_EVERY_S = 10.0  # news that changes an answer goes at once
 PASS_ON_WAIT_S = 1.0
-ASK_EVERY_S = 0.5
+ASK_EVERY_S, CATCH_UP_EVERY_S = 0.5, 1.0
 
 Known = dict[str, Vouched]
 WithDelivery = Callable[[RunJob], RunJob]
@@ -45,6 +46,7 @@ class WatermarkBoard:
         self.handlers: Handlers = {ShareWatermarks: self._answer}
         self._name, self._calendar, self._network = name, calendar, network
         self._known: Known = {}
+        self._telling, self._catching_up, self._caught_up_at = set[asyncio.Task[None]](), Once[None, None](), -math.inf
 
     async def vouch(self, spans: Iterable[tuple[str, Stretch]]) -> None:
         """Unless the crew is slow, it has heard by the time that this returns."""
@@ -52,10 +54,13 @@ class WatermarkBoard:
         for relay, span in spans:
             said[relay] = said.get(relay, Vouched()).joined(Vouched((span,)))
         if news := self._learn(said):
-            await asyncio.wait([spawn(self._pass_on(news))], timeout=PASS_ON_WAIT_S)
+            await self._tell(news)
 
-    def note_late(self, parsed: Parsed, saved_in: Mapping[int, int]) -> None:
-        """For lines that were saved in later slots than their own. One that has been vouched for is a repeat."""
+    async def note_late(self, parsed: Parsed, saved_in: Mapping[int, int]) -> None:
+        """For lines that were saved in later slots than their own. One that has been vouched for is a repeat.
+
+        They are acknowledged only after this, so the crew knows of them before their sender can vouch for them.
+        """
         window_s, late = self._calendar.settings.window_s, Known()
         rows = parsed.rows[np.isin(parsed.spans(window_s), list(saved_in))]
         rows = rows[np.argsort(rows["relay"])]
@@ -68,7 +73,10 @@ class WatermarkBoard:
                     stretch = float(ts.min() // window_s * window_s), float((ts.max() // window_s + 1) * window_s)
                     late[relay] = Vouched(late={max(saved_in.values()): stretch})
         if news := self._learn(late):
-            spawn(self._pass_on(news))
+            self._telling.add(telling := spawn(self._tell(news)))
+            telling.add_done_callback(self._telling.discard)
+        if late and self._telling:  # another request may have brought the same news just before
+            await asyncio.wait(self._telling)
 
     def around(self, run_job: RunJob) -> RunJob:
         """The same, but each result says how far its relays had been delivered."""
@@ -138,6 +146,20 @@ class WatermarkBoard:
         crews = self._calendar.placement().crews
         return crews[LANE % len(crews)]
 
+    async def _tell(self, news: Known) -> None:
+        await asyncio.wait([spawn(self._pass_on(news))], timeout=PASS_ON_WAIT_S)
+
+    async def _catch_up(self) -> None:
+        """A member may have just started, woken or joined. It must not know a watermark without the late records."""
+
+        async def ask(name: str) -> None:
+            self._learn(await self._send(ShareWatermarks(name)))
+
+        if time.monotonic() > self._caught_up_at + CATCH_UP_EVERY_S:
+            mates = (name for name in self._crew() if name != self._name)
+            await first_done(together(map(ask, mates)), timeout_s=PASS_ON_WAIT_S / 4)
+            self._caught_up_at = time.monotonic()
+
     async def _pass_on(self, known: Known) -> None:
         await together(self._send(ShareWatermarks(name, known)) for name in self._crew())
 
@@ -165,6 +187,8 @@ class WatermarkBoard:
             return await self._network.call(call.target, call)
         if call.known is None:
             return dict(self._known)
+        if any(each.spans for each in call.known.values()):
+            await self._catching_up.run(None, self._catch_up)
         self._learn(call.known)
         return {}
 

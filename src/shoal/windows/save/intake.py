@@ -49,7 +49,7 @@ class Intake:
         self._calendar, self._router, self._rerouting, self._clock = calendar, router, rerouting, clock
         self._heard, self._sampler = HeardRelays(), Sampler(calendar.settings.window_s)
         self._full_slot = -1
-        self.on_late: Callable[[Parsed, dict[int, int]], None] | None = None  # with the slot that took each own slot's
+        self.on_late: Callable[[Parsed, dict[int, int]], Awaitable[None]] | None = None  # by own slot, which took it
         self.under_late_names: Callable[[Parsed], Awaitable[list[int]]] | None = None  # more of erased people's rows
         self._is_shedding, self._took_s = is_shedding, deque([0.0], maxlen=RECENT_SAVES)
 
@@ -117,7 +117,7 @@ class Intake:
         late, refused = await self._save(parcels, pieces, submit)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
         if late and self.on_late:
-            self.on_late(parsed, dict(sorted((own.slot, window.slot) for own, window in late.items())))
+            await self.on_late(parsed, dict(sorted((own.slot, window.slot) for own, window in late.items())))
         over = dict[int, Limit]()
         if refused:
             accounts = accounts_of(parsed.name_hash, ~parsed.is_message, slots).tolist()
