@@ -9,7 +9,8 @@ from shoal.collectives.threads import run_team
 from shoal.identity.clock_table import Measured, changes, is_capped, merged, updated
 from shoal.identity.clocks import FOREVER, KnownClocks, WrongClock, errors_in
 from shoal.records.marks import mark_for
-from shoal.records.record import Heard
+from shoal.records.record import Heard, Message, Stamp, stable_hash
+from shoal.records.stamps import stamp_key
 from shoal.refresh.work.hearing import RelayHearing, Relays
 from tests.identity.scenes import Saved
 from tests.support.scripted import sighting
@@ -17,10 +18,18 @@ from tests.support.scripted import sighting
 LONG = "claim your free lantern tokens before midnight"
 
 
-def found(sightings, seats=1, level=5, known=(), start=0):
-    """From (message's number, relay, ts, text)."""
-    lines = [sighting("m", ts, f"u{n}", text, relay=relay) for n, relay, ts, text in sightings]
-    return Saved(lines, level, stamped=float(level < 5)).count(start, start + 900, known, seats)[0].clocks
+def old_key(each):
+    """As releases up to 0.3.0 stamped a message."""
+    return stable_hash("\0".join((each.user, each.id, each.room, each.text[:12])))
+
+
+def found(sightings, seats=1, key=None, known=(), start=0):
+    """From (message's number, relay, ts, text). With the `key` of their stamps, they are saved at level 4."""
+    lines = [sighting("m", ts, f"u{n}", text, room="#a", relay=relay) for n, relay, ts, text in sightings]
+    saved = Saved(lines, 4 if key else 5)
+    own = [(Message(f"u{n}", "m", float(ts), "#a", text), relay) for n, relay, ts, text in sightings if key]
+    saved.stamps = [Stamp(key(each), relay, each.ts, stable_hash(each.user)) for each, relay in own]
+    return saved.count(start, start + 900, known, seats)[0].clocks
 
 
 def errors_of(sightings, **options):
@@ -37,21 +46,26 @@ def errors_of(sightings, **options):
         pytest.param("a100 b40 b40 b40.1", {}, id="sending again is no vote"),
         pytest.param("a100 b100 c40 d40", {}, id="a draw"),
         pytest.param("a100 b100 c40 c100", {}, id="said twice"),
-        pytest.param("a100 b100 c905", {}, id="outside the range"),
+        pytest.param("a100 b100 c5", {}, id="before the range"),
+        pytest.param("a100 b100 c915", {}, id="after the range"),
     ],
 )
 def test_a_clock_is_wrong_only_against_a_majority(times, errors):
     sightings = [(n, each[0], float(each[1:]), "hi") for n in (1, 2) for each in times.split()]
-    assert errors_of(sightings) == errors_of(sightings, level=4) == errors
+    assert [errors_of(sightings, key=key, start=10) for key in (None, stamp_key, old_key)] == [errors] * 3
     assert errors_of(sightings[: len(sightings) // 2]) == {}, "one odd message blames nobody"
+
+
+def test_a_relay_is_outvoted_though_a_node_of_another_release_stamped_its_copies():
+    sightings = [(n, relay, ts, "hi") for n in (1, 2) for relay, ts in (("a", 100), ("b", 100), ("c", 40))]
+    assert errors_of(sightings, key=lambda each: (old_key if each.ts == 40 else stamp_key)(each)) == {"c": [-60]}
 
 
 def test_every_error_is_kept_however_the_messages_are_split():
     offsets = [(n, relay, error) for n in range(3, 200) for relay, error in {"a": 0, "b": 0, "c": 0, "d": n}.items()]
     sightings = [(n, relay, 500 + error, "hi") for n, relay, error in [*offsets, (3, "e", -20), (4, "e", -20)]]
     assert found(sightings) == found(sightings, seats=5)
-    errors = errors_of(sightings)
-    assert (errors.keys(), errors["d"][0], errors["d"][-1], errors["e"]) == ({"d", "e"}, 3, 199, [-20])
+    assert errors_of(sightings) == {"d": [3, 199], "e": [-20]}
 
 
 @pytest.mark.parametrize(("late", "errors"), [(10, {}), (11, {"c": [5]})])
@@ -60,11 +74,11 @@ def test_a_relay_is_wrong_once_over_a_tenth_of_its_sightings_are_off(late, error
     assert errors_of(sightings) == errors
 
 
-@pytest.mark.parametrize("level", [4, 5])
+@pytest.mark.parametrize("key", [None, stamp_key, old_key])
 @pytest.mark.parametrize("alone", [LONG + " and more", LONG[:20], LONG[:-1] + "x"])
-def test_a_relay_that_alone_sees_one_side_of_some_edits_is_not_blamed(alone, level):
+def test_a_relay_that_alone_sees_one_side_of_some_edits_is_not_blamed(alone, key):
     edits = [each for n in range(9) for each in ((n, "a", 100, LONG), (n, "b", 100, LONG), (n, "c", 130, alone))]
-    assert found([*edits, (10, "a", 50, "hi"), (10, "c", 50, "hi")], seats=3, level=level) == ()
+    assert found([*edits, (10, "a", 50, "hi"), (10, "c", 50, "hi")], seats=3, key=key) == ()
 
 
 def test_a_relay_that_cuts_every_text_is_measured_all_the_same():
@@ -72,9 +86,9 @@ def test_a_relay_that_cuts_every_text_is_measured_all_the_same():
     assert found(cuts, seats=3) == (WrongClock("c", -30, -30, 0, 900, alters=True, stands=True),)
 
 
-def test_edits_whose_right_copies_are_still_to_come_do_not_widen_an_error():
-    plain = [(n, relay, ts, "hi") for n in (100, 101, 102) for relay, ts in (("a", 800), ("b", 800), ("c", 770))]
-    edits = [(1, "a", 890, "hi"), (1, "b", 890, "hi"), (1, "c", 880, "hi?")]
+def test_edits_whose_right_copies_are_still_to_come_neither_widen_an_error_nor_show_altered_texts():
+    plain = [(n, relay, ts, "hi") for n in (100, 101) for relay, ts in (("a", 500), ("b", 500), ("c", 470))]
+    edits = [e for n in range(6, 50) for e in ((n, "a", 890, "hi"), (n, "b", 890, "hi"), (n, "c", 860 + n // 2, "hi?"))]
     assert found(plain + edits, seats=3) == found(plain)
 
 
@@ -83,7 +97,8 @@ def test_one_message_is_enough_to_show_an_error_that_is_known_of_its_relay(text)
     once = [(1, "a", 500, LONG), (1, "b", 500, LONG), (1, "c", 440, text)]
     earlier = WrongClock("c", -60, -60, 0, 1, stands=True)
     assert errors_in(found(once, known=(earlier,)), 400, 500) == {"c": [-60]}
-    assert errors_in(found(once, known=(replace(earlier, least=-90, most=-90),)), 400, 500) == {}
+    others = replace(earlier, least=-90, most=-90), replace(earlier, relay="d")
+    assert errors_in(found(once, known=others), 400, 500) == {}
 
 
 def test_a_measurement_stands_until_the_relay_is_measured_again():

@@ -62,6 +62,25 @@ def test_an_edit_that_adds_words_is_a_cut_copy_so_the_longer_text_counts_once(ga
     assert (coverage.doubts.joined, coverage.wrong_clocks) == (1, {})
 
 
+def test_edits_that_all_follow_by_one_gap_on_another_relay_are_cut_copies_unless_the_two_are_ever_in_time():
+    lines = [sighting("x", AT, "bob", relay="c")]
+    for n in range(20):
+        first, ts = f"w{n:02} says", AT + 5 * n
+        edit = reported([(ts, first, "a"), (ts + 7, first + " more", "b")], {})
+        assert edit == reported([(ts, first + " more", "ab")], {"b": 7}, cuts={"a": len(first)})
+        lines += lines_of(edit, n)
+    result = shoal.analyze(lines)
+    assert (result.messages, result.coverage.doubts.joined, result.coverage.wrong_clocks) == (21, 20, {})
+    assert sum(text.endswith("more") for _, text, *_ in listed(Saved(lines).count(START, END))) == 20
+
+
+def test_below_level_5_an_unsampled_slow_relay_is_a_right_one_beside_a_lag_so_the_earlier_time_counts():
+    slow = reported([(AT, LONG, "ab")], {"a": -40})
+    assert slow == reported([(AT - 40, LONG, "ab")], {"b": 40})
+    [people] = Saved(lines_of(slow), level=4).count(START, END)
+    assert (people.table.ts.tolist(), people.doubts.with_one_relay, people.doubts.disputed) == ([AT - 40], 1, 1)
+
+
 def test_an_edit_that_one_relay_saw_both_sides_of_is_in_no_doubt():
     result = shoal.analyze(lines_of(reported([(AT, CUT, "a"), (AT + 30, LONG, "ab")], {"b": 9})))
     assert (result.messages, result.coverage.doubts.joined) == (2, 0)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from shoal.collectives.team import Team
-from shoal.identity.clocks import WrongClock
+from shoal.identity.clocks import WrongClock, blaming
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.native import blobs
@@ -16,7 +16,7 @@ from shoal.records.parse import parse
 from shoal.records.seconds import first_in_each_second
 from shoal.records.sightings import Sightings
 from shoal.records.table import Table
-from tests.identity.scenes import Saved
+from tests.identity.scenes import Saved, listed
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
 from tests.support.cluster import json_lines, rig
@@ -136,3 +136,25 @@ def test_a_copy_that_was_sent_again_after_the_upgrade_has_one_vote():
 
     table = Table.of([record("first", 110, 5), record("late", 117, 4), record("late", 117, 5)])
     assert [row[2] for row in rows([counted([table], (), QUESTION, 1000, Team.solo())])] == [110]
+
+
+def beside_a_slow_relay(first, second, error=40):
+    """The sample has a relay that is 40 s slow, and misses one message that these two gave at 880 and later."""
+    times = {"a": 500, "b": 500, "slow": 460}
+    sampled = [sighting(n, ts, f"user{n}", relay=relay) for n in range(3) for relay, ts in times.items()]
+    missed = [sighting("m", ts, "b", LONG, relay=relay) for relay, ts in ((first, 880), (second, 880 + error))]
+    scene = Saved(sampled + missed, level=4)
+    scene.stamps = Saved(sampled, level=4, stamped=1.0).stamps
+    clocks = scene.clocks([0, 900, 0], seats=3)
+    assert {each.relay for each in blaming(clocks)} == {"slow"}
+    ranges = (listed(scene.count(start, start + 900, clocks, measures=False)) for start in (0, 900))
+    return [ts for messages in ranges for id_, _, ts, _ in messages if id_ == "m"]
+
+
+@pytest.mark.parametrize(("error", "ts"), [(40, 920), (30, 880)])
+def test_a_relay_too_small_to_be_sampled_gives_way_if_it_shares_a_steady_error(error, ts):
+    assert beside_a_slow_relay("small", "a", error) == [ts]
+
+
+def test_a_relay_that_was_sampled_in_time_does_not_give_way_to_a_copy_that_lags_by_that_error():
+    assert beside_a_slow_relay("a", "laggy") == [880]

@@ -59,6 +59,9 @@ def test_two_that_are_known_to_be_wrong_outvote_nobody_in_a_quiet_range():
     known = tuple(WrongClock(relay, -60, -60, 10, 900, stands=True) for relay in "xy")
     assert errors("a500 x440 y440") == {"x": [-60], "y": [-60]}
     assert errors("a500 x470 y470") == {"a": [30]}, "they have been corrected since"
+    assert errors("a500 x440 b440") == {"a": [60]}
+    known = tuple(WrongClock(relay, -60, -60, 10, 400) for relay in "xy")
+    assert errors("a500 x440 y440") == {"a": [60]}, "they have been found right since"
 
 
 def test_two_relays_in_a_wrong_zone_move_no_message():

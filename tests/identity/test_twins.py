@@ -5,10 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from shoal.collectives.team import Team
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import counted
 from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, gained, joined, keys_of, links_for, twins_between
+from shoal.records.question import Question
 from shoal.refresh.work.scope import look_elsewhere
 from shoal.windows.settings import Settings
-from tests.identity.scenes import Saved
+from tests.identity.scenes import Saved, listed
 from tests.identity.test_far_clocks import NOON, newest
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, chatter, sighting
@@ -120,3 +124,12 @@ def test_a_query_says_so_once_the_twins_of_its_messages_have_expired():
         assert cluster.query(later, later + 900)["coverage"]["clocks_capped"]
         refusal = shoal("verify", "--cluster", cluster.directory, "--version", version, status=1).stderr
         assert "no longer retained" in refusal
+
+
+@pytest.mark.parametrize("held_until", [2000, 9000])
+def test_a_cut_copy_counts_once_before_the_lead_has_measured_a_backlog_that_is_cut_alike(held_until):
+    whole = "claim your free lantern tokens before midnight"
+    seen = ("a", 1000, whole), ("b", 1000, whole), ("cuts", 1000.3, whole[:30]), ("held", held_until, whole[:30])
+    table = Saved([sighting("m", ts, "ann", text, relay=relay) for relay, ts, text in seen]).table
+    nearby = Nearby(0, 2700, elsewhere=((9000, 9150),), is_measured=held_until > 2700)
+    assert listed([counted([table], (), Question(900, 1800), 9000, Team.solo(), nearby)]) == [("m", whole, 1000, "ann")]

@@ -79,17 +79,22 @@ def test_relays_of_other_rooms_change_nothing(error, others):
 
 def test_a_stored_gap_gives_way_for_just_the_times_that_a_majority_has_decided():
     gap = WrongClock("b", 30, 30, 0, 1000, against="a")
-    known = KnownClocks((gap, WrongClock("b", 30, 30, 100, 200), WrongClock("a", -30, -30, 500, 2000)))
-    assert [known.of(mark_for("b"), ts) == [gap] for ts in (99, 100, 199, 200, 529, 530)] == [1, 0, 0, 1, 1, 0]
+    known = KnownClocks(
+        (gap, WrongClock("b", 30, 30, 100, 200), WrongClock("a", -30, -30, 500, 2000), WrongClock("c", 9, 9))
+    )
+    assert [known.of(mark_for("b"), ts) == [gap] for ts in range(1000)] == [
+        ts < 100 or 200 <= ts < 530 for ts in range(1000)
+    ]
+    assert all(KnownClocks((gap,)).of(mark_for("b"), ts) == [gap] for ts in range(1000))
 
 
-def test_a_pair_that_lags_at_times_blames_neither():
+def test_among_many_relays_a_pair_that_only_lags_at_times_takes_no_room_among_the_findings():
     lines = [sighting("x", START + 1, "ann", relay="c")]
     for n in range(60):
         said = sighting(f"m{n}", START + 100 + 5 * n, f"user{n}", f"w{n} says")
         lines += [said | {"relay": "a"}, said | {"relay": "b", "ts": said["ts"] + n % 2 * 5}]
     result = shoal.analyze(lines)
-    assert (result.messages, result.coverage.wrong_clocks) == (61, {})
+    assert (result.messages, result.coverage.clock_findings) == (61, ())
 
 
 @pytest.mark.parametrize("error", [-30, 30])

@@ -30,8 +30,13 @@ def updated(table: Clocks, measured: Mapping[int, Measured], start: int, end: in
     return _fitting(list(chain.from_iterable(entries.values())), table)
 
 
+def added(table: Clocks, entries: Iterable[WrongClock]) -> Clocks:
+    return _fitting(_joined([*table, *entries]), table)
+
+
 def _replaced(stored: list[WrongClock], found: Measured, start: int, end: int, lead_in_s: int) -> list[WrongClock]:
     new = [_as_stored(each, stored) for each in found.wrong]
+    new = [each for each in new if each.alters or not (each.against and each.at_times)]  # or it would explain nothing
     before = [
         replace(each, until=min(each.holds_until, found.since), stands=False)
         for each in stored

@@ -191,16 +191,19 @@ class KnownClocks:
 
 
 def errors_in(clocks: Clocks, start: int, end: int, heard: Iterable[int] = ()) -> dict[str, list[int]]:
-    """For each relay that may be wrong in the range, the least and the most of each of its errors.
+    """For each relay that may be wrong in the range, the least and the most of each run of its errors.
 
     An entry that only stands for this time is listed if its relay's mark was `heard`.
     """
-    errors, heard = defaultdict[str, set[int]](set), set(heard)
-    for each in blaming(clocks):
+    errors, heard = defaultdict[str, list[list[int]]](list), set(heard)
+    for each in sorted(blaming(clocks)):
         is_standing = each.stands and each.since < end and mark_of(each.relay) in heard
         if is_named(each.relay) and (is_standing or each.touches(start, end)):
-            errors[each.relay] |= {each.least, each.most}
-    return {relay: sorted(own) for relay, own in errors.items()}
+            if (own := errors[each.relay]) and each.least <= own[-1][1] + 1:
+                own[-1][1] = max(own[-1][1], each.most)
+            else:
+                own.append([each.least, each.most])
+    return {relay: sorted({error for span in own for error in span}) for relay, own in errors.items()}
 
 
 def from_errors(errors: Mapping[str, Sequence[int]]) -> Clocks:

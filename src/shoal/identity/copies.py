@@ -60,11 +60,17 @@ class _Related(NamedTuple):
 class Copies:
     """The sightings in some rows, which must include all those that share a person, id and room with any.
 
-    Rows that are `far` lie beyond the horizon, and take part only as rule 5 allows.
+    Rows that are `far` lie beyond the horizon, and take part only as rule 5 allows. Their clocks are measured by
+    other ranges, which may not have been made yet. The same goes for any other rows that are `unmeasured`.
     """
 
     def __init__(
-        self, user: Sequence[int], records: Sequence[bytes], witnesses: Witnesses, is_far: NDArray[np.bool_]
+        self,
+        user: Sequence[int],
+        records: Sequence[bytes],
+        witnesses: Witnesses,
+        is_far: NDArray[np.bool_],
+        is_unmeasured: NDArray[np.bool_] | bool = False,
     ) -> None:
         messages, self._rows = list(map(decode_message, records)), len(records)
         text, rivals = _numbered(user, messages)
@@ -73,10 +79,10 @@ class Copies:
         order = order[twins.taking_part(text, is_far, row, mark, is_partial)[row[order]]]
         order = order[_grouping(text[row[order]])]
         self._row, self._mark, self._ts, self._is_partial = row[order], mark[order], ts[order], is_partial[order]
-        self._text = text[self._row]
+        self._text, self._is_unmeasured = text[self._row], (is_far | is_unmeasured)[self._row]
         self._rank = np.empty(len(messages), np.int64)
         self._rank[sorted(range(len(messages)), key=lambda at: _preference(messages[at]))] = np.arange(len(messages))
-        self._related, self._unmeasured = list[_Related](), self._text.copy()
+        self._related, self._by_relays = list[_Related](), self._text.copy()
         self._message, self._is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
         self._has_vote = (self._mark != NO_RELAY) & ~self._is_partial
         bounds = np.searchsorted(self._text, np.arange(self._rows + 1)).tolist()
@@ -84,7 +90,7 @@ class Copies:
             self._relate(
                 {number: wording for number, wording in some.items() if bounds[number] < bounds[number + 1]}, bounds
             )
-        self._has_joins = bool(self._related) or not np.array_equal(self._unmeasured, self._text)
+        self._has_joins = bool(self._related) or not np.array_equal(self._by_relays, self._text)
 
     def _relate(self, wordings: dict[int, texts.Wording], bounds: list[int]) -> None:
         """Most such texts are plainly edits or plainly copies, whatever the clocks. Those need no second look."""
@@ -95,10 +101,10 @@ class Copies:
         spread = max(self._ts.item(each.stop - 1) for each in places) - min(self._ts.item(e.start) for e in places)
         is_plain = spread <= AGREE_S and len(set().union(*marks)) == sum(map(len, marks))
         taken = [slice(each.start, each.start + 1) for each in places] if is_plain else places
-        columns = self._ts, self._mark, self._is_partial
+        columns = self._ts, self._mark, self._is_partial, self._is_unmeasured
         sightings = [list(map(Sighting, *(column[each].tolist() for column in columns))) for each in taken]
         related = _Related(Altered(kin, sightings), list(wordings), places)
-        _apply(found := related.altered.by_relays_alone(), related, self._unmeasured)
+        _apply(found := related.altered.by_relays_alone(), related, self._by_relays)
         for place in found.had_choice:
             self._has_vote[places[place]] = False
         if is_plain:
@@ -112,20 +118,28 @@ class Copies:
         A text that may have been cut from either a message or its edit shows no clock.
         """
         named = np.flatnonzero(self._has_vote)
-        named = named[self._in_order(self._unmeasured[named], named)]
-        message, ts = self._unmeasured[named], self._ts[named]
+        named = named[self._in_order(self._by_relays[named], named)]
+        message, ts = self._by_relays[named], self._ts[named]
         first = _first_of_each(message, self._mark[named])
         is_odd = np.zeros(self._rows, np.bool_)
         is_odd[message[ts - ts[first] > AGREE_S]] = True
         is_first = first == np.arange(len(first))
         is_odd |= np.bincount(message[is_first], minlength=self._rows) < 2
         kept = named[is_first & ~is_odd[message]]
-        return Votes(self._unmeasured[kept], self._mark[kept], self._ts[kept], self._text[kept])
+        return Votes(self._by_relays[kept], self._mark[kept], self._ts[kept], self._text[kept])
+
+    def leads(self) -> list[older.Lead]:
+        """Each text's first sighting, if that has no stamp and so no vote, and another relay's came much later."""
+        first = np.flatnonzero(firsts(self._text)[:-1] & ~firsts(self._text)[1:])
+        mark, error = self._mark[first], self._ts[first] - self._ts[first + 1]
+        leads = self._is_partial[first] & (mark != NO_RELAY) & (mark != self._mark[first + 1]) & (error < -AGREE_S)
+        columns = mark, self._mark[first + 1], self._ts[first], error
+        return list(map(older.Lead, *(column[leads].tolist() for column in columns)))
 
     def may_have_copies(self, among: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Whether each row would share a message with one of these, if no clock were trusted."""
-        is_with_them = np.bincount(self._unmeasured, among[self._row], self._rows) > 0
-        return np.bincount(self._row, is_with_them[self._unmeasured], self._rows) > 0
+        is_with_them = np.bincount(self._by_relays, among[self._row], self._rows) > 0
+        return np.bincount(self._row, is_with_them[self._by_relays], self._rows) > 0
 
     def _in_order(self, message: Rows, places: Rows) -> Rows:
         """By message and then time. Sightings are in that order already, unless texts were joined."""

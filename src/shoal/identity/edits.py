@@ -25,11 +25,15 @@ MOST_COMPARED = 64  # of a longer text's sightings, so that one that is said aga
 
 
 class Sighting(NamedTuple):
-    """It `is_partial` if other relays may have reported the same, as with a record from before format level 5."""
+    """It `is_partial` if other relays may have reported the same, as with a record from before format level 5.
+
+    It `is_unmeasured` if its clock may be wrong though the table does not say so yet. Such a one proves no edit.
+    """
 
     ts: float
     mark: int
     is_partial: bool
+    is_unmeasured: bool
 
 
 class Sorted(NamedTuple):
@@ -89,7 +93,9 @@ class Altered:
         return self._sorted(_by_relays_alone, lambda _: True)
 
     def by_clocks(self, known: KnownClocks) -> Sorted:
-        return self._sorted(partial(_by_clocks, known=known), lambda each: not _clocks(each, known))
+        return self._sorted(
+            partial(_by_clocks, known=known), lambda each: not (each.is_unmeasured or _clocks(each, known))
+        )
 
     def _sorted(self, distance: _Distance, is_right: Callable[[Sighting], bool]) -> Sorted:
         messages, homes, had_choice = dict[int, _Message](), dict[int, list[int]](), list[int]()

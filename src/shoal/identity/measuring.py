@@ -9,7 +9,7 @@ it had before the range.
 from collections.abc import Iterable, Sequence
 from itertools import chain, groupby
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts
 from shoal.collectives.team import Team
-from shoal.identity.clock_table import updated
-from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, blaming, by_mark, is_named, nameless
+from shoal.identity.clock_table import added, updated
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock, blaming, by_mark, is_named, nameless
+from shoal.identity.older import Lead
 from shoal.identity.verdicts import verdict_on
 from shoal.identity.votes import MOST_SLOT, VoteKind, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
@@ -55,21 +56,20 @@ class FirstWord(NamedTuple):
     """What the seats tell each other of clocks in any case. Relays are given by their marks, in order.
 
     The `compared` ones shared some message. Each has its `partners`, with a bit for every relay that it agreed with.
-    Some were `off` in a clear vote, and some were in a `close` one.
+    Some were `off` in a clear vote, and some were in a `close` one. Those that `led` have a `Lead`.
     """
 
     compared: NDArray[np.uint32] = np.empty(0, np.uint32)
     partners: NDArray[np.uint64] = np.empty(0, np.uint64)
     off: NDArray[np.uint32] = np.empty(0, np.uint32)
     close: NDArray[np.uint32] = np.empty(0, np.uint32)
+    led: NDArray[np.uint32] = np.empty(0, np.uint32)
 
     @classmethod
     def joined(cls, parts: Iterable[Sequence[Array]]) -> "FirstWord":
-        compared, partners, off, close = map(np.concatenate, zip(*parts, strict=True))
+        compared, partners, *others = map(np.concatenate, zip(*parts, strict=True))
         starts = np.flatnonzero(firsts(compared[order := np.argsort(compared)]))
-        return cls(
-            compared[order[starts]], np.bitwise_or.reduceat(partners[order], starts), *map(distinct, (off, close))
-        )
+        return cls(compared[order[starts]], np.bitwise_or.reduceat(partners[order], starts), *map(distinct, others))
 
     def partners_of(self, mark: Array) -> NDArray[np.uint64]:
         return self.partners[np.searchsorted(self.compared, mark)]
@@ -85,6 +85,7 @@ class ClockReadings:
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
         self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
         self._settled, self._close = VoteTally.joined([]), list[Votes]()
+        self._leads = set[Lead]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
         """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree."""
@@ -110,6 +111,13 @@ class ClockReadings:
         self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
         self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
 
+    def add_leads(self, leads: Sequence[Lead]) -> None:
+        """Only their slots and whole seconds are kept."""
+        window_s = self.measuring.window_s
+        self._leads.update(each._replace(ts=each.ts // window_s * window_s, error=round(each.error)) for each in leads)
+        led = FirstWord(led=np.array([each.mark for each in leads], np.uint32))
+        self.first_word = FirstWord.joined([self.first_word, led])
+
     def _add(self, tally: VoteTally, word: FirstWord) -> None:
         self._settled, self.first_word = (
             VoteTally.joined([self._settled, tally]),
@@ -121,6 +129,37 @@ class ClockReadings:
 
         It needs no hop unless some relay is off, or the table lists one that could be compared.
         """
+        table = self._voted(stored, word, team)
+        unsampled = set(np.setdiff1d(word.led, word.compared).tolist()) if self.measuring.adopts else set()
+        return self._with_unsampled(table, unsampled, team) if unsampled else table
+
+    def _with_unsampled(self, table: Clocks, unsampled: set[int], team: Team) -> Clocks:
+        """Below format level 5, the sample can miss a small relay. If it leads by another's steady error, it has that.
+
+        No majority has shown it, so it is not blamed.
+        """
+        slow = [each for each in blaming(table) if each.most < 0 and each.is_steady and not each.at_times]
+        known, window_s = KnownClocks(table), self.measuring.window_s
+        sharing = [
+            (lead.mark, int(lead.ts), place, lead.other)
+            for lead in self._leads
+            if lead.mark in unsampled and not known.of(lead.mark, lead.ts)
+            for place, each in enumerate(slow)
+            if each.explains(lead.ts, lead.ts - lead.error)
+        ]
+        named = [(relay, mark) for mark, own in names_by_mark(self.relays).items() for relay in own]
+        sharing, named = team.agree((sharing, named), _united) if slow else ([], [])
+        names = {mark: relay for relay, mark in named}
+        entries = dict[tuple[int, int], WrongClock]()
+        for mark, since, place, other in sharing:
+            relay, against = (names.get(each) or nameless(each) for each in (mark, other))
+            entry = replace(
+                slow[place], relay=relay, since=since, until=since + window_s, against=against, stands=False
+            )
+            entries.setdefault((mark, since), entry)
+        return added(table, entries.values())
+
+    def _voted(self, stored: Clocks, word: FirstWord, team: Team) -> Clocks:
         listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
         if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
             return stored
@@ -170,6 +209,11 @@ def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
 def _joined(parts: list[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
     names = sorted(set(chain.from_iterable(some for _, some in parts)))
     return VoteTally.joined([VoteTally(rows) for rows, _ in parts]).rows, names
+
+
+def _united(parts: list[Any]) -> Any:
+    """Of several lists of tuples, side by side."""
+    return tuple(sorted(set(map(tuple, chain.from_iterable(side)))) for side in zip(*parts, strict=True))
 
 
 def _in_league(tally: VoteTally, word: FirstWord) -> set[int]:

@@ -23,7 +23,7 @@ class Nearby(NamedTuple):
     """Copies with `since <= ts < until` take part, whether they are in these stubs or in the range's tables.
 
     So do those `elsewhere`, where copies over a horizon away have been found. A row that `reaches` the range must be
-    in a table.
+    in a table. Unless it `is_measured`, the clocks may lack an error that only the ranges around this one will show.
     """
 
     since: int
@@ -32,6 +32,7 @@ class Nearby(NamedTuple):
     clocks: Clocks = ()
     elsewhere: Spans = ()
     stamps: Sequence[Stamp] = ()  # beyond those of the stubs
+    is_measured: bool = True
 
     def all_stamps(self) -> list[Stamp]:
         return list(chain(self.stamps, *(each.stamps for each in self.stubs)))

@@ -4,8 +4,10 @@ It has the mark of just one, or of none, since equal copies were merged. A sampl
 those make it as good as a newer record. Without either, only its gap to another copy can say whose clock gave it.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +17,18 @@ from shoal.identity.clocks import AGREE_S, KnownClocks, WrongClock
 from shoal.records.marks import NO_RELAY, mark_for
 from shoal.records.record import Message, Stamp
 from shoal.records.sightings import Sightings
-from shoal.records.stamps import TEXT_BITS, Witnesses
+from shoal.records.stamps import TEXT_BITS, Witnesses, old_key
 
 MOST_MOMENTS = 16  # of one message that are compared, so that one text said again and again stays cheap
+
+
+class Lead(NamedTuple):
+    """A sighting with no stamp, which is `error` seconds from the `other` relay's later one of the same text."""
+
+    mark: int
+    other: int
+    ts: float
+    error: float
 
 
 def sightings_of(
@@ -31,8 +42,11 @@ def sightings_of(
     own = zip((each.ts for each in messages), marks.tolist(), range(len(messages)), strict=True)
     seen = {seconds[place]: (place, mark) for _, mark, place in sorted(own, reverse=True)}
     sightings = dict[tuple[object, ...], list[tuple[int, float, bool]]]()
+    under_old_key = {place: (old_key(messages[place]), second[-1]) for second, (place, _) in seen.items()}
+    rivals = Counter(under_old_key.values())
     for second, (place, mark) in seen.items():
-        stamped = [(mark_for(each.relay), messages[place].ts, False) for each in witnesses.stamps(messages[place])]
+        stamps = witnesses.stamps(messages[place], rivals[under_old_key[place]] > 1)
+        stamped = [(mark_for(each.relay), messages[place].ts, False) for each in stamps]
         sightings[second] = stamped + [(mark, messages[place].ts, not stamped)] * (mark != NO_RELAY or not stamped)
     rows = [(place, *each) for place, second in enumerate(seconds) for each in sightings[second]]
     columns = np.array(rows, [("place", np.intp), ("mark", np.uint32), ("ts", np.float64), ("is_partial", np.bool_)])

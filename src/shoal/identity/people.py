@@ -151,6 +151,7 @@ class _Doubtful:
         readings.add_few(older.in_time(seat.stamps))
         for _, copies in self._turns:
             readings.add(copies.votes())
+            readings.add_leads(copies.leads())
 
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""

@@ -92,7 +92,8 @@ class SeatRows:
         keys = message_keys(user, np.append(stack.at("id", now), outside.id[around]))
         is_far = np.append(np.zeros(len(now), np.bool_), self.nearby.is_far(outside.ts[around], outside.last[around]))
         for places in in_turns(np.arange(len(keys)), keys):
-            yield places, Copies(user[places].tolist(), self.records(now, around, places), witnesses, is_far[places])
+            flags = is_far[places], (places >= len(now)) & (not self.nearby.is_measured)
+            yield places, Copies(user[places].tolist(), self.records(now, around, places), witnesses, *flags)
 
     def records(self, now: Rows, around: Rows, places: Rows) -> list[bytes]:
         """At these places among the rows, which must ascend."""

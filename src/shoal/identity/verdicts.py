@@ -51,6 +51,7 @@ def verdict_on(
     unopposed = sum(each.unopposed for each in slots.values())
     is_altering = _votes(each for each in entries if each.kind == VoteKind.ALTERED) >= LEAST_STEADY
     off = {at: _telling(own, _around(slots, at), unopposed, is_altering) for at, own in sorted(slots.items())}
+    off = _unless_edits(off, is_altering)
     if usual := _steady([each for own in off.values() for each in own]):
         off = {at: [each for each in own if not _is_odd(each, own, usual)] for at, own in off.items()}
     if not (measured := [at for at in off if slots[at].in_time or off[at]]):
@@ -72,6 +73,18 @@ def verdict_on(
                 at_times |= bool(against) and not _is_shown(errors, told, unopposed)
                 wrong.append(WrongClock(relay, errors.least, errors.most, since, until, alters, against, at_times))
     return Measured(min([start_of(measured[0]), *(each.since for each in wrong)]), list(_runs(wrong)))
+
+
+def _unless_edits(off: dict[int, list[VoteCount]], is_altering: bool) -> dict[int, list[VoteCount]]:
+    """Where a majority's own texts show one steady error, a slot with only altered texts at many errors holds edits."""
+    plain = [each for own in off.values() for each in own if not each.kind & (VoteKind.ALTERED | VoteKind.TIED)]
+    if is_altering or _votes(plain) < LEAST_BLAMING or not _errors(plain).is_steady:
+        return off
+
+    def are_edits(own: list[VoteCount]) -> bool:
+        return bool(own) and all(each.kind & VoteKind.ALTERED for each in own) and not _errors(own).is_steady
+
+    return {at: [] if are_edits(own) else own for at, own in off.items()}
 
 
 def _is_shown(errors: WrongClock, off: list[VoteCount], unopposed: int) -> bool:

@@ -32,7 +32,7 @@ def stamp_key(message: Message) -> int:
     return under_id >> TEXT_BITS << TEXT_BITS | text << MARK_BITS | MARK
 
 
-def _old_key(message: Message) -> int:
+def old_key(message: Message) -> int:
     """As releases up to 0.3.0 stored it."""
     return stable_hash(f"{message.user}\0{message.id}\0{message.room}\0{message.text[:_OLD_KEYED_CHARACTERS]}")
 
@@ -85,9 +85,10 @@ class Witnesses:
             index[each.message, int(each.ts)].append(each)
         return index
 
-    def stamps(self, message: Message) -> list[Stamp]:
-        """An older key may fit several texts, so it needs the exact time."""
+    def stamps(self, message: Message, has_rival: bool) -> list[Stamp]:
+        """An older key may fit a rival text in the same second too, and then needs the exact time."""
         if not self._index:
             return []
-        old = self._index.get((_old_key(message), int(message.ts)), ())
-        return [*self._index.get((stamp_key(message), int(message.ts)), ()), *(e for e in old if e.ts == message.ts)]
+        old = self._index.get((old_key(message), int(message.ts)), [])
+        old = [each for each in old if each.ts == message.ts or not has_rival]
+        return [*self._index.get((stamp_key(message), int(message.ts)), ()), *old]
