@@ -30,3 +30,10 @@ So a late record from a time that has already been vouched for is taken for a re
 - **A followed log** vouches up to its latest line. Going by the clock would call a stalled writer complete.
 - **A file** vouches up to each relay's latest record, so its last range is behind by that relay's last pause. Rounding up to the slot would hide that, but would call a file
   that was cut short complete. `--complete-to` says what the file cannot. A file vouches from the beginning of time, because otherwise the pause between any two files would be a gap for good.
+
+## Late records and a death
+
+At first a node acknowledged late records and told the crew of them in the background. If it died in between, the sender vouched for those records
+through another node, and the relay looked complete. Now the acknowledgement waits for the crew, for up to a second. A member of the crew could also
+restart, and then hear the watermark without the late records, so it asks its mates first. We considered having senders report the slots that took their
+records, which would need no wait. That would put the burden on every sender that others write.
