@@ -31,7 +31,9 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
         at, aside = ("--cluster", cluster.directory), {}
 
         def hide():
-            for number, path in enumerate(cluster.directory.glob("n*/objects/result-*")):
+            for number, path in enumerate(
+                path for kind in ("result", "groups") for path in cluster.directory.glob(f"n*/objects/{kind}-*")
+            ):
                 aside[tmp_path / str(number)] = path
             return [(path, hidden) for hidden, path in aside.items()]
 

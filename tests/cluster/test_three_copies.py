@@ -13,6 +13,7 @@ from shoal.ledger.opening import open_ledger
 from shoal.node import snapshot
 from shoal.node.config import read_node_config
 from shoal.node.tls import client_context
+from shoal.refresh.groups.storage import GroupStorage
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import SEALS, Seal
 from tests.support.cluster import rig, wait_for
@@ -23,17 +24,18 @@ PERIOD_S = 900
 
 
 async def listed(cluster, scratch):
-    """The digest of every object that the ledger points at."""
+    """Every object that the ledger points at."""
     config = read_node_config(cluster.local.layout.config_file("n0"))
     context = client_context(config.ledger_tls) if config.ledger_tls else None
     async with closing(open_ledger(config.ledger, context, scratch / "revision")) as ledger:
         others = (await patiently(snapshot.of_ledger, ledger, 0)).holdings
         seals = (await patiently(ledger.scan, SEALS, SEALS + "~")).values()
     items = [*others, *(msgspec.json.decode(entry.value, type=Seal) for entry in seals)]
-    return {copy.digest for item in items for copy in item.copies}
+    return {copy for item in items for copy in item.copies}
 
 
-def fewest_copies(cluster, names, digests):
+def fewest_copies(cluster, names, copies, scratch):
+    """The objects of the group records are replaced as those change. One that has been is no longer needed."""
     found = Counter()
     for name in names:
         for path in Path(cluster.local.configs[name].dir, "objects").iterdir():
@@ -41,7 +43,8 @@ def fewest_copies(cluster, names, digests):
                 found[digest_of(path.read_bytes())] += 1
             except FileNotFoundError:  # it has been handed over
                 continue
-    return min(found[digest] for digest in digests)
+    current = asyncio.run(listed(cluster, scratch))
+    return min(found[copy.digest] for copy in copies if copy in current or copy.kind not in GroupStorage.kinds)
 
 
 @pytest.mark.parametrize("etcd", [False, True])
@@ -80,8 +83,8 @@ def test_the_disks_have_three_copies_of_everything_whenever_status_passes(etcd, 
 
             everything = asyncio.run(listed(cluster, tmp_path))
             wait_for(lambda: cluster.status()["healthy"], f"a healthy cluster after the {fault}")
-            assert not older or fewest_copies(cluster, names, older) >= 3, fault
-            assert fewest_copies(cluster, names, older := everything) >= 2, fault
-            wait_for(lambda wanted=everything: fewest_copies(cluster, names, wanted) >= 3, "the third copies")
+            assert not older or fewest_copies(cluster, names, older, tmp_path) >= 3, fault
+            assert fewest_copies(cluster, names, older := everything, tmp_path) >= 2, fault
+            wait_for(lambda wanted=everything: fewest_copies(cluster, names, wanted, tmp_path) >= 3, "the third copies")
         assert len(older) > 300
         assert len(cluster.messages(START, start + PERIOD_S)) == sent

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.archive import entries
 from shoal.refresh.archive.entries import Failure, Head
-from shoal.refresh.archive.memory import Memory
+from shoal.refresh.groups.recall import Past
 from shoal.refresh.lead import retention, review
 from shoal.refresh.lead.failures import uncounted
 from shoal.refresh.queries import NotSealed
@@ -232,7 +232,7 @@ def test_a_result_that_misses_a_day_of_1000_lanes_fits_in_the_ledger():
     async def script(stage):
         async def publish(node):
             result = uncounted(EPOCH + 10, replace(node.calendar.settings, lanes=1000, horizon_s=1000))
-            head = await node.results.publisher.publish(await node.archive.fresh_head(), result, Memory())
+            head = await node.results.publisher.publish(await node.archive.fresh_head(), result, Past())
             pointer = await node.archive.pointer(head.version)
             return len(pointer.missing), len(await node.archive.missing(pointer))
 

@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import copy
 
 import pytest
 
 from shoal.detector.findings import Group
-from shoal.refresh.archive.versions import MEMORY_PATIENCE_S, Archive
+from shoal.refresh.archive.passing import MEMORY_PATIENCE_S
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups import filing
+from shoal.windows.levels import NEWEST_LEVEL
 from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
 from tests.simulation.world import EPOCH
@@ -24,6 +28,18 @@ def one_group(monkeypatch):
         return result
 
     monkeypatch.setattr(Node, "_count", with_group)
+
+
+@pytest.fixture
+def no_records(monkeypatch):
+    """Each version passes the groups on, as before an upgrade is finished."""
+    monkeypatch.setattr(filing, "RECORDS_LEVEL", NEWEST_LEVEL + 1)
+
+
+@pytest.fixture(params=["records", "no_records"])
+def either_way(request):
+    if request.param == "no_records":
+        request.getfixturevalue("no_records")
 
 
 def ids(stage):
@@ -47,18 +63,18 @@ async def start_crew(stage):
 
 
 @pytest.mark.parametrize("published", range(1, 5))  # so that each node has its turn to lead
-def test_a_lead_that_alone_cannot_read_the_last_result_leaves_the_refresh_to_another(published):
+def test_a_lead_that_alone_cannot_read_the_last_result_leaves_the_refresh_to_another(published, either_way):
     async def script(stage):
         await refresh(stage, range(1, published + 1))
         await stage.restart(stage.outsider)  # which empties its cache
-        with stage.lost(stage.outsider, "Get", "Holds"):
+        with stage.lost(stage.outsider, "Get", "Holds", "FindRecords"):
             await refresh(stage, [published + 1], wait_s=10)
             assert ids(stage) == ["g-1"] * (published + 1)
 
     perform(script)
 
 
-def test_a_refresh_waits_for_holders_that_soon_return():
+def test_a_refresh_waits_for_holders_that_soon_return(either_way):
     async def script(stage):
         await refresh(stage, [1])
         stop_crew(stage)
@@ -71,7 +87,7 @@ def test_a_refresh_waits_for_holders_that_soon_return():
 
 
 @pytest.mark.parametrize("published", [1, 7])
-def test_refreshes_go_on_without_the_holders_and_ids_return_with_them(published):
+def test_refreshes_go_on_without_the_holders_and_ids_return_with_them(published, either_way):
     async def script(stage):
         await refresh(stage, range(1, published + 1))
         stop_crew(stage)
@@ -90,8 +106,8 @@ def test_refreshes_go_on_without_the_holders_and_ids_return_with_them(published)
 
 
 @contextlib.asynccontextmanager
-async def without_results(stage, versions):
-    """No disk or cache has these versions. They come back at the end."""
+async def without_results(stage, versions, keep_records=False):
+    """No disk or cache has these versions, or the group records. They come back at the end."""
     machines = stage.world.listed()
     stage.blame(*machines, spoiled=True)
     for machine in machines:
@@ -100,7 +116,7 @@ async def without_results(stage, versions):
         (machine.platter.objects, digest, machine.platter.objects.pop(digest))
         for machine in machines
         for digest, (copy, _) in list(machine.platter.objects.items())
-        if copy.kind == "result" and copy.serial in versions
+        if (copy.kind == "result" and copy.serial in versions) or (copy.kind == "groups" and not keep_records)
     ]
     await asyncio.gather(*map(stage.restart, machines))
     yield
@@ -109,7 +125,7 @@ async def without_results(stage, versions):
     await asyncio.gather(*map(stage.restart, machines))
 
 
-def test_an_older_result_gives_the_ids_when_the_newest_six_cannot_be_read():
+def test_an_older_result_gives_the_ids_when_the_newest_six_cannot_be_read(either_way):
     async def script(stage):
         await refresh(stage, range(1, 8))
         async with without_results(stage, range(2, 8)):
@@ -119,7 +135,7 @@ def test_an_older_result_gives_the_ids_when_the_newest_six_cannot_be_read():
     perform(script)
 
 
-def test_a_skipped_version_with_stop_gap_ids_does_not_bring_them_back():
+def test_a_skipped_version_with_stop_gap_ids_does_not_bring_them_back(either_way):
     async def script(stage):
         await refresh(stage, [1])
         for slot in 2, 3:
@@ -152,7 +168,7 @@ async def queried_id(stage, slot):
 
 
 @pytest.mark.parametrize(("lost", "id", "tried"), [(range(2, 41), "g-1", [40, 1]), (range(1, 41), "g-40", [40])])
-def test_a_query_does_not_try_the_versions_that_no_node_has(reads, lost, id, tried):
+def test_a_query_does_not_try_the_versions_that_no_node_has(no_records, reads, lost, id, tried):
     async def script(stage):
         await refresh(stage, range(1, 41))
         async with without_results(stage, lost):
@@ -162,14 +178,55 @@ def test_a_query_does_not_try_the_versions_that_no_node_has(reads, lost, id, tri
     perform(script)
 
 
-def test_a_query_is_refused_soon_when_results_are_held_but_cannot_be_fetched(reads):
+def test_a_query_is_refused_soon_when_results_are_held_but_cannot_be_fetched(either_way, reads):
     async def script(stage):
+        async def name_groups(node):
+            await node.results.recall.name_for_a_query(stage.history.head, copy.deepcopy(stage.history.results[40]))
+            return "named"
+
         await refresh(stage, range(1, 41))
         await stage.restart(stage.outsider)
-        with stage.lost(stage.outsider, "Get"):
+        with stage.lost(stage.outsider, "Get", "FindRecords"):
             reads.clear()
-            assert await stage.on(stage.outsider, lambda node: node.archive.memory(stage.history.head)) is None
+            assert await stage.on(stage.outsider, name_groups) is None
         assert len(reads) < 10
         assert await queried_id(stage, 40) == "g-1"
 
     perform(script)
+
+
+def test_the_records_give_the_ids_at_once_when_no_version_can_be_read():
+    async def script(stage):
+        await refresh(stage, range(1, 4))
+        async with without_results(stage, range(1, 4), keep_records=True):
+            assert await queried_id(stage, 3) == "g-1"
+            await refresh(stage, [4], wait_s=MEMORY_PATIENCE_S / 2)
+            assert ids(stage) == ["g-1"] * 4
+
+    perform(script)
+
+
+def test_records_that_every_disk_has_lost_are_made_again_from_the_versions():
+    async def script(stage):
+        await refresh(stage, range(1, 4))
+        async with without_results(stage, ()):
+            await refresh(stage, [4])
+            filed, summaries = await stage.on(stage.outsider, lambda node: node.archive.groups.summaries())
+        assert (filed.through, filed.unread, ids(stage)) == (4, (), ["g-1"] * 4)
+        assert [(each.id, each.first_seen, each.version) for each in summaries.values()] == [
+            ("g-1", EPOCH + WINDOW_S, 4)
+        ]
+
+    perform(script)
+
+
+def test_filing_goes_on_with_two_of_the_crew_down():
+    async def script(stage):
+        await refresh(stage, [1, 2])
+        stage.blame(stage.a, stage.b)
+        for machine in stage.a, stage.b:
+            stage.world.stop(machine)
+        await refresh(stage, [3, 4], wait_s=30)
+        assert (stage.history.group_files.filed.through, ids(stage)) == (4, ["g-1"] * 4)
+
+    perform(script, nodes=6)

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.groups.recall import Past
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.runtime.network import RetryLater
 from shoal.windows.store.objects import Objects
@@ -145,7 +145,7 @@ def test_a_lead_that_has_been_replaced_publishes_nothing():
 
         async def publish(node):
             with pytest.raises(Replaced):
-                await node.results.publisher.publish(head, result, Memory())
+                await node.results.publisher.publish(head, result, Past())
             return True
 
         assert await stage.on(stage.a, publish)

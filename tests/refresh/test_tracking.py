@@ -1,4 +1,3 @@
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -13,7 +12,7 @@ from shoal.refresh.archive import tracking
 from shoal.refresh.archive.continuity import Continuity, NameNote
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.memory import Memory
-from shoal.refresh.archive.versions import Archive
+from shoal.refresh.archive.passing import Passing
 from shoal.refresh.result import Coverage, Result, Track
 from shoal.windows.settings import Settings
 
@@ -274,13 +273,13 @@ async def test_a_skipped_version_is_merged_back_however_many_were_skipped_after_
     shift, stored = Shift(), {}
     [(id, _)] = shift.publish(1, people(0, 10))
     first = shift.memory
-    archive = Archive("n0", SimpleNamespace(page=SimpleNamespace(is_erasing=False)), None, None, None, None)
-    archive._memory_in, archive._held, archive.ruled.read, archive.restored.note = memory_in, held, nothing, nothing
-    archive.freeings = AsyncMock(return_value={})
-    shift.stored, shift.version = msgspec.json.encode(await archive.memory(Head(version=20), None)), 20
+    archive = AsyncMock(erasing=None, held=held, freeings=AsyncMock(return_value={}))
+    archive.ruled.read, passing = nothing, Passing(None, archive, None)
+    passing.memory_in = memory_in
+    shift.stored, shift.version = msgspec.json.encode(await passing.memory(Head(version=20), None)), 20
     assert shift.publish(21, people(0, 10), words="c d")[0][0] == id and shift.memory.unread
     stored |= {1: replace(first, groups=[replace(first.groups[0], id="g-first")]), 21: shift.memory}
-    assert [each.id for each in (await archive.memory(Head(version=21), None)).groups] == ["g-first"]
+    assert [each.id for each in (await passing.memory(Head(version=21), None)).groups] == ["g-first"]
 
 
 def test_a_former_holder_is_not_whoever_has_the_name_once_its_aliases_have_expired():

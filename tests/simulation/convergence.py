@@ -48,7 +48,7 @@ def _weaknesses(world):
         if down := [name for name in machine.node.calendar.urls if machine.node.keeper.network.is_down(name)]:
             yield f"{machine} has no link to {down}"
     yield from _unsealed(history, history.page.closed + 1)
-    for item in (*history.seals.values(), *history.pointers.values()):
+    for item in history.entries:
         if any(len(world.promises.keepers(copy.digest)) < 3 for copy in filter(history.is_retained, item.copies)):
             yield f"{item} is short of copies"
 
@@ -79,6 +79,8 @@ def _about_results(history, settings):
         terms = history.timetable.at(start + 1)
         if terms.horizon_s >= terms.every_s and not any(r.start <= start < r.end for r in history.newest.values()):
             yield f"no result covers slot {slot}"
+    if history.group_files and (unfiled := history.group_files.filed.lacking(history.head)):
+        yield f"versions {unfiled} are not in the group records"
     if history.head.failed:
         yield f"{history.head.failed} have not been made again"
     if uncounted := history.uncounted(math.inf):
@@ -95,7 +97,7 @@ def _about_results(history, settings):
 
 def _about_disks(world, history):
     crews, wanted = Placement(history.roster, ()).crews, set()
-    for item in (*history.seals.values(), *history.pointers.values()):
+    for item in history.entries:
         for copy in filter(history.is_retained, item.copies):
             wanted.add(copy.digest)
             keepers = world.promises.keepers(copy.digest)

@@ -13,6 +13,7 @@ from shoal.records.record import NOTES_PREFIX, SIGHTED_PREFIX, Alias, Message, d
 from shoal.records.reported import plain, relays_of, with_relays
 from shoal.records.sightings import Sightings, sighted, united
 from shoal.refresh.archive.entries import Head, Published
+from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.result import Result
 from shoal.windows.seal.contents import unpack
 from tests.simulation.timetable import Timetable
@@ -58,6 +59,7 @@ class History:
         self.opened = set()  # slots, kept after the calendar forgets them
         self.blocks = {}  # of the calendar's past, by key
         self.seals, self.pointers = {}, {}  # by window, and by version
+        self.group_files = None
         self.blobs = {}  # by digest
         self.results, self.newest = {}, {}  # by version, and by the range's end
         self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
@@ -107,7 +109,14 @@ class History:
         }
         return sorted(due.difference(*map(counted_in, self.newest.values())))
 
+    @property
+    def entries(self):
+        """All that point at objects."""
+        return [*self.seals.values(), *self.pointers.values(), *filter(None, [self.group_files])]
+
     def is_retained(self, copy):
+        if copy.kind in GroupStorage.kinds:
+            return bool(self.group_files) and copy in self.group_files.copies
         if copy.kind == "result":
             return copy.serial >= self.head.oldest
         if copy.kind == "late":

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from shoal.native.blobs import unlisted
 from shoal.records.record import HEARD_PREFIX, STAMP_PREFIX, decode, stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.groups.files import GroupFiles
+from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
 from shoal.refresh.work.scope import listed_in_full
 from shoal.windows.calendar import decode_page
@@ -113,6 +115,8 @@ class Promises:
     def object_removed(self, copy, blob):
         history = self.history
         item = history.pointers.get(copy.serial) if copy.kind == "result" else history.seals.get(copy[1:3])
+        if copy.kind in GroupStorage.kinds:
+            item = history.is_retained(copy) and history.group_files
         if item and blob == history.blobs[copy.digest]:
             self._check_copies(item)
 
@@ -136,6 +140,7 @@ class Promises:
             "seal": (Seal, self._seal_written),
             "result": (Pointer, self._pointer_written),
             "head": (Head, self._head_written),
+            "groups": (GroupFiles, self._group_files_written),
         }
         kind, *numbers = key.split("/")
         if kind in ("life", "roll"):
@@ -156,6 +161,11 @@ class Promises:
             self._world.tell(f"    {key} = {value.decode().rpartition('},')[2]}")
             shape, written = kinds[kind]
             written(msgspec.json.decode(value, type=shape))
+
+    def _group_files_written(self, files):
+        before, self.history.group_files = self.history.group_files, files
+        self._check(not before or files.generation >= before.generation, WENT_BACK, files)
+        self._check_copies(files)
 
     def _page_written(self, page):
         history, before = self.history, self.history.page or page

@@ -9,10 +9,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from shoal.casework.case_store import CaseStore
 from shoal.casework.decisions import Decisions
 from shoal.casework.names import Names
-from shoal.casework.remembered import RememberedNames, among
+from shoal.casework.remembered import RememberedNames
 from shoal.identity.names import founding_name
 from shoal.ledger.interface import Ledger
 from shoal.records.record import stable_hash, stable_hashes
@@ -30,11 +29,17 @@ log = logging.getLogger(__name__)
 
 class FreeingsKeeper:
     def __init__(
-        self, calendar: Calendar, ledger: Ledger, archive: Archive, names: Names, decisions: Decisions, cases: CaseStore
+        self,
+        calendar: Calendar,
+        ledger: Ledger,
+        archive: Archive,
+        names: Names,
+        decisions: Decisions,
+        remembered: RememberedNames,
     ) -> None:
         self._calendar, self._ledger, self._archive = calendar, ledger, archive
         self._names, self._decisions, self._through = names, decisions, 0
-        self._remembered, self._belated = RememberedNames(archive, cases), set[str]()
+        self._remembered, self._belated = remembered, set[str]()
 
     async def keep_up(self, name: str) -> None:
         while True:
@@ -49,13 +54,13 @@ class FreeingsKeeper:
             return
         (old, revision), page = await read_freed(self._ledger), self._calendar.page
         since, listed = max(old.through, self._through), (await self._decisions.allowlist()).users
-        stored, memory = await self._remembered.read(head, since), await self._archive.memory(head)
+        stored, allowlisted = await self._remembered.read(head, since), stable_hashes(map(founding_name, listed))
         self._belated |= stored.belated
-        known = listed.union(*(each.members for each in memory.groups))
-        wanted = await asyncio.to_thread(lambda: np.union1d(stored.every, stable_hashes(map(founding_name, known))))
-        is_wanted = np.isin(np.array(list(old.names), np.uint64), wanted) | bool(memory.unread or not stored.is_whole)
-        freed = dict(compress(old.names.items(), is_wanted))
-        changed = await self._names.aliased_since(since, partial(among, hashes=wanted)) if len(wanted) else set()
+        aliased = list(await self._names.aliased_since(since, set))
+        hashes = np.concatenate([await asyncio.to_thread(stable_hashes, aliased), np.array(list(old.names), np.uint64)])
+        is_wanted = await self._remembered.among(hashes, stored) | np.isin(hashes, allowlisted)
+        changed = set(compress(aliased, is_wanted))
+        freed = dict(compress(old.names.items(), is_wanted[len(aliased) :] | (not stored.is_whole)))
         retained = max(self._calendar.page.alias_floor, page.lost_before) * page.settings.window_s
         for name, times in (await self._names.changes_of_hands(changed | self._belated)).items():
             expired = [ts for ts in freed.get(stable_hash(name), ()) if ts < retained]

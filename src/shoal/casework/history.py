@@ -1,5 +1,6 @@
 """Lists the retained versions, and searches them for a user, a keyword or a group, a page of versions at a time."""
 
+from bisect import bisect_left
 from collections.abc import Sequence, Set
 
 import msgspec
@@ -9,6 +10,7 @@ from shoal.casework.names import Names, Person
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import GroupRecall
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Outage
@@ -76,12 +78,14 @@ class Matches(msgspec.Struct):
 
 
 class History:
-    def __init__(self, archive: Archive, search: Search, names: Names) -> None:
-        self._archive, self._search, self._names = archive, search, names
+    def __init__(self, archive: Archive, recall: GroupRecall, search: Search, names: Names) -> None:
+        self._archive, self._recall, self._search, self._names = archive, recall, search, names
 
     async def versions(self, before: int | None, limit: int) -> Versions:
-        page, following = await self._page(before, limit)
-        return Versions([version for _, version in page], following, list(self._archive.outages))
+        numbers, following = await self._page(before, limit)
+        return Versions(
+            [version for _, version in await self._described(numbers)], following, list(self._archive.outages)
+        )
 
     async def people_of(self, term: Term) -> Set[Person] | None:
         """Those behind a user's name. None if that cannot be known just now."""
@@ -94,10 +98,11 @@ class History:
         limit: int = PAGE_VERSIONS,
         people: Set[Person] | None = frozenset(),
     ) -> Matches:
-        page, following = await self._page(before, limit)
+        numbers, following = await self._page(before, limit)
         same = await self._archive.restored.read()
         names = tuple(sorted({name for person in people or () for name in person.labels}))
         term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
+        page = await self._described(await self._archive.groups.versions_with(numbers, term.hashes))
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches = [
             Match(version, row.id, row.score, row.size, row.status, row.keywords, who, same.current(row.id))
@@ -107,15 +112,22 @@ class History:
         ]
         unreadable = [version.version for (_, version), hits in zip(page, found, strict=True) if hits is None]
         shown = None if people is None else sorted({person.shown for person in people} - {term.name})
-        return Matches(matches, len(page) - len(unreadable), unreadable, following, shown)
+        return Matches(matches, len(numbers) - len(unreadable), unreadable, following, shown)
 
     async def appearances(self, group: str, by: float | None = None) -> list[Match]:
         """The group's matches in its newest range that had ended `by` then, or its oldest if it has none so early.
 
-        Old ranges are reissued after newer ones, so every version is searched unless the newest range has the group.
+        Old ranges are reissued after newer ones, so it searches on unless the record or the newest range has it.
         Raises RetryLater if it was found in none, and some version could not be searched.
         """
         term, matches, is_whole = Term("group", group), list[Match](), True
+        last = None if by else await or_none(self._recall.last_appearance(await self._archive.fresh_head(), group))
+        if (
+            last
+            and (found := await self.look_up(term, last.version + 1, 1)).matches
+            and found.matches[0].result.end == last.end
+        ):
+            return found.matches
         found = await self.look_up(term, limit=FIRST_PAGE_VERSIONS)
         while True:
             matches, is_whole = matches + found.matches, is_whole and not found.unreadable
@@ -128,13 +140,17 @@ class History:
         end = min((each.result.end for each in matches), default=None) if newest is None else newest
         return [each for each in matches if each.result.end == end]
 
-    async def _page(self, before: int | None, limit: int) -> tuple[list[tuple[Pointer, Version]], int | None]:
-        head = await self._archive.fresh_head()
-        stop = min(before or head.version + 1, head.version + 1)
-        first = min([each for each in head.versions if each < stop][-limit:], default=head.oldest)
-        pointers = (await self._archive.pointers(range(first, stop)))[::-1] if first < stop else []
+    async def _page(self, before: int | None, limit: int) -> tuple[list[int], int | None]:
+        """The versions' numbers, and what to pass as `before` for the next page."""
+        versions = (await self._archive.fresh_head()).versions
+        stop = bisect_left(versions, before) if before else len(versions)
+        return versions[max(stop - limit, 0) : stop], versions[stop - limit] if stop > limit else None
+
+    async def _described(self, versions: Sequence[int]) -> list[tuple[Pointer, Version]]:
+        """Newest first."""
+        pointers = (await self._archive.pointers_of(versions))[::-1]
         ends = [pointer.end for pointer in pointers]
-        newest = await self._archive.newest_versions(min(ends), max(ends)) if ends else {}
+        newest = await self._archive.newest_of(ends)
 
         def described(pointer: Pointer) -> Version:
             later = newest.get(pointer.end, 0)
@@ -142,4 +158,4 @@ class History:
             missing = len(pointer.missing) + pointer.more_missing
             return Version(pointer.version, pointer.start, pointer.end, missing, superseded_by, pointer.failure)
 
-        return [(pointer, described(pointer)) for pointer in pointers], first if first > head.oldest else None
+        return [(pointer, described(pointer)) for pointer in pointers]

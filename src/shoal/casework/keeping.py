@@ -21,12 +21,14 @@ from shoal.casework.report import with_covers
 from shoal.casework.scope import excepted_among, members_shown
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.filing import Filing
+from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import PASSING, or_none, spawn
+from shoal.runtime.tasks import PASSING, spawn
 from shoal.windows.calendar import Calendar
 
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
@@ -47,6 +49,8 @@ class Keeping:
         decisions: Decisions,
         history: History,
         archive: Archive,
+        recall: GroupRecall,
+        filing: Filing,
         store: CaseStore,
         member_lists: MemberLists,
         wall: Callable[[], float],
@@ -55,7 +59,7 @@ class Keeping:
     ) -> None:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
         self._calendar, self._case_of, self._query = calendar, case_of, query
-        self._member_lists, self._wall = member_lists, wall
+        self._member_lists, self._wall, self._recall, self._filing = member_lists, wall, recall, filing
         self._dealt_with = set[Hashable]()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
@@ -132,8 +136,7 @@ class Keeping:
             raise RetryLater("nothing was changed: a webhook has yet to be told whom the group's verdicts covered")
         ids = (await self._archive.restored.read()).ids_of(id)
         await self._store.forget(ids)
-        for each in ids:
-            await self._archive.ruled.forget(each)
+        await self._filing.forget(ids)
 
     async def keep_up(self, name: str) -> None:
         """Finishes what a failure left undone, and does the same for the verdicts of earlier releases."""
@@ -212,7 +215,7 @@ class Keeping:
             return
         await self._archive.ruled.note(result, replace(group, members=members))
         if not result.version:  # a version may have given the group another id since the query
-            await or_none(self._archive.memory(await self._archive.fresh_head()))
+            await self._recall.join_ids(await self._archive.fresh_head())
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)

@@ -18,6 +18,7 @@ from shoal.casework.decisions import Decisions, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import GroupRecall
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
@@ -37,10 +38,16 @@ FindMemberList = Callable[[str, Ruling], Awaitable[MemberList | None]]
 
 class MemberLists:
     def __init__(
-        self, calendar: Calendar, decisions: Decisions, archive: Archive, store: CaseStore, wall: Callable[[], float]
+        self,
+        calendar: Calendar,
+        decisions: Decisions,
+        archive: Archive,
+        recall: GroupRecall,
+        store: CaseStore,
+        wall: Callable[[], float],
     ) -> None:
         self._calendar, self._decisions, self._archive, self._store = calendar, decisions, archive, store
-        self._wall, self._room = wall, asyncio.Semaphore(READS_AT_ONCE)
+        self._recall, self._wall, self._room = recall, wall, asyncio.Semaphore(READS_AT_ONCE)
         self._cache, self._reading = dict[str, MemberList](), Once[str, MemberList]()  # by the object's digest
         self._followed = dict[str, Hashable]()  # what each group's member list was last compared with
 
@@ -151,15 +158,18 @@ class MemberLists:
         ended, stored = self._store.erasures_ended, await self._by_group()
         every = {each.group: each for each in await self._decisions.verdicts() if each.group == each.current_id}
         await self._drop_unused(stored, every)
-        if not any(each.standing for each in every.values()):
+        if not (standing := {id: each.standing for id, each in every.items() if each.standing}):
             return
-        for known in (await self._archive.memory(self._archive.head)).groups:
-            ruling = every[known.id].standing if known.id in every else None
-            if ruling and (source := self._source(ruling, stored[known.id])):
+
+        def is_news(id: str, version: int) -> bool:
+            return id in standing and self._followed.get(id) != (standing[id].member_list_id, version)
+
+        for known in await self._recall.known(self._archive.head, is_news):
+            if (ruling := standing.get(known.id)) and (source := self._source(ruling, stored[known.id])):
                 await or_none(self._follow(known, ruling, source, ended))
 
     async def _follow(self, known: Known, ruling: Ruling, source: Pointed, ended: int) -> None:
-        (pointer, kept), state = source, (ruling.member_list_id, *known.appearances)
+        (pointer, kept), state = source, (ruling.member_list_id, max(each.version for each in known.appearances))
         if self._followed.get(known.id) == state:
             return
         ranges = sorted(each for each in known.appearances if each.end in (kept.end, known.last_seen))

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,8 @@ from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import GroupRecall
+from shoal.refresh.groups.record import names_in
 from shoal.refresh.result import Result
 from shoal.runtime.tasks import or_none
 from shoal.windows.store.lost import LOST
@@ -22,13 +25,13 @@ Hashes = NDArray[np.uint64]
 
 
 class Remembered(NamedTuple):
-    """`every` has the hashes of all the names, and `ruled_on` of those in member lists. Both are sorted.
+    """`unindexed` has the hashes of the names that the index may lack, and `ruled_on` of those in member lists.
 
     `belated` are the names that have just become known from an earlier range, as by a reissue. Unless it `is_whole`,
     some object could not be read.
     """
 
-    every: Hashes
+    unindexed: Hashes
     ruled_on: Hashes
     belated: set[str]
     is_whole: bool
@@ -60,10 +63,10 @@ def _founders_in(result: Result) -> set[str]:
 
 
 class RememberedNames:
-    """Each object is read once, and its names are kept as hashes for as long as the ledger lists its digest."""
+    """The index knows most. Any other object is read once, and its names are kept as hashes."""
 
-    def __init__(self, archive: Archive, cases: CaseStore) -> None:
-        self._archive, self._cases = archive, cases
+    def __init__(self, archive: Archive, recall: GroupRecall, cases: CaseStore) -> None:
+        self._archive, self._recall, self._cases, self._read_through = archive, recall, cases, 0
         self._hashes: dict[str, Hashes] | None = None
 
     async def read(self, head: Head, belated_before: int) -> Remembered:
@@ -77,13 +80,32 @@ class RememberedNames:
                 hashes[source.digest] = await asyncio.to_thread(stable_hashes, names)
                 if self._hashes is not None and source.end <= belated_before:
                     belated |= names - among(names, before)
-        self._hashes = hashes
+        if belated and await self._archive.groups.is_in_use():
+            were_held = await self._archive.groups.are_held(stable_hashes(belated).tolist(), self._read_through + 1)
+            belated = set(compress(belated, ~were_held))
+        unfiled = await self._recall.unfiled_groups(head)
+        in_groups = await asyncio.to_thread(lambda: stable_hashes(set[str]().union(*map(names_in, unfiled))))
+        self._hashes, self._read_through = hashes, head.version
         lists = [hashes[each.digest] for each in sources if each.is_member_list and each.digest in hashes]
-        every, ruled_on = [await asyncio.to_thread(_united, some) for some in (hashes.values(), lists)]
+        every, ruled_on = [await asyncio.to_thread(_united, some) for some in ([*hashes.values(), in_groups], lists)]
         return Remembered(every, ruled_on, belated, all(each.digest in hashes for each in sources))
 
+    async def among(self, hashes: Hashes, remembered: Remembered) -> NDArray[np.bool_]:
+        """Whether anything may have each of these names."""
+        are_there = await asyncio.to_thread(np.isin, hashes, remembered.unindexed)
+        if not are_there.all() and await self._archive.groups.is_in_use():
+            are_there |= await self._archive.groups.are_held(hashes.tolist())
+        return are_there
+
     async def _sources(self, head: Head) -> list[_Source]:
-        versions = await self._archive.pointers(range(head.oldest, head.version + 1))
+        files, last = (
+            await self._archive.groups.storage.fresh(),
+            head.version if self._hashes is None else self._read_through,
+        )
+        unknown = await asyncio.to_thread(
+            lambda: [each for each in head.versions if each > last or not (files and files.is_indexed(each))]
+        )
+        versions = await self._archive.pointers_of(unknown)
         sources = [_Source(each.digest, each.end, False, partial(self._in_version, each)) for each in versions]
         for each, kept in await self._cases.with_member_lists():
             sources.append(_Source(each.digest, kept.end, bool(each.member_list), partial(self._in_kept, each)))

@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import as_shown
@@ -20,12 +21,12 @@ from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import Once, or_none, together
+from shoal.runtime.tasks import Once, in_thread_if_large, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.store.interface import Copy, Disk
 
 INDEX_EVERY_S = 7.0
-MOST_READY = 2000
+MOST_READY = 128
 LOADS_AT_ONCE = 8
 MOST_CACHED_BYTES = 96 << 20
 _GROUP_BYTES, _NAME_BYTES = 400, 200
@@ -49,6 +50,13 @@ class Term(msgspec.Struct, array_like=True, dict=True):
     @cached_property
     def words(self) -> set[int]:
         return set(map(keyword_hash, keywords(self.text) or [self.text]))
+
+    @property
+    def hashes(self) -> set[int]:
+        """A version that has a hit holds at least one of these."""
+        if self.kind == "keyword":
+            return {keyword_hash(self.text), max(self.words)}
+        return set(map(stable_hash, (self.name, *self.also)))
 
     def is_among(self, of_group: Sequence[str]) -> bool:
         return self.text in of_group or self.words.issubset(map(_remembered_hash, of_group))
@@ -74,6 +82,15 @@ class SearchResults(Call[list[tuple[str, Hits]]]):
     term: Term
     first: int
     last: int
+
+
+class SearchVersions(Call[list[tuple[str, Hits]]]):
+    """The same for just these versions. Release 0.4.0 knows only the other call."""
+
+    traffic = "casework"
+    route: Route
+    term: Term
+    versions: frozenset[int]
 
 
 class _Group(msgspec.Struct, gc=False):
@@ -137,28 +154,34 @@ class Search:
     """The first of a lane's crew looks after its results. Whatever nobody has searched, the asker fetches itself."""
 
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk, archive: Archive) -> None:
-        self.handlers: Handlers = {SearchResults: self._search_share}
+        self.handlers: Handlers = {SearchResults: self._search_share, SearchVersions: self._search_share}
         self._name, self._calendar, self._network, self._disk, self._archive = name, calendar, network, disk, archive
         self._cache, self._cached_bytes = OrderedDict[str, _Index](), 0
         self._loading, self._room = Once[str, _Index](), asyncio.Semaphore(LOADS_AT_ONCE)
 
     async def hits(self, term: Term, pointers: Sequence[Pointer]) -> list[Hits | None]:
         """For each pointer; None where the result cannot be read."""
-        versions = [pointer.version for pointer in pointers]
-        call = SearchResults(
-            Route.from_node(self._name, self._calendar), term, min(versions, default=1), max(versions, default=0)
+        if not (versions := frozenset(pointer.version for pointer in pointers)):
+            return []
+        route, has_index = Route.from_node(self._name, self._calendar), await self._archive.groups.is_in_use()
+        call = (
+            SearchVersions(route, term, versions)
+            if has_index
+            else SearchResults(route, term, min(versions), max(versions))
         )
-        found = dict(await self._search_share(call))
+        found = {} if has_index and len(versions) <= LOADS_AT_ONCE else dict(await self._search_share(call))
         found |= await self._search(term, [(p.copies[0], p.holders) for p in pointers if p.digest not in found])
         return [found.get(pointer.digest) for pointer in pointers]
 
     async def keep_ready(self) -> None:
         """Indexes this node's share of the newest results, one at a time, so that a first look-up is quick too."""
-        tried: list[Copy] = []
+        tried, newest = list[Copy](), 0
         while True:
             await asyncio.sleep(INDEX_EVERY_S)
+            if newest == self._archive.head.version:
+                continue
             newest = self._archive.head.version
-            share = self._share(newest - MOST_READY, newest)
+            share = self._share(range(newest - MOST_READY, newest + 1))
             for copy in set(share).difference(tried):
                 await self._index(copy, ())
             tried = share
@@ -167,17 +190,17 @@ class Search:
         for digest in [each for each in self._cache if each not in digests]:
             self._cached_bytes -= self._cache.pop(digest).nbytes
 
-    def _share(self, first: int, last: int) -> list[Copy]:
+    def _share(self, versions: Container[int]) -> list[Copy]:
         lanes = {lane for lane, crew in enumerate(self._calendar.placement().crews) if crew[0] == self._name}
         results = (copy for copy in self._disk.copies().values() if copy.kind == "result")
-        return [copy for copy in results if copy.lane in lanes and first <= copy.serial <= last]
+        return [copy for copy in results if copy.lane in lanes and copy.serial in versions]
 
-    async def _search_share(self, call: SearchResults) -> list[tuple[str, Hits]]:
-        def onward(route: Route) -> SearchResults:
-            return SearchResults(route, call.term, call.first, call.last)
-
-        own = self._search(call.term, [(copy, ()) for copy in self._share(call.first, call.last)])
-        rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
+    async def _search_share(self, call: SearchResults | SearchVersions) -> list[tuple[str, Hits]]:
+        versions = call.versions if isinstance(call, SearchVersions) else range(call.first, call.last + 1)
+        own = self._search(call.term, [(copy, ()) for copy in self._share(versions)])
+        rest = ask_the_rest(
+            self._network, call.route, lambda route: replace(call, route=route), self._calendar.page.away
+        )
         mine, theirs = await asyncio.gather(own, rest)
         return [*mine.items(), *theirs]
 
@@ -191,7 +214,8 @@ class Search:
 
     async def _load(self, copy: Copy, holders: Sequence[str]) -> _Index:
         async with self._room:
-            index = self._cache[copy.digest] = _Index.of((await self._archive.load(copy, holders)).result)
+            result = (await self._archive.load(copy, holders)).result
+            index = self._cache[copy.digest] = await in_thread_if_large(len(result), partial(_Index.of, result))
         self._cached_bytes += index.nbytes
         while self._cached_bytes > MOST_CACHED_BYTES:
             self._cached_bytes -= self._cache.popitem(last=False)[1].nbytes

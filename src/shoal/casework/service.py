@@ -26,6 +26,7 @@ from shoal.casework.keeping import Keeping
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
+from shoal.casework.remembered import RememberedNames
 from shoal.casework.report import Report, report_of, with_covers
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import SightingLog
@@ -51,17 +52,24 @@ class Casework:
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
         self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
-        self.history = History(refresher.archive, self._search, self._names)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall, self.logs_events)
         self.events = EventLog(keeper.ledger)
         self.webhooks = Webhooks(keeper.ledger, refresher.archive, self.events)
+        self.history = History(refresher.archive, refresher.recall, self._search, self._names)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self._freeings = FreeingsKeeper(
-            keeper.calendar, keeper.ledger, refresher.archive, self._names, self.decisions, store
+            keeper.calendar,
+            keeper.ledger,
+            refresher.archive,
+            self._names,
+            self.decisions,
+            RememberedNames(refresher.archive, refresher.recall, store),
         )
         self._case_search = CaseSearch(store)
-        self.member_lists = member_lists = MemberLists(keeper.calendar, self.decisions, refresher.archive, store, wall)
-        known = keeper.calendar, self.decisions, self.history, refresher.archive
+        self.member_lists = member_lists = MemberLists(
+            keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, wall
+        )
+        known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
         self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.repair.catalogs.append(self.catalog)

@@ -51,6 +51,8 @@ def predates(blob: bytes, erased: Erased) -> bool:
     published = msgspec.json.decode(zstandard.decompress(blob), type=Published)
     result = msgspec.json.decode(published.result, type=Result)
     named = [(each.user, result.end) for each in result.capped.loudest]
+    named += [(name, result.end) for group in result.groups for name in group.members]
+    named += [(name, result.start) for track in result.tracking.values() for name in track.left]
     for known in msgspec.json.decode(published.memory, type=Memory).groups:
         named += [(name, seen.end) for seen in known.appearances for name in known.roster(seen)]
     return any(end <= each.until and each.is_member(name, end) for each in erased.each for name, end in named)

@@ -19,6 +19,7 @@ from shoal.erasure import contents
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import Resealed, ResealedWindows
+from shoal.refresh.groups.storage import GroupStorage
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
@@ -111,7 +112,7 @@ class Rewriter:
 
     async def _rewrite_rest(self, call: RewriteRest) -> list[WindowNow]:
         erased, resealed = await self._erased_at(call.step), {(lane, start): now for lane, start, now in call.resealed}
-        for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog)):
+        for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog | GroupStorage)):
             for item in await catalog.scan(call.lane):
                 await self._rewrite_item(item, erased, resealed)
         return []

@@ -162,6 +162,7 @@ class Eraser:
     async def _rewrite_ledger(self, erased: Erased) -> None:
         await self._casework.decisions.erase(erased)
         await self._refresher.archive.ruled.erase(erased)
+        await self._refresher.filing.erase(erased)
         await self._audit.erase(erased)
 
     async def _clear_memory(self) -> None:

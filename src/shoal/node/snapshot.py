@@ -11,6 +11,7 @@ from shoal.access.table import TABLE
 from shoal.casework.case_store import CASES, CasePointer
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
+from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page, page_in
@@ -57,6 +58,8 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     for key, value in entries.items():
         if key.startswith(PARTS):
             items.append(msgspec.json.decode(value, type=Part))
+        elif key == GROUPS:
+            items.append(msgspec.json.decode(value, type=GroupFiles))
         elif key.startswith(CASES) and (pointer := msgspec.json.decode(value, type=CasePointer)).case:
             items += [pointer] if pointer.holders else []
         elif pointer_key(head.oldest) <= key <= pointer_key(head.version):

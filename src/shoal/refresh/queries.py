@@ -7,6 +7,7 @@ from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.result import Result
@@ -40,6 +41,7 @@ class Queries:
         calendar: Calendar,
         liveness: Liveness,
         archive: Archive,
+        recall: GroupRecall,
         twins: TwinSearch,
         overload: Overload,
         run_job: RunJob,
@@ -47,7 +49,7 @@ class Queries:
     ) -> None:
         self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
-        self._with_delivery = with_delivery
+        self._with_delivery, self._recall = with_delivery, recall
 
     async def answer(
         self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool, last: Result | None = None
@@ -83,8 +85,7 @@ class Queries:
         coverage.windows = [window for window in coverage.windows if window.start < scope.read_through]
         coverage.outages = self._calendar.page.outages_in(start, end)
         head = await self._archive.fresh_head()
-        memory = await self._archive.memory_around(await self._archive.memory(head), head, end)
-        await asyncio.to_thread(memory.apply_to, result)
+        await self._recall.name_for_a_query(head, result)
         result.ids_from = head.version
         kept_from = self._calendar.page.floor * self._calendar.settings.window_s
         coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)

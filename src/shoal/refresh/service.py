@@ -5,8 +5,11 @@ from functools import partial
 from typing import Any
 
 from shoal.refresh.archive.catalog import ResultCatalog
+from shoal.refresh.archive.passing import Passing
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.churn import Churn
+from shoal.refresh.groups.filing import Filing
+from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.attempts import Attempts
 from shoal.refresh.lead.failures import LeadErrors
 from shoal.refresh.lead.leading import Lead
@@ -36,12 +39,15 @@ class Results:
     def __init__(self, keeper: Keeper, run_job: RunJob, with_delivery: WithDelivery = lambda run: run) -> None:
         name, calendar, network, liveness = keeper.name, keeper.calendar, keeper.network, keeper.liveness
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
-        archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects, second_opinion)
+        archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects)
+        passing = Passing(calendar, archive, second_opinion)
+        recall = self.recall = GroupRecall(calendar, archive, passing)
+        self.filing = Filing(name, calendar, archive, passing)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
         remains = Remains(calendar, network, seals, archive)
         self.twins = TwinSearch(name, calendar, network, objects, seals, keeper.sealer)
         self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
-        self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive)
+        self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, with_delivery(run_job), errors)
@@ -58,15 +64,16 @@ class Results:
             lambda: keeper.is_shedding,
         )
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
-        self.queries = Queries(calendar, liveness, archive, self.twins, self._overload, run_job, with_delivery)
-        self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers
+        self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, with_delivery)
+        self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
         keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
+        keeper.repair.catalogs.append(archive.groups.storage)
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
         keeper.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.lead.run(), self._overload.watch()]
+        return [self.archive.follow(), self.lead.run(), self.filing.run(), self._overload.watch()]
 
 
 class Refresher(Results):

@@ -31,8 +31,10 @@ async def read_backup(request: web.Request) -> web.Response:
     parts = parts_of(request)
     await parts.access.audit.flush()
     keeper = parts.keeper
-    read = snapshot.of_withdrawals if read_parameters(request, LedgerAsked).only else snapshot.of_ledger
-    return json(await read(keeper.ledger, keeper.liveness.now()))
+    if read_parameters(request, LedgerAsked).only:
+        return json(await snapshot.of_withdrawals(keeper.ledger, keeper.liveness.now()))
+    await parts.refresher.archive.groups.keep_for_a_backup()
+    return json(await snapshot.of_ledger(keeper.ledger, keeper.liveness.now()))
 
 
 @routes.get("/v1/backup/seals")

@@ -14,17 +14,27 @@ from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
 
 
-class Memory(msgspec.Struct, frozen=True):
+class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     """`relays` has the start of the last slot in which each known relay was heard.
 
     `unread` are earlier versions whose own memory could not be read, and is still to be added. `freeings` come from
     the ledger, and are not passed on.
+
+    Where there are group records, `groups` has only those that one result needs, and is not passed on either.
+    It `is_in_doubt` if some may be lacking.
     """
 
     relays: dict[str, int] = {}
     groups: list[Known] = []
     unread: list[int] = []
     freeings: Freeings = {}
+    is_in_doubt: bool = False
+
+    def for_range(self, end: int, settings: Settings) -> "Memory":
+        """With only the freeings whose aliases the range that ends then does not read. Of the rest, it knows better."""
+        read_from = settings.alias_life.oldest_at(end)
+        expired = {name: [ts for ts in times if ts < read_from] for name, times in self.freeings.items()}
+        return replace(self, freeings=expired)
 
     def joined_by(self, earlier: "Memory", version: int) -> tuple["Memory", dict[str, str]]:
         """With what one of the `unread` versions passed on, and the id that this restores for each stop-gap id."""
@@ -60,7 +70,7 @@ class Memory(msgspec.Struct, frozen=True):
         ]
         result.coverage.delivery = with_unknown(result.coverage.delivery, known if result.coverage.relays else ())
 
-    def after(self, result: Result, settings: Settings) -> "Memory":
+    def after(self, result: Result, settings: Settings, *, with_groups: bool = True) -> "Memory":
         """Completes a numbered result that is about to be published, and returns what to pass on."""
         assert result.version is not None
         self.apply_to(result)
@@ -71,12 +81,16 @@ class Memory(msgspec.Struct, frozen=True):
             relays |= {relay: max(slot.start, relays.get(relay, 0)) for relay in heard}
         relays = {relay: relays[relay] for relay in listable(relays)}
 
-        people, notes = Continuity.of(result), notes_on(result)
+        people = Continuity.of(result)
         known, result.tracking = {each.id: each.without_strangers(people) for each in self.groups}, {}
         period_s = result.end - settings.end_by(result.end - 1)
         for group in result.groups:
             past = known.get(group.id) or Known(group.id, result.end)
             result.tracking[group.id] = track(past.as_called(people), group, result.start, result.end, period_s)
-            known[group.id] = past.seen(group, Appearance(result.end, result.version), notes)
+            known[group.id] = past
+        if not with_groups:
+            return Memory(relays, unread=self.unread, is_in_doubt=self.is_in_doubt)
+        now, notes = Appearance(result.end, result.version), notes_on(result)
+        known |= {group.id: known[group.id].seen(group, now, notes) for group in result.groups}
         since = int(settings.result_life.oldest_at(result.end))
         return Memory(relays, bounded(list(known.values()), since), self.unread)

@@ -32,6 +32,10 @@ class SameGroups:
         self._ids = {id: ids for ids in map(tuple, by_end.values()) for id in ids}
         self._current = {id: end for end, ids in by_end.items() for id in ids}
 
+    @property
+    def stop_gaps(self) -> set[str]:
+        return {id for id, current in self._current.items() if id != current}
+
     def current(self, group: str) -> str:
         """The id that the group's stop-gap ids gave way to."""
         return self._current.get(group, group)

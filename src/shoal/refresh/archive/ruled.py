@@ -1,9 +1,13 @@
-"""The members of groups that have had a verdict. They are in the ledger, so such a group is known after any absence."""
+"""The members of groups that have had a verdict, so that such a group is known after any absence.
+
+They are in the ledger. From format level 5 they stay there only until they have been filed in the group's record.
+"""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
+import xxhash
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -14,10 +18,14 @@ from shoal.refresh.archive.continuity import NameNote, notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.tracking import Appearance, Known
+from shoal.refresh.groups.files import RECORDS_LEVEL
+from shoal.refresh.groups.markers import STAMP
 from shoal.refresh.result import Result
+from shoal.runtime.tasks import keep_trying
+from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased
 
-RULED, STAMP = "ruled/", "ruled"
+RULED = "ruled/"
 MOST_MEMBER_BYTES = 100_000  # of a larger group, an even sample is enough to know it by
 
 
@@ -28,33 +36,38 @@ def _sampled(group: Group, first_seen: int, now: Appearance, notes: Mapping[str,
 
 
 def _last_of(known: Known) -> Known:
-    last = max(known.appearances)
-    group = replace(known.as_group(last), members=sorted(known.roster(last) - known.guests(last.end)))
-    return replace(_sampled(group, known.first_seen, last, known.notes), ruled_at=known.ruled_at)
+    (last,) = (known := known.last_of()).appearances
+    return replace(_sampled(known.as_group(last), known.first_seen, last, known.notes), ruled_at=known.ruled_at)
 
 
 class RuledGroups:
     """Every change also writes the stamp, so a reader needs one call to know that its copy is current."""
 
-    def __init__(self, ledger: Ledger, restored: RestoredIds) -> None:
-        self._ledger, self._restored = ledger, restored
-        self._revision, self._known = 0, list[Known]()
+    def __init__(self, ledger: Ledger, calendar: Calendar, restored: RestoredIds) -> None:
+        self._ledger, self._calendar, self._restored = ledger, calendar, restored
+        self._revision, self._known = 0, dict[str, Known]()
 
     async def read(self) -> list[Known]:
         """Each under its current id."""
-        if (stamp := await self._ledger.get(STAMP)) is None:
+        if not (stored := await self.unfiled()):
             return []
-        stored, same = await asyncio.gather(self._stored(stamp.revision), self._restored.read())
-        by_age = sorted(stored, key=lambda each: each.last_seen)
+        same = await self._restored.read()
+        by_age = sorted(stored.values(), key=lambda each: (not each.is_part, each.last_seen))
         return list({(id := same.current(each.id)): replace(each, id=id) for each in by_age}.values())
 
-    async def _stored(self, revision: int) -> list[Known]:
-        if revision > self._revision:
+    async def unfiled(self) -> dict[str, Known]:
+        """By their keys in the ledger."""
+        stamp = await self._ledger.get(STAMP)
+        if stamp and stamp.revision > self._revision:
             entries = await self._ledger.scan(RULED, RULED + "~")
-            if revision > self._revision:
-                self._known = [msgspec.json.decode(entry.value, type=Known) for entry in entries.values()]
-                self._revision = revision
+            if stamp.revision > self._revision:
+                self._known = {key: msgspec.json.decode(entry.value, type=Known) for key, entry in entries.items()}
+                self._revision = stamp.revision
         return self._known
+
+    async def until_changed(self) -> None:
+        """Since they were last read. Any verdict counts."""
+        await keep_trying(lambda: self._ledger.watch(STAMP, self._revision), "follow the verdicts")
 
     async def note(self, result: Result, group: Group) -> None:
         """Keeps the members of the newest range that has been ruled on.
@@ -76,6 +89,8 @@ class RuledGroups:
 
     async def _write(self, new: Known, *, is_ruling: bool) -> None:
         key = RULED + new.id
+        if self._calendar.page.level >= RECORDS_LEVEL:  # so that dropping one that is filed never loses a later one
+            key += "/" + xxhash.xxh32_hexdigest(msgspec.json.encode(new))
         while (entry := await self._ledger.get(key)) or is_ruling:
             old = entry and msgspec.json.decode(entry.value, type=Known)
             new = replace(new, first_seen=min(old.first_seen, new.first_seen)) if old else new
@@ -92,6 +107,19 @@ class RuledGroups:
         await rewrite_entries(self._ledger, RULED, rewritten, {STAMP: b"1"})
 
     async def forget(self, group: str) -> None:
-        await self._ledger.delete(RULED + group, f"{RULED}{group} ")
+        await self._ledger.delete(RULED + group, f"{RULED}{group}0")
+        await self._stamp()
+
+    async def drop(self, keys: Sequence[str]) -> None:
+        """For those that have been filed."""
+        for key in keys:
+            await self._ledger.delete(key, f"{key} ")
+        if keys:
+            await self._stamp()
+
+    def forget_copy(self) -> None:
+        self._revision, self._known = 0, {}
+
+    async def _stamp(self) -> None:
         while (stamp := await self._ledger.get(STAMP)) and not await self._ledger.swap(STAMP, stamp.revision, b"1"):
             pass

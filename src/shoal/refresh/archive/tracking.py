@@ -18,8 +18,8 @@ from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote
 from shoal.refresh.result import Track
 
 MOST_APPEARANCES = 32
-MOST_NAMES = 50_000
-MOST_DORMANT = 2_000
+MOST_NAMES, MOST_DORMANT = 50_000, 2_000  # in what a version passes on, while there are no group records
+FEW_VERSIONS = 8
 LEAST_CREW = 5  # fewer would not be reported by themselves
 
 
@@ -89,6 +89,16 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     def as_group(self, appearance: Appearance) -> Group:
         return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
+
+    def last_of(self) -> "Known":
+        """With only its last members, less any guests, which is how a ruled group outlasts its versions."""
+        last = max(self.appearances)
+        group = replace(self.as_group(last), members=sorted(self.roster(last) - self.guests(last.end)))
+        return Known(self.id, self.first_seen, ruled_at=self.ruled_at).seen(group, last, self.notes)
+
+    def outdoes(self, earlier: "Known") -> bool:
+        """Of two sets of members that were ruled on, whether this is the one to know the group by."""
+        return self.last_seen >= earlier.last_seen and (earlier.needs_same_members or not self.is_part)
 
     def before(self, end: int) -> Appearance | None:
         return max((each for each in self.appearances if each.end < end), default=None)
@@ -235,7 +245,7 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
     )
 
 
-def _as_first_seen(newcomers: Iterable[Known], known: Sequence[Known], end: int) -> dict[str, str]:
+def as_first_seen(newcomers: Iterable[Known], known: Sequence[Known], end: int) -> dict[str, str]:
     """The id that each would have got when it first appeared, if these had been known then."""
     ids, by_end = dict[str, str](), defaultdict[int, list[Known]](list)
     for each in newcomers:
@@ -258,7 +268,7 @@ def reunited(ours: Sequence[Known], theirs: Sequence[Known], version: int) -> tu
     known = {each.id: each for each in theirs}
     newcomers = [each for each in ours if each.id not in known]
     resting = [each for each in theirs if not since.get(each.id)]
-    ids = _as_first_seen(newcomers, resting, max((each.last_seen for each in theirs), default=0))
+    ids = as_first_seen(newcomers, resting, max((each.last_seen for each in theirs), default=0))
     for each in ours:
         true_id = ids.get(each.id, each.id)
         if true_id not in known:
@@ -277,7 +287,7 @@ def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_ve
     for orphan in orphans:
         born = (each for each in known if orphan.last_seen <= each.first_seen == min(each.appearances).end)
         newcomers = [each for each in born if min(each.appearances).version > max(since_version, orphan.ids_from or 0)]
-        found = _as_first_seen(newcomers, [orphan], orphan.last_seen)
+        found = as_first_seen(newcomers, [orphan], orphan.last_seen)
         pairs += [(orphan.id, id) for id in found if found[id] == orphan.id]
     return dict(pairs)
 

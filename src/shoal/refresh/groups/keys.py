@@ -18,7 +18,7 @@ _HOST = re.compile(
 _ADDRESS = re.compile(r"[0-9]{9}|[1-4][0-9]{9}|0x[0-9a-f]{7,8}")
 
 
-class Keys(NamedTuple):
+class GroupKeys(NamedTuple):
     """A group's `links`, their `sites`, and its other `words`. `script` has the words' hashes, which undo disguises."""
 
     links: frozenset[str]
@@ -26,7 +26,7 @@ class Keys(NamedTuple):
     words: frozenset[str]
     script: frozenset[int]
 
-    def has_script_of(self, other: "Keys") -> bool:
+    def has_script_of(self, other: "GroupKeys") -> bool:
         return is_one_script(len(self.script & other.script), len(self.script), len(other.script))
 
 
@@ -35,10 +35,10 @@ def is_one_script(shared: int, words: int, other_words: int) -> bool:
     return shared >= LEAST_SCRIPT_WORDS and 2 * shared > min(words, other_words)
 
 
-def keys_of(keywords: Iterable[str]) -> Keys:
+def keys_of(keywords: Iterable[str]) -> GroupKeys:
     hosts = {word: _HOST.match(word) for word in keywords}
     words = frozenset(word for word, host in hosts.items() if not host)
-    return Keys(
+    return GroupKeys(
         frozenset(word for word, host in hosts.items() if host or _ADDRESS.fullmatch(word)),
         frozenset(host[0].removesuffix(".") for host in hosts.values() if host),
         words,

@@ -10,9 +10,9 @@ from shoal.identity.clock_table import changes, may_change, merged
 from shoal.identity.clocks import Clocks
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import MOST_MISSING, MOST_QUEUED, Head, Pointer, Published, pointer_key, range_key
-from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import GroupRecall, Past
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
@@ -30,19 +30,24 @@ def _encoded(result: Result, memory: Memory) -> bytes:
 
 
 class Publisher:
-    def __init__(self, name: str, calendar: Calendar, ledger: Ledger, objects: Objects, archive: Archive) -> None:
+    def __init__(
+        self, name: str, calendar: Calendar, ledger: Ledger, objects: Objects, archive: Archive, recall: GroupRecall
+    ) -> None:
         self._name, self._calendar, self._ledger = name, calendar, ledger
-        self._objects = objects
-        self._archive = archive
+        self._objects, self._archive, self._recall = objects, archive, recall
 
-    async def publish(self, head: Head, result: Result, memory: Memory, after: Head | None = None) -> Head:
+    async def prepare(self, head: Head) -> Past:
+        """Reads what publishing needs, as far as that can be done while the analysis runs."""
+        return await self._recall.for_a_lead(head)
+
+    async def publish(self, head: Head, result: Result, past: Past, after: Head | None = None) -> Head:
         """Stores the result as the next version, then moves the head in the same write that adds its pointer.
 
         `after` is the head with the lead's other changes, if there are any.
         """
         settings, version, end = self._calendar.settings, head.number_after(head.version), result.end
         result.version = version
-        memory = await self._passed_on(head, result, memory)
+        memory = await self._recall.name_for_publishing(head, result, past)
         blob = await asyncio.to_thread(_encoded, result, memory)
         missing = result.coverage.unread_windows(settings)
         pointer = Pointer(
@@ -72,7 +77,7 @@ class Publisher:
         after = replace(after, has_clocks=head.has_clocks or not head.version)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         head = await self._archive.advance(head, after, also)
-        spawn(or_none(self._archive.memory(head)))  # it joins a group of this version to a verdict given meanwhile
+        self._recall.join_ids_soon(head, past)
         return head
 
     async def with_clocks(self, head: Head, result: Result, given: Clocks) -> Head:
@@ -98,16 +103,6 @@ class Publisher:
             ]
         remeasured = (*head.remeasured, *[end] * bool(changed))[-MOST_QUEUED:]
         return replace(head.with_stale(unsettled), clocks=clocks, remeasured=remeasured)
-
-    async def _passed_on(self, head: Head, result: Result, memory: Memory) -> Memory:
-        """Gives the result its ids. A ruled group that the new memory drops has its last members put in the ledger."""
-        memory, ruled = await self._archive.with_ruled(await self._archive.memory_around(memory, head, result.end))
-        after = await asyncio.to_thread(memory.after, result, self._calendar.settings)
-        kept, noted = {each.id for each in after.groups}, {each.id: each.last_seen for each in ruled}
-        for each in memory.groups:
-            if each.id not in kept and each.last_seen > noted.get(each.id, each.last_seen):
-                await self._archive.ruled.follow(known_without(each, self._calendar.erased.after(each.last_seen)))
-        return after
 
     async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
         for nodes in self._places(pointer.lane):

@@ -52,7 +52,7 @@ class Ranges:
         after = head.with_stale(schedule.passed_over(head.done, end, self._calendar.page))
         try:
             async with self._errors.judged(end):
-                remembering = asyncio.ensure_future(self._archive.memory_to_build_on(head))
+                remembering = asyncio.ensure_future(self._publisher.prepare(head))
                 job = self._job(head, end, end, "refresh", head.done)
                 result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
@@ -154,7 +154,7 @@ class Ranges:
             if any(window.slot < settings.slot(last.read_through) for window in missing):
                 return await self._pass_over(head, after.with_deferred(end), end)
         after = await self._with_clocks(after, result, job)
-        head = await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)
+        head = await self._publisher.publish(head, result, await self._publisher.prepare(head), after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head
 
@@ -174,4 +174,4 @@ class Ranges:
         result = uncounted(end, settings)
         result.failure = str(error)
         result.coverage.outages = self._calendar.page.outages_in(result.start, end)
-        return await self._publisher.publish(head, result, await self._archive.memory_to_build_on(head), after)
+        return await self._publisher.publish(head, result, await self._publisher.prepare(head), after)

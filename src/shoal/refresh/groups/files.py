@@ -1,0 +1,77 @@
+"""The ledger's one entry for the group records: their volumes, the index's blocks, and how far both have come."""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
+from shoal.windows.seal.seals import Stored
+from shoal.windows.store.interface import Copy
+
+GROUPS = "groups"
+VOLUME, INDEX = "groups", "index"
+RECORDS_LEVEL = 5  # a lead of release 0.4.0 would find no groups in the last version's memory
+
+
+class VolumeFile(NamedTuple):
+    generation: int
+    digest: str
+
+
+class BlockFile(NamedTuple):
+    """The bits of the versions that are `indexed`, and of those among them that an erasure has made `stale`."""
+
+    generation: int
+    digest: str
+    indexed: int
+    stale: int
+
+
+class Filed(NamedTuple):
+    """The records have every version up to `through`, but for those that were `unread`."""
+
+    through: int = 0
+    unread: tuple[int, ...] = ()
+
+    def lacks(self, version: int) -> bool:
+        return version > self.through or version in self.unread
+
+    def lacking(self, head: Head) -> list[int]:
+        return [*(each for each in self.unread if each >= head.oldest), *head.versions_from(self.through + 1)]
+
+
+class GroupFiles(Stored, frozen=True, kw_only=True):
+    """Each change has the next `generation`, and `erased_in` is that of the last erasure. Volumes are oldest first.
+
+    Until it `has_verdicts`, any record may lack its verdict. After that, only those with a marker do.
+    """
+
+    format: Literal[1] = 1
+    generation: int = 0
+    erased_in: int = 0
+    filed: Filed = Filed()
+    has_verdicts: bool = False
+    volumes: tuple[VolumeFile, ...] = ()
+    blocks: dict[int, BlockFile] = msgspec.field(default_factory=dict)
+
+    @property
+    def key(self) -> str:
+        return GROUPS
+
+    @property
+    def serial(self) -> int:
+        return self.generation
+
+    @property
+    def copies(self) -> list[Copy]:
+        volumes = [Copy(VOLUME, self.lane, each.generation, each.digest) for each in self.volumes]
+        return volumes + [Copy(INDEX, self.lane, each.generation, each.digest) for each in self.blocks.values()]
+
+    def is_indexed(self, version: int) -> bool:
+        block = self.blocks.get(version // BLOCK_VERSIONS)
+        return bool(block and block.indexed & bit_of(version))
+
+    def is_stale(self, version: int) -> bool:
+        block = self.blocks.get(version // BLOCK_VERSIONS)
+        return bool(block and block.stale & bit_of(version))

@@ -1,0 +1,237 @@
+"""Files each version and verdict in the group records, after the fact. No result waits for this."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from itertools import islice
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.refresh.archive.entries import Head, Published
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.passing import Passing
+from shoal.refresh.archive.restored import SameGroups
+from shoal.refresh.archive.tracking import Known
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.change import RecordsChange
+from shoal.refresh.groups.files import RECORDS_LEVEL, Filed, GroupFiles
+from shoal.refresh.groups.folding import Folding, Unfiled, sought_by
+from shoal.refresh.groups.hashes import ShortHashes, shortened
+from shoal.refresh.groups.index import terms_in
+from shoal.refresh.groups.record import GroupRecord
+from shoal.refresh.groups.volume import due_in
+from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import PASSING, Signal, first_done, or_none
+from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import Erased
+
+MOST_VERSIONS, MOST_TERMS = 64, 300_000  # in one change
+LOOK_EVERY_S = 60.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 8.0
+
+Read = dict[int, tuple[Unfiled, ShortHashes] | None]
+"""Each version that was tried, with its terms."""
+
+log = logging.getLogger(__name__)
+
+
+class Filing:
+    """Any node may change the records. The first of their crew that is well does what is routine."""
+
+    def __init__(self, name: str, calendar: Calendar, archive: Archive, passing: Passing) -> None:
+        self._name, self._calendar, self._archive, self._passing = name, calendar, archive, passing
+        self._storage, self._lock = archive.groups.storage, asyncio.Lock()
+        self._unreadable = dict[int, float]()  # versions, and the loop's time at which to try them again
+        self.caught_up = Signal()
+
+    @property
+    def is_ours(self) -> bool:
+        return self._calendar.page.level >= RECORDS_LEVEL and self._storage.keepers[0] == self._name
+
+    async def run(self) -> None:
+        pause_s = FIRST_PAUSE_S
+        while True:
+            await self._calendar.until(lambda _: self.is_ours)
+            news = self._news()
+            try:
+                await self.catch_up()
+            except PASSING as error:
+                if FIRST_PAUSE_S < pause_s < LONGEST_PAUSE_S:
+                    log.warning("Cannot bring the group records up to date yet: %s", error)
+                await asyncio.sleep(pause_s)
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            else:
+                pause_s = FIRST_PAUSE_S
+                await first_done(self._until_other_than(news), timeout_s=LOOK_EVERY_S)
+
+    def _news(self) -> object:
+        head = self._archive.head
+        return head.version, head.oldest, self._calendar.page.erasure_step
+
+    async def _until_other_than(self, news: object) -> None:
+        async def in_the_archive() -> None:
+            while self._news() == news:
+                await first_done(*(each.after(each.count) for each in (self._archive.changed, self._calendar.changed)))
+
+        await first_done(in_the_archive(), self._archive.ruled.until_changed())
+
+    async def catch_up(self) -> None:
+        while await self._change(self._file_some):
+            pass
+        self.caught_up.fire()
+
+    async def update(
+        self, ids: Collection[str], updated: Callable[[GroupRecord], GroupRecord], *, has_verdicts: bool = False
+    ) -> None:
+        def update(change: RecordsChange) -> None:
+            change.files = replace(change.files, has_verdicts=change.files.has_verdicts or has_verdicts)
+            old = change.find((), ids)
+            change.replace(old, {id: updated(record) for id, record in old.items()})
+
+        await self._change(lambda change: asyncio.to_thread(update, change))
+
+    async def forget(self, ids: Collection[str]) -> None:
+        """Lets groups that have had a verdict expire like any other."""
+        for id in ids:
+            await self._archive.ruled.forget(id)
+        await self.update(
+            ids, lambda record: replace(record, known=replace(record.known, ruled_at=0)).with_ruling(None)
+        )
+
+    async def erase(self, erased: Erased) -> None:
+        """It always makes a generation, so that no change which was begun before it can bring the people back.
+
+        The index has only hashes. It loses them once the erasure has ended, and the versions can be read without them.
+        """
+        labels = ((*each.names, each.founder, *each.shown, *each.members, *each.words) for each in erased.each)
+        hashes = shortened(name for some in labels for name in some)
+
+        async def erase(change: RecordsChange) -> None:
+            ids = set[str]().union(*(volume.naming(hashes) for volume in change.volumes))
+            await asyncio.to_thread(change.purge, ids, lambda record: record.without(erased))
+            old = change.files.blocks
+            clear = zip(old.items(), await self._archive.groups.ruled_out(change.files, hashes, old), strict=True)
+            blocks = {number: each._replace(stale=each.stale | each.indexed & ~bits) for (number, each), bits in clear}
+            change.files = replace(change.files, blocks=blocks, erased_in=change.generation)
+
+        await self._change(erase)
+
+    async def _change(self, make: Callable[[RecordsChange], Awaitable[Sequence[str] | None]]) -> bool:
+        """Whether there was anything to do. `make` may return the keys of the verdicts' members that it has filed."""
+        async with self._lock:
+            while files := await self._storage.fresh() or await self._begin():
+                whole = await self._without_lost(files)
+                change = RecordsChange(self._storage, whole, await self._storage.volumes(whole))
+                taken = await make(change) or ()
+                is_needed = change.changes_records or change.files != files
+                if not is_needed or await change.commit():
+                    await self._archive.ruled.drop(taken)
+                    return is_needed
+        return False
+
+    async def _begin(self) -> GroupFiles | None:
+        """Once the upgrade is finished, makes a record of each group that the versions have been passing on."""
+        if (await self._calendar.refresh()).level < RECORDS_LEVEL:
+            return None
+        memory = await self._passing.memory(head := await self._archive.fresh_head())
+
+        def record_of(known: Known) -> GroupRecord:
+            is_in_doubt = any(each < min(known.appearances).version for each in memory.unread)
+            return replace(GroupRecord.of(known), is_in_doubt=is_in_doubt)
+
+        files = GroupFiles(lane=self._storage.lane, holders=(), filed=Filed(head.version, tuple(memory.unread)))
+        change = RecordsChange(self._storage, files, [])
+        records = await asyncio.to_thread(lambda: {each.id: record_of(each) for each in memory.groups if each.members})
+        change.replace({}, records)
+        await change.commit()
+        return await self._storage.fresh()
+
+    async def _without_lost(self, files: GroupFiles) -> GroupFiles:
+        """What no disk has any more is made again from the retained versions."""
+        if not (lost := await self._storage.lost(files)):
+            return files
+        if (now := await self._storage.fresh()) and now.generation != files.generation:
+            raise RetryLater("another node has changed the group records")
+        log.warning("No node has %d objects of the group records, so they are made again from the versions.", len(lost))
+        volumes = tuple(each for each in files.volumes if each.digest not in lost)
+        blocks = {number: each for number, each in files.blocks.items() if each.digest not in lost}
+        if volumes == files.volumes:
+            return replace(files, blocks=blocks)
+        return replace(files, blocks=blocks, volumes=volumes, filed=Filed(), has_verdicts=False)
+
+    async def _file_some(self, change: RecordsChange) -> list[str]:
+        """New versions come first. Once there are none, those that the index lacks are gone through, newest first."""
+        archive, files = self._archive, change.files
+        await self._calendar.refresh()  # an erasure that this does not show will overtake the change
+        erasing, ruled, head = archive.erasing, await archive.ruled.unfiled(), await archive.fresh_head()
+        read = await self._read(files.filed.lacking(head))
+        if not read:
+            read = await self._read(await asyncio.to_thread(_to_index, files, head, with_stale=not erasing))
+        lacked = {version: found for version, found in read.items() if files.filed.lacks(version)}
+        unread = {each for each in (*files.filed.unread, *lacked) if each >= head.oldest and not read.get(each)}
+        change.files = replace(files, filed=Filed(max([files.filed.through, *lacked]), tuple(sorted(unread))))
+        same = await archive.restored.read()
+        restored = await asyncio.to_thread(_fold, change, files, head, read, list(ruled.values()), same, erasing)
+        await archive.restored.note(head.version, restored)
+        terms = {version: found[1] for version, found in read.items() if found}
+        await change.index(terms, head.oldest, are_stale=bool(erasing))
+        return list(ruled)
+
+    async def _read(self, versions: Sequence[int]) -> Read:
+        """The first few of them, but for those that could not be read a moment ago."""
+        now, read, room = asyncio.get_running_loop().time(), Read(), MOST_TERMS
+        self._unreadable = {version: until for version, until in self._unreadable.items() if until > now}
+        through = self._storage.files.filed.through if self._storage.files else 0
+        for version in islice(
+            (each for each in versions if each > through or each not in self._unreadable), MOST_VERSIONS
+        ):
+            pointer = await self._archive.pointer(version)
+            if pointer and (published := await or_none(self._archive.load(pointer.copies[0], pointer.holders))):
+                read[version] = found = await asyncio.to_thread(_with_terms, published)
+                if (room := room - len(found[1])) < 0:
+                    break
+            else:
+                read[version], self._unreadable[version] = None, now + LOOK_EVERY_S / 2
+        return read
+
+
+def _to_index(files: GroupFiles, head: Head, *, with_stale: bool) -> list[int]:
+    newest_first = reversed(head.versions)
+    return [each for each in newest_first if not files.is_indexed(each) or (with_stale and files.is_stale(each))]
+
+
+def _with_terms(published: Published) -> tuple[Unfiled, ShortHashes]:
+    unfiled = Unfiled.of(published)
+    return unfiled, terms_in(unfiled.result, msgspec.json.decode(published.memory, type=Memory))
+
+
+def _fold(
+    change: RecordsChange,
+    before: GroupFiles,
+    head: Head,
+    read: Read,
+    ruled: list[Known],
+    same: SameGroups,
+    erasing: Erased,
+) -> dict[str, str]:
+    """Returns the ids that it has restored."""
+    versions = {version: found[0] for version, found in read.items() if found}
+    new = [each for version, each in versions.items() if before.filed.lacks(version)]
+    earlier = [each.result for at, each in versions.items() if not (before.filed.lacks(at) or before.is_indexed(at))]
+    names, ids = sought_by((each.result for each in new), ruled, same)
+    old = change.find(names, ids | sought_by(earlier, (), same)[1])
+    old |= change.find((), set(map(same.current, old)) - old.keys())
+    folding = Folding(old.values(), same)
+    for result in earlier:
+        folding.add_earlier(result)
+    folding.add(new, ruled, head.oldest, head.version)
+    folding.erase(erasing)
+    is_whole = not change.files.filed.unread
+    change.replace(
+        old, {id: replace(each, is_in_doubt=False) if is_whole else each for id, each in folding.records.items()}
+    )
+    if change.files.filed.through >= head.version:  # or a version that is still to be filed may have them
+        due = due_in(change.volumes, head.oldest)
+        change.purge(due, lambda record: record.after_expiry() if record.due < head.oldest else record)
+    return folding.restored

@@ -1,0 +1,157 @@
+"""One group's record, and the summary of it that the queue shows. No I/O."""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.detector.findings import Group
+from shoal.identity.names import founding_name
+from shoal.refresh.archive.erasing import known_without
+from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
+from shoal.refresh.groups.keys import keys_of
+from shoal.refresh.result import Result
+from shoal.windows.erasures import Erased
+
+NEVER = 1 << 62  # a version
+MOST_LINKS = 16
+COMMON_RATE = 1e-3  # a link that is in this share of everybody else's messages says nothing of a crew
+
+
+class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A standing verdict, and how the group in version `as_of` differs from the one that was ruled on."""
+
+    verdict: str
+    by: str
+    at: int
+    as_of: int
+    is_outdated: bool = False
+    unseen: int = 0
+    has_new_link: bool = False
+    has_new_script: bool = False
+
+
+class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A group as its last range shows it, which is from `start` to `last_seen`. It names no member.
+
+    `version` is 0 if only a query has found it. The four times are the ends of the last ranges in which it came back,
+    gained members, posted a new link and changed its script. `links` are its last few rare ones, of any range.
+    """
+
+    id: str
+    first_seen: int = 0
+    last_seen: int = 0
+    version: int = 0
+    newest_version: int = 0
+    size: int = 0
+    keywords: tuple[str, ...] = ()
+    script: tuple[int, ...] = ()
+    links: tuple[str, ...] = ()
+    sites: tuple[str, ...] = ()
+    start: int = 0
+    score: float = 0.0
+    pattern: str = ""
+    rooms: tuple[str, ...] = ()
+    returned_at: int = 0
+    grown_at: int = 0
+    linked_at: int = 0
+    reworded_at: int = 0
+    was_ruled_on: bool = False
+    ruling: RulingSummary | None = None
+
+    def is_retained(self, oldest_version: int) -> bool:
+        return self.was_ruled_on or self.newest_version >= oldest_version
+
+    def showing(self, group: Group, result: Result) -> "GroupSummary":
+        common = {each.keyword for each in group.rates if each.background >= COMMON_RATE}
+        shown = replace(self, start=result.start, score=group.score, pattern=group.pattern, rooms=tuple(group.rooms))
+        return shown.with_keywords(group.keywords).with_links(sorted(keys_of(group.keywords).links - common))
+
+    def with_keywords(self, keywords: Iterable[str]) -> "GroupSummary":
+        return replace(self, keywords=(said := tuple(keywords)), script=tuple(sorted(keys_of(said).script)))
+
+    def with_links(self, newer: Iterable[str]) -> "GroupSummary":
+        links = tuple(dict.fromkeys((*newer, *self.links)))[:MOST_LINKS]
+        return replace(self, links=links, sites=tuple(sorted(keys_of(links).sites)))
+
+
+class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
+    """One that `is_in_doubt` got its id while some of the past could not be read, so it may be an earlier group."""
+
+    known: Known
+    summary: GroupSummary
+    is_in_doubt: bool = False
+
+    @classmethod
+    def of(cls, known: Known) -> "GroupRecord":
+        return cls(known, GroupSummary(known.id).with_links(sorted(keys_of(known.keywords).links))).knowing(known)
+
+    @property
+    def id(self) -> str:
+        return self.known.id
+
+    @property
+    def names(self) -> set[str]:
+        """Every name by which a result may find it."""
+        return names_in(self.known)
+
+    @property
+    def due(self) -> int:
+        """Once this version has expired the record goes, or if it has had a verdict, all but its last members do."""
+        is_final = self.summary.was_ruled_on and len(self.known.appearances) == 1
+        return NEVER if is_final else self.summary.newest_version
+
+    def knowing(self, known: Known) -> "GroupRecord":
+        """With these appearances, and a summary that agrees with them."""
+        last = max(known.appearances)
+        summary = replace(
+            self.summary.with_keywords(known.keywords),
+            id=known.id,
+            first_seen=known.first_seen,
+            last_seen=last.end,
+            version=last.version,
+            newest_version=max(each.version for each in known.appearances),
+            size=len(known.roster(last)),
+            was_ruled_on=bool(known.ruled_at or self.summary.ruling),
+        )
+        return replace(self, known=known, summary=summary)
+
+    def with_ruling(self, ruling: RulingSummary | None) -> "GroupRecord":
+        return replace(self, summary=replace(self.summary, ruling=ruling)).knowing(self.known)
+
+    def takes(self, appearance: Appearance) -> bool:
+        """Whether it is no older than what the record has, so that versions may be added in any order, and twice."""
+        own = self.known.appearances
+        is_too_old = len(own) >= MOST_APPEARANCES and appearance.end < min(own).end
+        return not (is_too_old or any(each.end == appearance.end and each > appearance for each in own))
+
+    def joined_by(self, other: "GroupRecord") -> "GroupRecord":
+        """With the past that the same group has under another id."""
+        joined = self
+        for each in sorted(each for each in other.known.appearances if each.version):
+            if joined.takes(each):
+                joined = replace(joined, known=joined.known.seen(other.known.as_group(each), each, other.known.notes))
+        older, newer = sorted((self.summary, other.summary), key=lambda each: (bool(each.version), each.last_seen))
+        ruling = max(filter(None, (older.ruling, newer.ruling)), key=lambda each: each.at, default=None)
+        summary = replace(newer, links=older.links, ruling=ruling).with_links(newer.links)
+        ruled_at = max(self.known.ruled_at, other.known.ruled_at)
+        return replace(self, summary=summary).knowing(replace(joined.known, ruled_at=ruled_at))
+
+    def after_expiry(self) -> "GroupRecord | None":
+        return self.knowing(self.known.last_of()) if self.summary.was_ruled_on else None
+
+    def without(self, erased: Erased) -> "GroupRecord | None":
+        """None if it has nobody left."""
+        if not erased or (known := known_without(self.known, erased)) == self.known:
+            return self
+        attended = [each for each in known.appearances if known.roster(each)]
+        return self.knowing(known if attended == known.appearances else known.only(attended)) if attended else None
+
+
+def names_in(known: Known) -> set[str]:
+    return with_founding_names(known.members).union(*(note.names for note in known.notes.values()))
+
+
+def with_founding_names(members: Iterable[str]) -> set[str]:
+    names = set(members)
+    return names | {founding_name(name) for name in names if name.endswith(")")}

@@ -1,0 +1,163 @@
+"""Questions about the group records and the index. The crew that keeps them answers, so only the answers travel."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.groups.files import Filed, GroupFiles
+from shoal.refresh.groups.hashes import ShortHashes, are_among, hashes_of, shortened
+from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
+from shoal.refresh.groups.record import NEVER, GroupRecord, GroupSummary
+from shoal.refresh.groups.storage import GroupStorage
+from shoal.refresh.groups.volume import bodies_in, summaries_in, unpacked
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
+from shoal.runtime.tasks import first_answer, or_none, together
+
+T = TypeVar("T")
+
+PATIENCE_S = 0.25
+BLOCKS_AT_ONCE = 8
+
+
+class FindRecords(Call[tuple[Filed, list[bytes]]]):
+    """The records that have one of the ids, or may have a member with one of the short hashes."""
+
+    traffic = "casework"
+    hashes: bytes
+    ids: list[str]
+
+
+class ListSummaries(Call[tuple[Filed, list[tuple[str, bytes]]]]):
+    """Each volume's digest, with its summaries unless the caller is `having` them."""
+
+    traffic = "casework"
+    having: list[str]
+
+
+class RuleOutVersions(Call[list[int]]):
+    """For each of these blocks, the bits of the versions that are known to hold none of the short hashes."""
+
+    traffic = "casework"
+    hashes: bytes
+    blocks: list[int]
+
+
+class WhichAreHeld(Call[bytes]):
+    """A byte for each short hash: whether a record or an indexed version has it, or else a version `before` this."""
+
+    traffic = "casework"
+    hashes: bytes
+    before: int | None
+
+
+class KeepReplaced(Call[bool]):
+    """Asks a node to keep the records' objects for a while, even if they are replaced."""
+
+
+class GroupStore:
+    """Every answer is by the ledger's entry as it is at the time. It lacks the versions that are not filed yet."""
+
+    def __init__(self, network: Messenger, storage: GroupStorage) -> None:
+        self.storage, self._network = storage, network
+        self.handlers: Handlers = {
+            FindRecords: self._find,
+            ListSummaries: self._list,
+            RuleOutVersions: self._rule_out,
+            KeepReplaced: self._keep_replaced,
+            WhichAreHeld: self._which_are_held,
+        }
+        self._summaries = dict[str, bytes]()  # by the volume's digest
+
+    async def is_in_use(self) -> bool:
+        """Until it is, each version passes the groups on to the next, and no node may be asked about records."""
+        return bool(self.storage.files or await self.storage.fresh())
+
+    async def find(self, names: Iterable[str], ids: Iterable[str]) -> tuple[Filed, list[GroupRecord]]:
+        hashes = await asyncio.to_thread(hashes_of, names)
+        filed, bodies = await self._ask(FindRecords(hashes.tobytes(), sorted(ids)))
+        return filed, await asyncio.to_thread(lambda: list(map(unpacked, bodies)))
+
+    async def summaries(self) -> tuple[Filed, dict[str, GroupSummary]]:
+        having = self._summaries
+        filed, volumes = await self._ask(ListSummaries(list(having)))
+        self._summaries = {digest: section or having[digest] for digest, section in volumes}
+        return filed, await asyncio.to_thread(summaries_in, self._summaries.values())
+
+    async def groups_naming(self, hashes: Iterable[int]) -> list[str]:
+        """The ids of the records that may have a name with one of these stable hashes."""
+        if not await self.is_in_use():
+            return []
+        _, bodies = await self._ask(FindRecords(shortened(hashes).tobytes(), []))
+        return await asyncio.to_thread(lambda: [unpacked(each).id for each in bodies])
+
+    async def versions_naming(self, head: Head, hashes: Iterable[int]) -> list[int]:
+        """The retained versions whose objects may have a name with one of these stable hashes."""
+        return await self.versions_with(head.versions, hashes)
+
+    async def versions_with(self, versions: Sequence[int], hashes: Iterable[int]) -> list[int]:
+        """Those of the versions that may hold any of these terms. Without the index, they all may."""
+        blocks = sorted({version // BLOCK_VERSIONS for version in versions})
+        call = RuleOutVersions(shortened(hashes).tobytes(), blocks)
+        if not (blocks and await self.is_in_use() and (answer := await or_none(self._ask(call)))):
+            return list(versions)
+        ruled_out = dict(zip(blocks, answer, strict=True))
+        return [version for version in versions if not ruled_out[version // BLOCK_VERSIONS] & bit_of(version)]
+
+    async def are_held(self, hashes: Iterable[int], before: int | None = None) -> NDArray[np.bool_]:
+        """Whether a record or an indexed version may have each name. With `before`, only earlier versions count."""
+        return np.frombuffer(await self._ask(WhichAreHeld(shortened(hashes).tobytes(), before)), np.bool_)
+
+    async def keep_for_a_backup(self) -> None:
+        keepers = [name for name in self.storage.keepers if not self._network.is_down(name)]
+        if await self.is_in_use():
+            await together(or_none(self._network.call(name, KeepReplaced())) for name in keepers)
+
+    async def _keep_replaced(self, _: KeepReplaced) -> bool:
+        await self.storage.keep_replaced()
+        return True
+
+    async def _ask(self, call: Call[T]) -> T:
+        keepers = sorted(self.storage.keepers, key=self._network.is_down)
+        return await first_answer((partial(self._network.call, name, call) for name in keepers), PATIENCE_S)
+
+    async def _files(self) -> GroupFiles:
+        if (files := await self.storage.fresh()) is None:
+            raise RetryLater("there are no group records yet")
+        return files
+
+    async def _find(self, call: FindRecords) -> tuple[Filed, list[bytes]]:
+        volumes = await self.storage.volumes(files := await self._files())
+        return files.filed, await asyncio.to_thread(bodies_in, volumes, np.frombuffer(call.hashes, np.uint32), call.ids)
+
+    async def _list(self, call: ListSummaries) -> tuple[Filed, list[tuple[str, bytes]]]:
+        volumes = await self.storage.volumes(files := await self._files())
+        pairs = zip((each.digest for each in files.volumes), volumes, strict=True)
+        return files.filed, [(digest, b"" if digest in call.having else each.summaries) for digest, each in pairs]
+
+    async def _rule_out(self, call: RuleOutVersions) -> list[int]:
+        return await self.ruled_out(await self._files(), np.frombuffer(call.hashes, np.uint32), call.blocks)
+
+    async def _which_are_held(self, call: WhichAreHeld) -> bytes:
+        files, hashes = await self._files(), np.frombuffer(call.hashes, np.uint32)
+        are_held = np.zeros(len(hashes), np.bool_)
+        for number in files.blocks:
+            terms = (await self.storage.block(files, number)).terms_before(call.before or NEVER)
+            are_held |= await asyncio.to_thread(are_among, hashes, terms)
+        for volume in () if call.before else await self.storage.volumes(files):
+            are_held |= await asyncio.to_thread(are_among, hashes, np.frombuffer(volume.hashes, np.uint32))
+        return are_held.tobytes()
+
+    async def ruled_out(self, files: GroupFiles, hashes: ShortHashes, blocks: Iterable[int]) -> list[int]:
+        room = asyncio.Semaphore(BLOCKS_AT_ONCE)
+
+        async def in_block(number: int) -> int:
+            async with room:
+                block = await or_none(self.storage.block(files, number)) if number in files.blocks else None
+                return files.blocks[number].indexed & ~block.holding(hashes) if block else 0
+
+        return await together(map(in_block, blocks))
