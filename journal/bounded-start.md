@@ -30,5 +30,17 @@ join up what has had to wait, as Shoal's feeds do.
 With records on the grid, 64 nodes of 14 peers each dialled 17 nodes at the median, but five dialled up to 37. We had expected the roll call. It was the first refresh:
 an early lead planned around the nodes that were still starting, and each node that filled their seats dialled those seats' rows and columns. Such a lead now stands back. The run of 64 nodes was not repeated after that change.
 
-A few links off the grid remain on every node, whatever the cluster's size: to its ring neighbours, the lead, and the crews that keep a result or the watermarks. A status
-still dials every node of a column whose first node does not answer, but only from the node that was asked.
+A few links off the grid remain on every node, whatever the cluster's size: to its ring neighbours, the lead, and the crews that keep a result or the watermarks.
+
+## A budget for everything else
+
+Of 256 nodes that started together, one dialled all 255. We had guessed at a status or a roll call going round a silent node. A log of each link's first call showed
+a background duty instead, which asked every lane for its aliases. Look-ups, erasures and backups do the same, and so would the next feature of that kind.
+
+| Option | Outcome |
+|---|---|
+| Make each such caller pass its question along the grid | Not built. It mends the callers that we know of. |
+| Pass every call that is off the grid through a corner | Not built. In a fault's first seconds, a third of the lead's few such calls would wait for a silent corner. |
+| Dial the first few, and pass the rest through a corner | Chosen. It is in the links, so no caller can get round it. |
+
+Probes, appends and seats are always direct. They go only to mates and to a plan's neighbours, and eight links are left for them.

@@ -124,10 +124,10 @@ async def third(peer):
 async def connect(peer):
     watches = []
 
-    def connect(token="secret", name="a", third=None):
+    def connect(token="secret", name="a", third=None, corners=()):
         urls = {"b": peer.url, "c": peer.url} | ({"third": third.url} if third else {})
         dialler = Dialler(name, token, None, OpenGate(None))
-        network = links.Links(urls.get, Dispatcher(), dialler, lambda _: ["third"] if third else [])
+        network = links.Links(urls.get, Dispatcher(), dialler, lambda _: ["third"] if third else [], lambda *_: corners)
         watches.append(asyncio.create_task(network.watch()))
         return network
 
@@ -188,6 +188,19 @@ async def test_a_call_that_goes_wrong_is_unavailable_and_keeps_the_link(connect,
     with pytest.raises(RetryLater, match=reason):
         await network.call("b", Act(how))
     assert not network.is_down("b")
+
+
+async def test_a_call_through_a_corner_is_answered_refused_and_cancelled_like_any_other(connect, peer, third):
+    peer.flowing.clear()  # only the corner reaches it
+    network = connect(third=third, corners=["gone", "third"])
+    assert await network.call("b", Echo(bytes(3 * PIECE_BYTES))) == bytes(3 * PIECE_BYTES)
+    with pytest.raises(RetryLater, match=r"^b says: not now"):
+        await network.call("b", Act("refuse"))
+    call = asyncio.create_task(network.call("b", Wait("wait")))
+    await peer.waiting.wait()
+    call.cancel()
+    await peer.cancelled.wait()
+    assert list(network.new_segments()) == ["third"]
 
 
 async def test_a_slow_answer_is_not_silence(connect):

@@ -49,6 +49,7 @@ from shoal.node.http.web import HttpProtocol, errors_as_json, runner_of
 from shoal.node.locks import LastHolder, sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.relays import RelayWatch
+from shoal.node.rpc.budget import LinkBudget
 from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
@@ -165,6 +166,7 @@ async def _live(
         dispatcher,
         dialler,
         lambda name: go_betweens(calendar.placement(), me.name, name),
+        LinkBudget(me.name, calendar).corners_for,
     )
     keyring.join(me.name, calendar, links)
     keeper = Keeper(me, calendar, ledger, links, store, time.time, Path(config.dir, "derived"))

@@ -17,10 +17,12 @@ class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
     """A request to a node. Its bytes, and its reply's, are counted under `traffic`.
 
     A patient call is costly to make again, so it outwaits a silent link for as long as other nodes hear its node.
+    A direct one never goes through a third node, so it must be made to only a few. See node/rpc/budget.py.
     """
 
     traffic: ClassVar[str] = "control"
     is_patient: ClassVar[bool] = False
+    is_direct: ClassVar[bool] = False
 
 
 Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]

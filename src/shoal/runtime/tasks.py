@@ -87,7 +87,7 @@ async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause
         pause_s = min(2 * pause_s, longest_pause_s)
 
 
-async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], patience_s: float) -> T:
+async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], patience_s: float | None) -> T:
     """Asks each source in turn, moving on when one fails or is slow. A slow one may still answer first.
 
     If all fail, the ledger's failure is the one raised, since it may explain the others.

@@ -29,6 +29,8 @@ log = logging.getLogger(__name__)
 class Probe(Call[float]):
     """The node's wall clock."""
 
+    is_direct = True
+
 
 class Liveness:
     def __init__(

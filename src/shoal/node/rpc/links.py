@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import Any, cast, get_args
 
 import msgspec
@@ -14,10 +14,26 @@ from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.link import Link
 from shoal.node.rpc.segments import Segments
 from shoal.runtime.network import Call, Reply, RetryLater
+from shoal.runtime.tasks import first_answer
 
 TICK_S = 0.25
 FORGET_DOWN_AFTER_TICKS = 120  # longer than a hub waits for its next turn
 FORGET_IDLE_AFTER_TICKS = 14_400
+
+
+class CallFor(Call[tuple[bool, bytes]]):
+    """Asks a corner to make a call. It gives whether the target answered, with the reply or the reason.
+
+    A corner whose link to the target is down refuses, so that the other is tried.
+    """
+
+    is_direct = True
+    target: str
+    payload: bytes
+
+
+class PatientCallFor(CallFor):
+    is_patient = True
 
 
 @functools.cache
@@ -34,23 +50,43 @@ class Links:
         dispatcher: Dispatcher,
         dialler: Dialler,
         go_betweens: Callable[[str], Sequence[str]] = lambda _: (),
+        corners_for: Callable[[str, Container[str]], Sequence[str]] = lambda _, __: (),
     ) -> None:
         self._name, self._url_of, self._dispatcher, self._dialler = dialler.name, url_of, dispatcher, dialler
         self._links: dict[str, Link] = {}
         self._detours = Detours(self, go_betweens, lambda note: dispatcher.accept_note(note))
-        self.handlers = self._detours.handlers
+        self._corners_for = corners_for
+        self.handlers = self._detours.handlers | {CallFor: self._call_for, PatientCallFor: self._call_for}
         dispatcher.note_caller = self._note_caller
 
     async def call(self, node: str, request: Call[Reply]) -> Reply:
         if node == self._name:
             return cast(Reply, await self._dispatcher.answer(request))
-        link = self._links.get(node) or self._link(node)
-        payload = await link.call(msgspec.msgpack.encode(request), request.is_patient)
+        payload, link = msgspec.msgpack.encode(request), self._links.get(node)
+        if not (link or request.is_direct) and (corners := self._corners_for(node, self._links)):
+            payload = await self._through(corners, (PatientCallFor if request.is_patient else CallFor)(node, payload))
+        else:
+            payload = await (link or self._link(node)).call(payload, request.is_patient)
         self._dispatcher.count(request.traffic, len(payload))
         try:
             return cast(Reply, _reply_reader(type(request))(payload))
         except UNREADABLE as error:
             raise RetryLater(f"{node}'s reply could not be read: {error}") from error
+
+    async def _through(self, corners: Sequence[str], call: CallFor) -> bytes:
+        asks = (functools.partial(self.call, corner, call) for corner in corners)
+        has_answered, payload = await first_answer(asks, patience_s=None)
+        if not has_answered:
+            raise RetryLater(payload.decode())
+        return payload
+
+    async def _call_for(self, call: CallFor) -> tuple[bool, bytes]:
+        if (link := self._links.get(call.target) or self._link(call.target)).down:
+            raise RetryLater(f"{call.target} {link.down}")
+        try:
+            return True, await link.call(call.payload, call.is_patient)
+        except RetryLater as error:
+            return False, str(error).encode(errors="replace")
 
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
         if node == self._name:

@@ -63,7 +63,7 @@ class Outcome(msgspec.Struct):
 class TakeSeat(Call[Outcome]):
     """Fill the first of these seats, and pass the plan to the rest."""
 
-    is_patient = True
+    is_patient = is_direct = True
     plan: Plan
     seats: list[int]
 

@@ -30,6 +30,7 @@ class Append(Call[int | None]):
     """
 
     traffic = "ingest"
+    is_direct = True
     window: Window
     epoch: int
     batch: bytes
