@@ -30,6 +30,7 @@ async def test_messages_outlive_a_restart_and_the_hosts_that_first_held_them(sit
         await site.request("relay", "GET", "/v1/status")
 
     await asyncio.gather(*map(site.stop, (1, 2, 3)))
+    assert not [log for log in site.root.glob("*.log") if "Unclosed" in log.read_text()]
     shutil.rmtree(site.root / "machine3" / "data")
     for number in (1, 2, 3):
         site.start(number)

@@ -191,7 +191,10 @@ class Gateway:
                         yield line
 
     async def close(self) -> None:
-        await asyncio.gather(self._session.close(), self._streams.close())
+        try:  # in this task, since a program that is ending cancels any other before it has begun
+            await self._session.close()
+        finally:
+            await self._streams.close()
         tasks: set[asyncio.Task[Any]] = {*self._sent, *self._looking}
         for task in tasks:
             task.cancel()
