@@ -44,6 +44,7 @@ class Signs(NamedTuple):
     crowded_windows: int = 0
     aside: str | None = None  # the node that was asked, if the others go on without it
     unwritable: Sequence[str] = ()
+    unpublished: Sequence[int] = ()  # the ends of overdue ranges before the newest
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -126,6 +127,9 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("refresh_failing", f"the refresh is failing ({failure})")
     if signs.overdue_s > OVERDUE_AFTER_S:
         yield Trouble("refresh_overdue", f"the refresh is {signs.overdue_s:,.0f} s overdue")
+    if ends := signs.unpublished:
+        ranges = _count(len(ends), "earlier range", "earlier ranges")
+        yield Trouble("refresh_overdue", f"{ranges} still without a result (the oldest ends at {moment(min(ends))})")
     if failed := signs.failed:
         newest = max(failed, key=lambda each: each.end)
         others = f" and {len(failed) - 1:,} before it" if failed[1:] else ""

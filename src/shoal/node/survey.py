@@ -14,6 +14,7 @@ from shoal.node.health import Signs, lately_stopped, silent_since, summary, trou
 from shoal.node.parts import Parts
 from shoal.node.relays import LastHeard, last_heard, silent
 from shoal.node.status import FailedRange, NodeStatus, Slot, Status
+from shoal.refresh.archive.entries import Head
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
@@ -110,6 +111,13 @@ async def missing_windows(parts: Parts) -> int:
     return len({window for pointer in pointers if pointer for window in await archive.missing(pointer)})
 
 
+async def _unpublished(parts: Parts, head: Head, now: float) -> list[int]:
+    """The overdue ranges that wait among the reissues for their first version, as one that was passed over does."""
+    if not (ends := {end for end in (*head.stale, *head.deferred) if now > end + schedule.OVERDUE_AFTER_S}):
+        return []
+    return sorted(ends.difference(await parts.refresher.archive.newest_versions(min(ends), max(ends))))
+
+
 def _crowded_windows(calendar: Calendar, slots: range, sealed: set[Window]) -> int:
     """Those that were opened while a zone was away. Repair spreads them once they are sealed."""
     page = calendar.page
@@ -180,6 +188,7 @@ async def survey(parts: Parts) -> Surveyed:
         leftovers=await read_leftovers(keeper.ledger, keeper.calendar),
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
+        unpublished=await _unpublished(parts, head, now),
         ledger_full=ledger_full,
         unclosed_since=unclosed_since(page, now),
         silent_since=silent_since(page, now),
