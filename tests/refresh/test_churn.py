@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.refresh.churn import Churn
+from shoal.refresh.churn import Churn, furthest_from_their_turn
 from shoal.runtime.network import RetryLater
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member
@@ -90,6 +90,44 @@ def test_a_node_that_has_just_started_sits_out_the_next_attempt_if_enough_others
         (folder / "go").touch()
         assert cluster.latest(node=LEAD)["messages"] == saved
         assert seated(folder, 1) == set(cluster.names) - ({OTHER} if all_are_new else {OTHER, THIRD})
+
+
+def test_while_nodes_are_killed_and_started_in_turn_those_that_have_had_their_turn_make_the_result(folder):
+    victims = [f"n{(END // 900 + turn) % NODES}" for turn in (1, 2)]
+    with rig(NODES, clock=START) as cluster:
+        saved = begin_refresh(cluster, folder)
+        cluster.kill(victims[0])
+        wait_for(lambda: len(seated(folder, 1)) == NODES - 1, "the second attempt")
+        cluster.local.start(victims[0])
+        wait_for(lambda: are_all_back(cluster), "its return")
+        cluster.kill(victims[1])
+        wait_for(lambda: len(seated(folder, 2)) == 3, "the third attempt")
+        assert victims[0] in seated(folder, 2)
+        for name in set(cluster.names) - seated(folder, 2) - {LEAD, victims[1]}:
+            cluster.kill(name)
+        (folder / "go").touch()
+        result = cluster.latest(node=LEAD)
+    assert (result["messages"], result["cost"]["attempts"]) == (saved, 3)
+
+
+def are_all_back(cluster):
+    nodes = cluster.when_sealed("GET", "/v1/status", node=LEAD).json()["nodes"]
+    return all(node["state"] == "up" and not node["catching_up"] for node in nodes)
+
+
+@pytest.mark.parametrize(
+    ("restarted", "down", "kept"),
+    [
+        ([4, 5], 6, [0, 1, 2, 3, 4, 5]),
+        ([0, 11], 10, [11, 0, 1, 2, 3, 4]),
+        ([7, 2, 9], 4, [7, 2, 9]),
+        ([7, 2, 9, 4, 11, 0, 6, 1], 8, [9, 4, 11, 0, 6, 1]),
+    ],
+    ids=["round the ring", "backwards", "shuffled", "well under way"],
+)
+def test_a_sweep_reaches_the_seated_nodes_last(restarted, down, kept):
+    started_at = {name: turn for turn, name in enumerate(restarted)}
+    assert furthest_from_their_turn(range(12), set(range(12)) - {down}, started_at) == set(kept)
 
 
 @pytest.mark.parametrize(

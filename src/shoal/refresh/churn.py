@@ -2,11 +2,14 @@
 
 An attempt is lost whole if any seat leaves it. So a node that is told to stop first finishes its part in a range, and
 begins no other. And once an attempt has been lost, the next does without the nodes that may be about to leave it too.
+While nodes are killed and started in turn, it does with the half whose turn is furthest off.
 """
 
+import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,13 +21,34 @@ from shoal.runtime.tasks import Signal, first_done, or_none, together
 from shoal.windows.calendar import Calendar
 
 JUST_STARTED_S = 30.0  # `shoal host` starts a node that keeps crashing at least this often
+LATELY_STARTED_S = 120.0
 MOST_STILL_STARTING = 0.1  # of the nodes
 
 log = logging.getLogger(__name__)
 
 
-class WhoIsUnsteady(Call[list[str]]):
-    """The route's nodes that have just started, or are stopping. Release 0.4.0 refuses it."""
+class Uptime(NamedTuple):
+    name: str
+    seconds: float
+    is_unsteady: bool  # it has just started, or is stopping
+
+
+def furthest_from_their_turn(ring: Sequence[str], fit: Set[str], started_at: Mapping[str, float]) -> set[str]:
+    """The fit nodes that a sweep of restarts will reach last: up to half of the ring.
+
+    Those are the nodes that have lately started, whatever the sweep's order. While they are under a quarter, the sweep
+    is taken to go round the ring, and the nodes behind it make up the number.
+    """
+    ranked = newest_first = sorted(started_at, key=started_at.__getitem__, reverse=True)
+    if 4 * len(fit & started_at.keys()) < len(ring):
+        newest, oldest = ring.index(newest_first[0]), ring.index(newest_first[-1])
+        back = -1 if (newest - oldest) % len(ring) <= len(ring) // 2 else 1
+        ranked = [*newest_first, *(ring[(newest + back * step) % len(ring)] for step in range(len(ring)))]
+    return set([name for name in dict.fromkeys(ranked) if name in fit][: -(-len(ring) // 2)])
+
+
+class WhoIsUnsteady(Call[list[Uptime]]):
+    """The route's nodes that have lately started, or are stopping. Release 0.4.0 refuses it."""
 
     route: Route
 
@@ -68,13 +92,23 @@ class Churn:
                     raise RetryLater("many nodes have yet to start")
 
     async def unsteady_nodes(self) -> list[str]:
+        return [each.name for each in await self._survey() if each.is_unsteady]
+
+    async def late_starts(self) -> dict[str, float]:
+        """The nodes that have lately started, and when they did by this loop's time."""
+        uptimes, now = await self._survey(), asyncio.get_running_loop().time()
+        listed = (each for each in uptimes if each.name in self._calendar.urls)
+        return {each.name: now - each.seconds for each in listed if each.seconds < LATELY_STARTED_S}
+
+    async def _survey(self) -> list[Uptime]:
         return await self._who_is_unsteady(WhoIsUnsteady(Route.from_node(self._name, self._calendar)))
 
-    async def _who_is_unsteady(self, call: WhoIsUnsteady) -> list[str]:
+    async def _who_is_unsteady(self, call: WhoIsUnsteady) -> list[Uptime]:
         """The answer is only a hint, so no new links are dialled to get round a node that gives none."""
         route, away = call.route, self._calendar.page.away
         parts = branches(Grid.of(len(route.names), route.width), route.root, route.seats)
         onward = [each for seats in parts if (each := replace(route, seats=seats)).asked not in away]
         answers = await together(or_none(self._network.call(each.asked, WhoIsUnsteady(each))) for each in onward)
-        is_unsteady = self.is_stopping or self._uptime_s() < JUST_STARTED_S
-        return [self._name] * is_unsteady + [name for answer in answers for name in answer or ()]
+        own = Uptime(self._name, self._uptime_s(), self.is_stopping or self._uptime_s() < JUST_STARTED_S)
+        others = [each for answer in answers for each in answer or ()]
+        return [own, *others] if own.is_unsteady or own.seconds < LATELY_STARTED_S else others

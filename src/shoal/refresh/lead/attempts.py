@@ -14,7 +14,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from shoal.refresh.churn import Churn
+from shoal.refresh.churn import Churn, furthest_from_their_turn
 from shoal.refresh.everyone import Route
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.result import Result
@@ -64,15 +64,21 @@ class Attempts:
         name, network, calendar = self._name, self._network, self._calendar
         present, release = dict.fromkeys(calendar.placement().names, own_release()), own_release()
         dropped, unsteady, errors = set[str](), set[str](), 0
+        began, is_swept = asyncio.get_running_loop().time(), False
         for number in range(1, MOST_ATTEMPTS + 1):
             if number > 2 or self._releases.may_differ:  # one failure is the usual case, and needs no roll call
                 present = await self._releases.of_those_present()
                 dropped -= {node for node in present if present[node] != release}
+            started_at = await self._churn.late_starts() if is_swept or (len(dropped) > 1 and not errors) else {}
+            if not is_swept and (back := {node for node in dropped if started_at.get(node, began) > began}):
+                is_swept, dropped = True, dropped - back  # nodes are being killed and started in turn
             unfit = {*calendar.page.avoided, *filter(network.is_down, present)} - {name} | dropped
             fit = present.keys() - unfit
             if job.kind != "query":
                 self._churn.require_started(fit)
-            if len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
+            if is_swept and started_at:
+                fit = furthest_from_their_turn(calendar.placement().names, fit, started_at)
+            elif len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
                 fit -= unsteady - {name}
             plan = self._planned(job, {node: present[node] for node in fit})
             outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
