@@ -15,6 +15,7 @@ from tests.support.scripted import chatter
 ROOT = Path(__file__).parents[1]
 TINY = {
     "accuracy": "floor --seeds 1 --users 100 --workers 1",
+    "calendar_size": "--days 1",
     "capacity": "--nodes 3 --users 2000 --period 12 --other-scripts",
     "central": "verify --users 1000 --lanes 12 --cores 1",
     "collectives": "--seats 2 --cores 1",
