@@ -43,7 +43,9 @@ ORDEALS = {
         ordeals.third_killed,
         ordeals.third_silent,
         ordeals.full_disks,
+        ordeals.mates_lose_the_ledger,
         ordeals.restarts,
+        ordeals.kills,
     )
 }
 MOST_SILENCE_S, MOST_ADDED_LAG_S = 10, 15

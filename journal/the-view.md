@@ -67,8 +67,24 @@ No roll is called while the view is right. In a lasting split there is one every
 - **That a refused batch would be the first sign of a member without the ledger.** Its saves wait for time-out after time-out, and then find the window
   closed, so none was refused for 30 s. A save that has waited 4 s now calls a roll. Such a roll marks nobody for silence unless some node has a suspect.
 
+## Three later changes
+
+| Change | Before | After |
+|---|---|---|
+| A stuck caller asks the nodes that have not answered whether they have the ledger | Two mates lose it: 14.5 s without acknowledgements at the median, and 15.4 s at worst | 7.7 and 9.8 s |
+| A full disk is listed without a roll | Eight neighbours fill, one a second: a batch waits 2.9 s at the median, and 6.3 s at worst | 1.4 and 4.9 s |
+| A replay lists a far slot in the calendar before it uses it | With 12 slots open and two mates dead, nothing is saved. | The record is saved at once, and a query finds it. |
+
+The times are from the simulator, on 20 seeds and on 5. Marking a node for one missed roll would have been simpler than asking it. But every node that watches
+through a paused etcd member misses one, and the question both clears such a node and shows it the roll.
+
+The slow acknowledgements with 16 full disks of 48 had a plain cause. The benchmark fills the disks one after another, along the ring, which takes 4 s or more. The records
+of a lost crew go to the next nodes of the ring, and those were just the ones to fill next. Each step then waited up to 3.5 s for a roll. A batch needs all its lanes, so
+most waited until the last disk was listed. On 48 real nodes the worst wait went from 9.2 to 5.7 s, of which the filling took 4. We did not see the earlier
+16 s again, and take it that the disks filled more slowly on that day's busy machine.
+
 ## What stays
 
 - Records that move on are late. If that takes them past the period's end, they are counted by a reissue and not by the first result.
-- A replay that has opened more than three slots ahead with a dead crew still waits for one of that crew.
-- Nodes that lose only the ledger are left out after two rolls. That costs about 14 s in the simulator.
+- A replay that has opened slots more than a retention ahead with a dead crew still waits for one of that crew.
+- The lanes of lost neighbours all go to the next three nodes of the ring. Zones avoid that, since their nodes are not neighbours.

@@ -18,7 +18,7 @@ FIRST_GROUP = 5000
 
 
 def address_of(node):
-    return _address(1, _number(node))
+    return _address(2 if node.name.startswith("etcd") else 1, _number(node))
 
 
 def group_of(node):
@@ -26,7 +26,7 @@ def group_of(node):
 
 
 def _number(node):
-    return int(node.name[1:])
+    return int(node.name.removeprefix("etcd").removeprefix("n"))
 
 
 def _address(network, number):

@@ -6,6 +6,7 @@ neighbours in the ring, and so whole crews.
 
 import contextlib
 import itertools
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -94,13 +95,24 @@ def full_disks(site):
 
 
 @contextlib.contextmanager
-def restarts(site):
+def mates_lose_the_ledger(site):
+    mates = _sides(site)[0][:2]
+    with cut((mates, site.etcd)):
+        yield [node for node in site.nodes if node not in mates]
+
+
+def kills(site):
+    return restarts(site, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def restarts(site, stop=signal.SIGTERM):
     """Each node in turn is told to stop as soon as the last is ready again."""
     is_over = Event()
 
     def roll():
         for node in itertools.takewhile(lambda _: not is_over.is_set(), itertools.cycle(site.nodes)):
-            node.process.terminate()
+            node.process.send_signal(stop)
             wait_for(node.has_exited, f"{node.name} to stop")
             node.start()
             wait_for(lambda: is_over.wait(0.1) or site.is_ready(node), f"{node.name} to be ready")  # noqa: B023

@@ -11,8 +11,10 @@ from shoal.windows.calendar import decode_page
 from shoal.windows.settings import MOST_SKIPPED, Settings
 from shoal.windows.view import ROLL, ROLL_GAP_S
 from tests.simulation.progress import LONGEST_SILENCE_S, PROMPT_S, Relays
+from tests.simulation.stage import WINDOW
+from tests.simulation.stage import perform as on_stage
 from tests.simulation.weather import Storm, in_force
-from tests.simulation.world import World
+from tests.simulation.world import EPOCH, World
 
 
 def perform(script, nodes, window_s=150, seed=0):
@@ -121,7 +123,7 @@ def test_neighbours_that_have_lost_only_the_ledger_are_left_out(seed):
                 cuts.enter_context(in_force(world.weather.ledger, Storm(machine, loss=1.0)))
             await asyncio.sleep(40)
             assert away(world) == machines[1:3] and await relays.send(machines[0].node, PROMPT_S)
-            assert relays.silence_s(began) < 2 * LONGEST_SILENCE_S, "it takes two rolls"
+            assert relays.silence_s(began) < LONGEST_SILENCE_S
         await asyncio.sleep(15)
         assert not away(world)
 
@@ -153,3 +155,37 @@ def test_no_disk_is_listed_as_full_while_the_last_release_may_rewrite_the_calend
         assert away(world) == [machines[4]] and not world.promises.history.page.standings.full
 
     perform(script, nodes=6)
+
+
+def test_disks_that_fill_one_after_another_are_listed_at_once_but_at_most_once_a_second():
+    async def script(world, machines, relays):
+        pages, history = writes_of(world, "calendar"), world.promises.history
+        for filled, machine in enumerate(machines[1:7], 1):
+            machine.full = 1
+            await asyncio.sleep(0.7)
+            assert len(history.page.standings.full) >= filled - 2
+        await asyncio.sleep(1.4)
+        assert history.page.standings.full == tuple(machine.name for machine in machines[1:7])
+        assert await relays.send(machines[0].node, PROMPT_S)
+        listed_at = {decode_page(value).standings.full: at for at, value in reversed(pages)}
+        assert min(at - earlier for at, earlier in pairwise(listed_at.values())) >= 1
+
+    perform(script, nodes=18)
+
+
+def test_a_replay_that_has_opened_many_slots_ahead_finds_a_crew_and_its_queries_find_the_records():
+    async def script(stage):
+        await stage.on(stage.a, lambda node: node.calendar.open(range(WINDOW.slot, WINDOW.slot + 4 * MOST_SKIPPED)))
+        stage.blame(stage.a, stage.b)
+        stage.world.stop(stage.a)
+        stage.world.stop(stage.b)
+        await asyncio.sleep(LONGEST_SILENCE_S)
+        assert await stage.clients.send(stage.outsider.node, [stage.clients.line(EPOCH + 1.0)], PROMPT_S)
+        await asyncio.gather(stage.restart(stage.a), stage.restart(stage.b))
+        await asyncio.sleep(15)
+        await stage.close()
+        assert (await stage.clients.query(stage.c.node, EPOCH, EPOCH + 10, allow_missing=False)).messages == 1
+        await stage.close(4 * MOST_SKIPPED + 1)
+        assert not stage.history.page.far_slots
+
+    on_stage(script, nodes=5)

@@ -109,6 +109,7 @@ class Keeper:
             self.member,
             self.objects,
             self.liveness,
+            self.view,
             self.owner,
             self.router,
             self.sealer,

@@ -5,6 +5,8 @@
 
 The ledger is the one thing that both sides of a split can reach, so the caller hears both, whichever side it is on.
 Nobody marks another node on its own word, or strikes out its own mark. While the view is right, nothing is written.
+
+Only a full disk needs no roll. Its node changes its last answer, and one write lists all whose answers say so.
 """
 
 import asyncio
@@ -19,8 +21,9 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry, Ledger
-from shoal.runtime.network import Messenger
-from shoal.runtime.tasks import PASSING, Signal, keep_trying, or_none, together
+from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.tasks import PASSING, Signal, keep_trying, or_none, spawn, together
 from shoal.runtime.terminal import some
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness, Probe
@@ -38,12 +41,14 @@ SUSPECT_AFTER_S = 3.0  # of a peer's silence, or the disk's. With a roll's own w
 START_UP_S = 30.0  # a peer that has never been heard may only be slow to start
 LISTEN_S, PROBE_AGAIN_S = 2.5, 0.25  # a link is given up after 2 s of silence
 READ_EVERY_S = 0.35
+ASK_AFTER_S = 0.5  # the nodes that have not answered by then, whether they have the ledger
 LAST_ANSWER_S = LISTEN_S + 2.0
 STALE_AFTER_S = 10.0  # of a roll, for a caller that was paused or lost the ledger
 ROLL_GAP_S = LISTEN_S + 1.0
 MOST_GAPS_WHEN_AWAY, MOST_GAPS = 4, 16  # between the rolls that a node calls for the same complaint
 RETURNS_WITHIN_ROLLS = 2
 WRITABLE_FOR_S = 10.0  # a disk that has just been given room may soon be full again
+LIST_FULL_EVERY_S, LIST_FULL_TURN_S = 1.0, 0.002  # the latter for each seat, so that they seldom race
 MOST_NAMED = 20
 
 DiskState = Literal["well", "full", "hung"]
@@ -71,12 +76,16 @@ class RollAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
 _decode_answer = msgspec.json.Decoder(RollAnswer).decode
 
 
+class HasLedger(Call[bool]):
+    """Whether the node can read the ledger now. Release 0.4.0 refuses it."""
+
+
 class _Complaint(NamedTuple):
     """What a node sees that the view does not show."""
 
     suspects: frozenset[str]
     is_away: bool
-    disk: DiskState
+    is_hung: bool
     is_stuck: bool
 
 
@@ -100,7 +109,9 @@ class View:
         self._roll_wanted = Signal()
         self._answer_revision = self._rolls_while_away = 0
         self._silent_since: dict[str, float] = {}  # the present peers whose links are down
-        self._unwritable_at = -math.inf
+        self._unwritable_at = self._full_listed_at = -math.inf
+        self._full = calendar.page.standings.full
+        self.handlers: Handlers = {HasLedger: self._has_ledger}
 
     @property
     def is_aside(self) -> bool:
@@ -125,7 +136,8 @@ class View:
     async def run(self) -> None:
         if entry := await keep_trying(partial(self._ledger.get, ROLL), "read the last roll call"):
             self._learn(entry, age_s=abs(self._wall() - msgspec.json.decode(entry.value, type=Roll).at))
-        await together([self._follow(), self._keep_answering(), self._keep_calling(), self._keep_looking()])
+        rolls = self._follow(), self._keep_answering(), self._keep_calling(), self._keep_looking()
+        await together([*rolls, self._keep_disk_listed()])
 
     async def _follow(self) -> None:
         while True:
@@ -159,12 +171,9 @@ class View:
                 await self._call_roll()
 
     def _complaint(self) -> _Complaint | None:
-        page, disk = self._calendar.page, self._disk_state()
-        complaint = _Complaint(self._suspects(), self._name in page.away, disk, self._is_stuck())
-        if disk == "hung":
-            return None if complaint.is_away else complaint
-        is_mislisted = page.level >= VIEW_LEVEL and (disk == "full") != (self._name in page.standings.full)
-        return complaint if complaint.suspects or complaint.is_away or complaint.is_stuck or is_mislisted else None
+        is_away, is_hung = self._name in self._calendar.page.away, self._disk_state() == "hung"
+        complaint = _Complaint(self._suspects(), is_away, is_hung, self._is_stuck())
+        return complaint if any(complaint) and not (is_away and is_hung) else None
 
     def _suspects(self) -> frozenset[str]:
         """Mates are probed every second. Any other peer's link is found down by the calls that use it."""
@@ -194,21 +203,31 @@ class View:
 
     async def _gather(self, number: int) -> None:
         """It waits for every node that was heard. A view with no majority may rest on late answers, so it waits too."""
-        began, calendar = self._loop.time(), self._calendar
+        began, calendar, has_ledger = self._loop.time(), self._calendar, dict[str, bool | None]()
+
+        async def ask(name: str) -> None:
+            has_ledger[name] = await or_none(self._network.call(name, HasLedger()))
+
         while True:
             await asyncio.sleep(READ_EVERY_S)
             is_last = self._loop.time() > began + LAST_ANSWER_S
-            findings = RollFindings(number, await self._answers(), calendar)
-            if is_last or findings.is_complete(calendar.page):
+            findings = RollFindings(number, await self._answers(), calendar, has_ledger)
+            if is_last or (findings.has_majority and not findings.awaited):
                 break
+            if findings.has_majority and self._is_stuck() and self._loop.time() > began + ASK_AFTER_S:
+                for name in sorted(findings.awaited.difference(has_ledger)):
+                    has_ledger[name] = None
+                    spawn(ask(name))
 
         def change(page: Page) -> Page:
             is_fresh = page.roster == findings.roster and self._loop.time() < began + STALE_AFTER_S
             return findings.applied_to(page) if is_fresh else page
 
-        before = calendar.page
-        if change(before) != before:
-            page = await calendar.update(change)
+        await self._apply(change)
+
+    async def _apply(self, change: Callable[[Page], Page]) -> None:
+        if change(self._calendar.page) != self._calendar.page:
+            page = await self._calendar.update(change)
             left_out = some([*page.away, *(f"{name} (full)" for name in page.standings.full)], MOST_NAMED)
             log.warning("New windows will now avoid: %s.", left_out or "nobody")
 
@@ -222,7 +241,43 @@ class View:
             await self._ledger.delete(ANSWERS + name, ANSWERS + name + "\0")
         return answers
 
+    # Listing a full disk
+
+    async def _keep_disk_listed(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            if self._must_list_disk():
+                with contextlib.suppress(*PASSING):
+                    await self._list_disk()
+
+    def _must_list_disk(self) -> bool:
+        page, now = self._calendar.page, self._loop.time()
+        if page.standings.full != self._full:
+            self._full, self._full_listed_at = page.standings.full, now
+        is_mislisted = (self._disk_state() == "full") != (self._name in self._full) and self._name not in page.away
+        return is_mislisted and page.level >= VIEW_LEVEL
+
+    async def _list_disk(self) -> None:
+        entry = await self._ledger.get(key := ANSWERS + self._name)
+        last, revision = (_decode_answer(entry.value), entry.revision) if entry else (RollAnswer(0, 0), 0)
+        if (answer := replace(last, disk=self._disk_state())) != last:
+            await self._ledger.swap(key, revision, msgspec.json.encode(answer))
+        await asyncio.sleep(max(self._full_listed_at + LIST_FULL_EVERY_S - self._loop.time(), 0))
+        await asyncio.sleep(LIST_FULL_TURN_S * self._calendar.placement().seats.get(self._name, 0))
+        if self._calendar.page.standings.full == (listed := self._full):
+            full = _full_by(await self._answers())
+            await self._apply(lambda page: _with_full(page, full) if page.standings.full == listed else page)
+
     # Answering
+
+    async def _has_ledger(self, _: HasLedger) -> bool:
+        """The read also shows this node a roll that its watch has missed."""
+        try:
+            if entry := await self._ledger.get(ROLL):
+                self._learn(entry)
+        except LedgerUnavailable:
+            return False
+        return True
 
     async def _keep_answering(self) -> None:
         answered = 0
@@ -260,10 +315,24 @@ class View:
         self._answer_revision = revision
 
 
+def _full_by(last_answers: Mapping[str, RollAnswer]) -> set[str]:
+    return {name for name, each in last_answers.items() if each.disk == "full"}
+
+
+def _with_full(page: Page, full: set[str]) -> Page:
+    return replace(page, standings=replace(page.standings, full=tuple(sorted(full.difference(page.away)))))
+
+
 class RollFindings:
     """What the answers to one roll say."""
 
-    def __init__(self, number: int, last_answers: Mapping[str, RollAnswer], calendar: Calendar) -> None:
+    def __init__(
+        self,
+        number: int,
+        last_answers: Mapping[str, RollAnswer],
+        calendar: Calendar,
+        has_ledger: Mapping[str, bool | None],
+    ) -> None:
         layout, roster = calendar.placement(), calendar.page.roster
         self.roster, self._names = roster, set(layout.names)
         last = {name: each for name, each in last_answers.items() if name in self._names}
@@ -272,10 +341,10 @@ class RollFindings:
         self._sides = Sides(peers, {name: each.silent for name, each in self._answers.items()})
         # One roll may be missed while the ledger changes its leader. A node that misses two has lost the ledger.
         self._deaf = {name for name in self._names if (last[name].number if name in last else 0) < number - 1}
-
-    def is_complete(self, page: Page) -> bool:
-        awaited = self._sides.heard.difference(page.away, self._answers)
-        return not awaited and self._sides.is_majority(self._answers)
+        says_so = {name for name, has in has_ledger.items() if has is False}.difference(self._answers)
+        self._deaf |= says_so
+        self.has_majority = self._sides.is_majority(self._answers)
+        self.awaited = self._sides.heard.difference(calendar.page.away, self._answers, says_so)
 
     def applied_to(self, page: Page) -> Page:
         present = self._names.difference(page.away)
@@ -283,8 +352,7 @@ class RollFindings:
         full = set[str]()
         if page.level >= VIEW_LEVEL:
             unfit |= self._deaf & self._sides.heard
-            full = {name for name, each in self._answers.items() if each.disk == "full"}
-            full |= set(page.standings.full).difference(self._answers)
+            full = _full_by(self._answers).union(page.standings.full)
         kept = self._sides.chosen(present, unfit, may_keep_bad_links=not full) or present
         if not any(each.is_sure for each in self._answers.values()):  # the roll was called for something else
             kept = kept | (present - unfit)

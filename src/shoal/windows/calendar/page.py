@@ -77,7 +77,7 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
     def open_to_late_records(self) -> tuple[int, ...]:
         """The open slots that may hold a record of a closed one."""
         stop = sys.maxsize if self.clock is None else self.closed + MOST_SKIPPED + 2
-        return tuple(self.opened_in(self.closed + 1, stop))
+        return tuple(sorted({*self.opened_in(self.closed + 1, stop), *self.far_slots}))
 
     @property
     def last_used(self) -> int:
@@ -105,10 +105,13 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
     def opening(self, slots: Iterable[int]) -> "Page":
         return replace(self, openings=self.openings.with_opened(set(self.unopened(slots)), self.roster, self.unusable))
 
+    def with_far_slots(self, slots: Iterable[int]) -> "Page":
+        return replace(self, far_slots=tuple(sorted(slot for slot in {*self.far_slots, *slots} if slot > self.closed)))
+
     def closing_at(self, now: float) -> "Page":
         closed = self.settings.slot(now - self.settings.grace_s) - 1
         if self.clock is not None:
-            return replace(self, closed=max(self.closed, closed), clock=max(self.clock, now))
+            return replace(self, closed=max(self.closed, closed), clock=max(self.clock, now)).with_far_slots(())
         return replace(self, closed=max(self.closed, closed))
 
     def with_sealed(self, slots: Iterable[int]) -> "Page":

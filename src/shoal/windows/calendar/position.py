@@ -22,6 +22,7 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
     clock: float | None
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     given_up: int = 0  # an admin has let the uncounted ranges that end by then expire
+    far_slots: tuple[int, ...] = ()  # of a replay: open slots that take the records of much earlier ones
     epoch: int = 0  # see save/crew.py
     roster: int = 0
     erasure_step: int = 0  # see erasures.py

@@ -177,6 +177,7 @@ class Intake:
             sent = pieces.windows(pending, moved, self._calendar.settings)
             if onward := self._rerouting.moves(pending, sent):
                 moved, give_up_at = moved | onward, None
+                await self._rerouting.announce(onward)
                 continue
             sent_at = loop.time()
             if (unsaved := await self._rerouting.outcome(submit, _regrouped(pending, sent))) is None:
@@ -214,8 +215,8 @@ class Intake:
     async def _require_young(self, moves: set[tuple[int, int]]) -> None:
         """Checks each move from slot to slot once it is sure which retention applies: opening a slot settles that."""
         calendar = self._calendar
-        far = [slot for own, slot in moves if slot > own + MOST_SKIPPED]
-        if far and calendar.settings.clock is not None:  # but not on a replay, which may open slots far ahead
+        far = [slot for own, slot in moves if slot > own + MOST_SKIPPED and slot not in calendar.page.far_slots]
+        if far and calendar.settings.clock is not None:  # a replay's queries must look in that slot
             await calendar.require(lambda page: max(far) <= page.closed + MOST_SKIPPED + 1, "a slot is not closed")
         if any(own < calendar.settings.oldest_in(slot) for own, slot in moves):
             raise RetryLater("a record grew too old while it was being saved")

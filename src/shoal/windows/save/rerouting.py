@@ -15,6 +15,7 @@ from shoal.windows.settings import MOST_SKIPPED, Window
 
 STUCK_FOR_S = 10.0  # a sender that is refused tries again sooner
 SLOW_SAVE_S = 4.0  # longer than a save takes on a node that sheds work
+FAR_LEVEL = 5  # release 0.4.0 knows nothing of `far_slots`
 
 Submit = Callable[[Parcels], Awaitable[Unsaved]]
 
@@ -31,6 +32,18 @@ class Rerouting:
         self._under_way: dict[asyncio.Timeout, float] = {}  # with when each began, oldest first
         self._refused_at: dict[int, float] = {}  # by lane
 
+    @property
+    def _may_go_far(self) -> bool:
+        """A cluster that is used for one result would never close a slot after its recording's last."""
+        return self._calendar.page.level >= FAR_LEVEL and not self._calendar.settings.single_use
+
+    async def announce(self, moves: dict[Window, Window]) -> None:
+        """A replay's queries look for late records only in the first few open slots, and in those that are listed."""
+        page = self._calendar.page
+        far = {to.slot for own, to in moves.items() if to.slot > max(own.slot, page.closed + 1) + MOST_SKIPPED}
+        if page.clock is not None and far.difference(page.far_slots):
+            await self._calendar.update(lambda page: page.opening(far).with_far_slots(far))
+
     def moves(self, parcels: Iterable[Window], sent: dict[Window, Window]) -> dict[Window, Window]:
         """A later slot for each parcel that needs one. `sent` has the windows that differ from the parcels' own."""
         slots = ((own, self._onward(own.slot, sent.get(own, own))) for own in parcels)
@@ -41,8 +54,7 @@ class Rerouting:
         page, settings = self._calendar.page, self._calendar.settings
         if window.lane not in self._lost_lanes(window.slot):
             return None
-        # A replay may have opened any number of slots, and a query looks for late records only in the first few.
-        if settings.clock is not None:
+        if settings.clock is not None and not self._may_go_far:
             last = max(own_slot, page.closed + 1) + MOST_SKIPPED
         else:
             last = max(page.last_used, window.slot) + (page.openings.room_for_away > 0)
