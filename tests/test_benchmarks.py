@@ -38,6 +38,7 @@ TINY = {
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
+    "segments": "--users 60000",
     "sightings": "--users 100",
     "starting": "--nodes 4 --seconds 4 --window 5",
     "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",

@@ -17,7 +17,7 @@ from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Stamp, decode_message, stable_hashes
+from shoal.records.record import Alias, Stamp, stable_hashes
 from shoal.records.reported import packed_relays, plain, with_relays
 from shoal.records.table import Table
 from shoal.refresh.queries import NotRetained
@@ -29,11 +29,13 @@ from shoal.refresh.work.tables import Tables
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import first_answer, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.seal.contents import messages_among, unpack
+from shoal.windows.seal.contents import Only, messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seal, Seals
-from shoal.windows.seal.sources import Source, sources_of
+from shoal.windows.seal.sources import Source, merged
+from shoal.windows.segments.searching import SegmentSearch
+from shoal.windows.segments.terms import Terms
 from shoal.windows.settings import Window
 from shoal.windows.store.lost import without_lost
 from shoal.windows.store.objects import Objects
@@ -93,11 +95,12 @@ class Excerpts:
         sealer: Sealer,
         reader: Reader,
         tables: Tables,
+        segments: SegmentSearch,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._sealer = objects, seals, sealer
         self.handlers: Handlers = {ReadNames: self._read_names, ReadEveryAlias: self._read_names}
-        self._reader, self._tables = reader, tables
+        self._reader, self._tables, self._segments = reader, tables, segments
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
     async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Recounted:
@@ -172,9 +175,7 @@ class Excerpts:
         seals, names = await self._seals_for(call), set(call.names)
         settings, scope = self._calendar.settings, call.scope
         aliases = await together(self._reader.aliases.of(seal) for seal in seals if seal.aliases)
-        stretches = scope.stretches(settings) if call.with_messages else []
-        sources = {source for slots in stretches for source in sources_of(seals, slots, settings)}
-        found = await together(self._messages(source, names, call.rooms) for source in sources)
+        found = await self._sealed_messages(call) if call.with_messages else []
         runs, stamps = [each.messages for each in found], [stamp for each in found for stamp in each.stamps]
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
@@ -202,7 +203,19 @@ class Excerpts:
         await self._seals.catch_up(call.lane, slots)
         return [without_lost(await self._sealer.settled(Window(call.lane, slot))) for slot in slots]
 
-    async def _messages(self, source: Source, names: Set[str], rooms: tuple[str, ...] | None) -> Excerpt:
+    async def _sealed_messages(self, call: ReadNames) -> list[Excerpt]:
+        settings, scope, names = self._calendar.settings, call.scope, frozenset(call.names)
+        stretches = scope.stretches(settings)
+        slots = range(min(each.start for each in stretches), settings.slot(scope.read_through - 1) + 1)
+        found = await self._segments.sources_with(call.lane, Terms(names), slots, stretches, call.unread)
+        sources = iter(merged(found, settings))
+
+        async def read_on() -> list[Excerpt]:
+            return [await self._messages(source, names, call.rooms) for source in sources]
+
+        return [each for some in await together(read_on() for _ in range(WINDOWS_AT_ONCE)) for each in some]
+
+    async def _messages(self, source: Source, names: frozenset[str], rooms: tuple[str, ...] | None) -> Excerpt:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
 
         def from_table(table: Table) -> list[bytes]:
@@ -214,10 +227,8 @@ class Excerpts:
             return Excerpt([record for shard in shards for record in from_table(shard.table)], [], stamps)
 
         def from_object(blob: bytes) -> Excerpt:
-            messages = (contents := unpack(blob)).messages
-            theirs = [record for name in names for record in messages_among(messages, name)]
-            theirs = theirs if rooms is None else [record for record in theirs if decode_message(record).room in rooms]
-            return Excerpt(theirs, [], _stamps_of(names, contents.stamps))
+            contents = unpack(blob, Only(names, None if rooms is None else frozenset(rooms)))
+            return Excerpt(contents.messages, [], _stamps_of(names, contents.stamps))
 
         async with self._room:
             if ready := self._tables.if_ready(source):

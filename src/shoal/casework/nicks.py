@@ -1,40 +1,34 @@
 """Who has shown a nick. It may be in any lane, and a result knows only its members' nicks in its own range.
 
-Each node keeps the hashes of the nicks in its lanes' sealed windows, and reads a window again only if it has the one.
+Segments say which of a lane's sealed objects to read, which is about one for each name that has shown the nick.
 """
 
 import asyncio
 import contextlib
 import sys
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Iterable
 from functools import partial
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from shoal.native import blobs
-from shoal.records.record import fold, stable_hash, stable_hashes
+from shoal.records.record import fold, stable_hash
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import Once, or_none, together
+from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import CrewMember
-from shoal.windows.seal.contents import records_in, unpack
-from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seal, Seals
-from shoal.windows.seal.sources import Source, sources_in
+from shoal.windows.seal.contents import Opened
+from shoal.windows.segments.searching import SegmentSearch, fetched
+from shoal.windows.segments.terms import Terms
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START
-from shoal.windows.store.lost import without_lost
 from shoal.windows.store.objects import Objects
 
 PATIENCE_S = 5.0
-INDEX_EVERY_S = 7.0
-INDEX_PAUSE_S = 0.1  # between windows, so that a node which has just started keeps most of its core
-MOST_INDEXED_BYTES = 64 << 20  # three days of Lanternet in which everyone has a nick
 
 
 class _Searched(msgspec.Struct, array_like=True):
@@ -58,8 +52,16 @@ def _showing(nick: str, parts: Iterable[bytes]) -> list[str]:
     return list({name for blob in parts for name, shown in blobs.nicks(blob) if fold(shown) == nick})
 
 
-def _hashes(stored: bytes) -> NDArray[np.uint64]:
-    return np.unique(stable_hashes(fold(nick) for _, nick in blobs.nicks(unpack(stored).blob)))
+def _showing_in_objects(nick: str, objects: Iterable[bytes]) -> list[str]:
+    def records(stored: bytes) -> bytes:
+        blob, columns, _ = Opened.of(stored)
+        if columns is None:
+            return blob
+        return columns.records(
+            (columns.nick.folded_hashes() == np.uint64(stable_hash(nick)))[columns.nick.entries], blob
+        )
+
+    return _showing(nick, map(records, objects))
 
 
 class Nicks:
@@ -69,17 +71,13 @@ class Nicks:
         calendar: Calendar,
         network: Messenger,
         objects: Objects,
-        seals: Seals,
-        sealer: Sealer,
+        segments: SegmentSearch,
         member: CrewMember,
-        is_refreshing: Callable[[], bool],
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._objects, self._seals, self._sealer = objects, seals, sealer
-        self._member, self._is_refreshing = member, is_refreshing
+        self._objects, self._segments, self._member = objects, segments, member
         self.handlers: Handlers = {WhoShowed: self._search_share}
-        self._indexes, self._indexed_bytes = dict[Window, NDArray[np.uint64]](), 0
-        self._indexing, self._one_at_a_time = Once[Window, NDArray[np.uint64]](), asyncio.Lock()
+        self._one_at_a_time = asyncio.Lock()
 
     async def names_showing(self, nick: str) -> set[str]:
         """In every retained message that has been acknowledged. Raises RetryLater if some could not be searched."""
@@ -94,19 +92,6 @@ class Nicks:
         if len({each.lane for each in found if each.open_slot is None}) < page.settings.lanes:
             raise RetryLater("a lane could not be searched")
         return {name for each in found for name in each.names}
-
-    async def keep_ready(self) -> None:
-        """Leaves the last closed slot to a look-up, since a refresh may be at work on it."""
-        while True:
-            await asyncio.sleep(INDEX_EVERY_S)
-            page, lanes, known = self._calendar.page, self._own_lanes(), self._seals.known
-            self._indexes = {window: each for window, each in self._indexes.items() if window.slot >= page.floor}
-            self._indexed_bytes = sum(each.nbytes for each in self._indexes.values())
-            for window in (Window(lane, slot) for slot in page.opened_in(page.floor, page.closed) for lane in lanes):
-                has_room = self._indexed_bytes < MOST_INDEXED_BYTES and not self._is_refreshing()
-                if has_room and window not in self._indexes and (seal := known.get(window)) and seal.records:
-                    await or_none(self._index(seal))
-                    await asyncio.sleep(INDEX_PAUSE_S)
 
     def _own_lanes(self) -> list[int]:
         layout, away = self._calendar.placement(), self._calendar.page.away
@@ -125,15 +110,7 @@ class Nicks:
         return [*mine, *theirs]
 
     async def _search_closed(self, nick: str, lane: int, closed: int) -> _Searched:
-        page = self._calendar.page
-        slots = page.settings.slots_with(lane, page.opened_in(page.floor, closed + 1))
-        await self._seals.catch_up(lane, slots)
-        names, wanted = list[str](), np.uint64(stable_hash(nick))
-        for slot in reversed(slots):
-            seal = await self._sealer.settled(Window(lane, slot))
-            if seal.records and wanted in await self._index(seal):
-                names += await self._search_sealed(nick, seal)
-        return _Searched(lane, None, list(set(names)))
+        return _Searched(lane, None, await self._search_sealed(nick, lane, range(closed + 1)))
 
     async def _search_open(self, nick: str, window: Window) -> _Searched:
         names, after = list[str](), START
@@ -145,35 +122,17 @@ class Nicks:
                     break
                 after = testimony.more
         if window.slot <= self._calendar.page.closed:  # its batches may have been dropped
-            names = await self._search_sealed(nick, await self._sealer.settled(window))
+            names = await self._search_sealed(nick, window.lane, range(window.slot, window.slot + 1))
         elif not testimony.vouches:
             raise RetryLater("this node cannot vouch for the window")
         return _Searched(*window, list(set(names)))
 
-    async def _search_sealed(self, nick: str, seal: Seal) -> list[str]:
-        names = list[str]()
-        for source in self._retained(seal):
-            blob = await asyncio.to_thread(records_in, await source.fetch(self._objects))
-            names += await asyncio.to_thread(_showing, nick, [blob])
-        return names
-
-    def _retained(self, seal: Seal) -> list[Source]:
-        return sources_in(without_lost(seal), range(self._calendar.page.floor, seal.slot + 1), self._calendar.settings)
-
-    async def _index(self, seal: Seal) -> NDArray[np.uint64]:
-        known = self._indexes.get(seal.window)
-        return await self._indexing.run(seal.window, partial(self._make_index, seal)) if known is None else known
-
-    async def _make_index(self, seal: Seal) -> NDArray[np.uint64]:
-        index = np.empty(0, np.uint64)
-        for source in self._retained(seal):
-            stored = await source.fetch(self._objects)
-            async with self._one_at_a_time:
-                index = np.union1d(index, await asyncio.to_thread(_hashes, stored))
-        if self._indexed_bytes < MOST_INDEXED_BYTES:
-            self._indexes[seal.window] = index
-            self._indexed_bytes += index.nbytes
-        return index
+    async def _search_sealed(self, nick: str, lane: int, slots: range) -> list[str]:
+        names = set[str]()
+        async for some in self._segments.objects_with(lane, Terms(nicks=[nick]), slots, once=True):
+            async for stored in fetched(self._objects, some):
+                names.update(await asyncio.to_thread(_showing_in_objects, nick, stored.values()))
+        return list(names)
 
 
 async def _in_time(searches: Iterable[Awaitable[_Searched]]) -> list[_Searched]:

@@ -39,18 +39,39 @@ static inline size_t squeeze(uint8_t *letters, const uint8_t *end) {
 
 typedef struct {
     Scanner scanner;
-    Bytes words;
+    Bytes words, addresses; /* the latter are points, with a space after each keyword */
+    PyObject *address_list; /* or NULL if they are not wanted */
     size_t letter_count;
     uint8_t letters[]; /* only the pages that are used take memory */
 } Hashing;
 
-static Hashing *start_hashing(void) {
+static Hashing *start_hashing(PyObject *addresses) {
     Hashing *hashing = malloc(sizeof *hashing + rules.most_keywords * rules.longest_keyword * SKELETON_BYTES + PADDING);
-    return hashing ? memset(hashing, 0, offsetof(Hashing, letters)) : NULL;
+    if (hashing) *hashing = (Hashing){.address_list = PyList_Check(addresses) ? addresses : NULL};
+    return hashing;
+}
+
+static void note_addresses(Hashing *hashing) {
+    for (const Points *word = hashing->scanner.keywords, *end = word + hashing->scanner.count; word < end; word++) {
+        bool may_name_host = false;
+        for (const Point *at = word->at; at < word->end; at++) may_name_host |= *at == '.' || *at == '/' || *at == '?' || *at == '[';
+        if (!may_name_host) continue;
+        write_bytes(&hashing->addresses, word->at, (word->end - word->at) * sizeof(Point));
+        write_bytes(&hashing->addresses, &(Point){' '}, sizeof(Point));
+    }
+}
+
+static bool list_addresses(const Hashing *hashing) {
+    PyObject *all = PyUnicode_FromKindAndData(PyUnicode_4BYTE_KIND, hashing->addresses.at, hashing->addresses.size / sizeof(Point) - 1);
+    PyObject *each = all ? PyObject_CallMethod(all, "split", "s", " ") : NULL;
+    bool is_listed = each && !PyList_SetSlice(hashing->address_list, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, each);
+    Py_XDECREF(all), Py_XDECREF(each);
+    return is_listed;
 }
 
 /* The words, or NULL. */
 static PyObject *end_hashing(Hashing *hashing, bool fits, bool is_whole) {
+    fits = fits && !hashing->addresses.has_failed && (!hashing->addresses.size || list_addresses(hashing));
     PyObject *words = !fits      ? PyErr_NoMemory()
                       : is_whole ? PyByteArray_FromStringAndSize((char *)hashing->words.at, hashing->words.size)
                                  : NULL;
@@ -65,6 +86,7 @@ static inline bool hash_keywords(Hashing *hashing, Span text, Bytes *words) {
     uint64_t *out = (uint64_t *)(words->at + words->size);
     for (size_t i = 0; i < hashing->scanner.count; i++) out[i] = hash_keyword(hashing->scanner.keywords[i], &end);
     words->size += hashing->scanner.count * sizeof *out, hashing->letter_count = squeeze(hashing->letters, end);
+    if (hashing->address_list) note_addresses(hashing);
     return true;
 }
 
@@ -77,10 +99,11 @@ static inline bool hash_text(Hashing *hashing, Span text, uint64_t *text_hash) {
 static PyObject *of_messages(PyObject *module, PyObject *args) {
     enum { BLOB, STARTS, WORD_ENDS, TEXTS, BUFFERS };
     Py_buffer given[BUFFERS];
-    if (!PyArg_ParseTuple(args, "y*y*w*w*", given + BLOB, given + STARTS, given + WORD_ENDS, given + TEXTS)) return NULL;
+    PyObject *addresses;
+    if (!PyArg_ParseTuple(args, "y*y*w*w*O", given + BLOB, given + STARTS, given + WORD_ENDS, given + TEXTS, &addresses)) return NULL;
     if (given[WORD_ENDS].len != given[STARTS].len || given[TEXTS].len != given[STARTS].len)
         return released(given, BUFFERS, NULL, "the arrays differ in size");
-    Hashing *hashing = start_hashing();
+    Hashing *hashing = start_hashing(addresses);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
 
     const uint8_t *blob = given[BLOB].buf, *end = blob + given[BLOB].len;
@@ -169,8 +192,9 @@ static bool are_below(Py_buffer numbers, uint64_t limit) {
 static PyObject *of_pieces(PyObject *module, PyObject *args) {
     enum { LETTERS, STARTS, ENTRIES, FIRSTS, ENDS, WORD_ENDS, TEXTS, BUFFERS };
     Py_buffer given[BUFFERS];
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*w*w*", given + LETTERS, given + STARTS, given + ENTRIES, given + FIRSTS, given + ENDS,
-                          given + WORD_ENDS, given + TEXTS))
+    PyObject *addresses;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*w*w*O", given + LETTERS, given + STARTS, given + ENTRIES, given + FIRSTS, given + ENDS,
+                          given + WORD_ENDS, given + TEXTS, &addresses))
         return NULL;
     const int64_t *starts = given[STARTS].buf, *entries = given[ENTRIES].buf, *firsts = given[FIRSTS].buf, *ends = given[ENDS].buf;
     size_t count = ITEMS(given[STARTS], int64_t);
@@ -179,7 +203,7 @@ static PyObject *of_pieces(PyObject *module, PyObject *args) {
     for (int each = FIRSTS; each < BUFFERS; each++)
         is_whole &= given[each].len == given[FIRSTS].len && (each > ENDS || are_below(given[each], ITEMS(given[ENTRIES], int64_t) + 1));
     if (!is_whole) return released(given, BUFFERS, NULL, "the arrays do not fit each other");
-    Hashing *hashing = start_hashing();
+    Hashing *hashing = start_hashing(addresses);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
 
     Pieces all = {given[LETTERS].buf, starts, calloc(count, sizeof(Piece))};

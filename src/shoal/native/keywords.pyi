@@ -9,9 +9,17 @@ def likeness(keyword: str, /) -> tuple[str, int]:
     """Its skeleton and its hash."""
 
 def of_messages(
-    blob: bytes, starts: NDArray[np.int64], word_ends: NDArray[np.int64], texts: NDArray[np.uint64], /
+    blob: bytes,
+    starts: NDArray[np.int64],
+    word_ends: NDArray[np.int64],
+    texts: NDArray[np.uint64],
+    addresses: list[str] | None,
+    /,
 ) -> bytearray:
-    """The hashes of the keywords of the message at each start in turn, as uint64. A negative start is passed over."""
+    """The hashes of the keywords of the message at each start in turn, as uint64. A negative start is passed over.
+
+    It adds to `addresses` every keyword that may name a host, as spelt, and perhaps some others.
+    """
 
 def of_pieces(
     letters: bytes,
@@ -21,6 +29,7 @@ def of_pieces(
     ends: NDArray[np.int64],
     word_ends: NDArray[np.int64],
     texts: NDArray[np.uint64],
+    addresses: list[str] | None,
     /,
 ) -> bytearray:
     """As `of_messages`.

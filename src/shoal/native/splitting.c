@@ -236,4 +236,17 @@ static PyObject *split(PyObject *module, PyObject *ordered) {
     return !is_split ? Py_NewRef(Py_None) : streams ? Py_BuildValue("nN", first - blob.at, streams) : NULL;
 }
 
-MODULE(splitting, find_hashes, FUNCTION_OF_ONE(split))
+static PyObject *numbers(PyObject *module, PyObject *args) {
+    Py_buffer given;
+    if (!PyArg_ParseTuple(args, "y*", &given)) return NULL;
+    NumberWriter writer = {0};
+    for (size_t i = 0; i < ITEMS(given, uint64_t); i++) write_number(&writer, ((uint64_t *)given.buf)[i]);
+    write_bits(&writer, 0, 7);
+    Bytes *symbols = &writer.symbols, *bits = &writer.bits;
+    bool fits = has_room(symbols, 0) && !symbols->has_failed && !bits->has_failed;
+    PyObject *streams = fits ? Py_BuildValue("y#y#", symbols->at, symbols->size, bits->at, bits->size) : PyErr_NoMemory();
+    free(symbols->at), free(bits->at);
+    return released(&given, 1, streams, NULL);
+}
+
+MODULE(splitting, find_hashes, FUNCTION_OF_ONE(split), FUNCTION(numbers))

@@ -1,3 +1,9 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def numbers(values: NDArray[np.uint64], /) -> tuple[bytes, bytes]:
+    """As a column: its symbols and its bits."""
+
 def split(ordered: bytes, /) -> tuple[int, list[bytes]] | None:
     """Where the blob's messages with sightings start, and the streams of their columns, in the order of layout.h.
 

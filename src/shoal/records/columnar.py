@@ -49,11 +49,11 @@ class _Streams(dict[int, bytes]):
     """Each is decompressed when it is first read."""
 
     def __init__(self, packed: list[bytes]) -> None:
-        self._packed = packed
+        self._packed, self._decompress = packed, zstandard.ZstdDecompressor().decompress
 
     def __missing__(self, place: int) -> bytes:
         packed = self._packed[place]
-        self[place] = zstandard.decompress(packed) if packed and _STREAMS[place] in _COMPRESSION else packed
+        self[place] = self._decompress(packed) if packed and _STREAMS[place] in _COMPRESSION else packed
         return self[place]
 
     def numbers(self, place: int, entries: int = -1) -> NDArray[np.int64]:

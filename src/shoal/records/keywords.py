@@ -79,19 +79,24 @@ def keyword_hash(keyword: str) -> int:
     return scanner.likeness(keyword)[1]
 
 
-def keyword_hashes(blob: bytes, starts: NDArray[np.int64]) -> Hashes:
-    """Of the texts of the messages that start at these bytes. A negative start stands for an empty text."""
+def keyword_hashes(blob: bytes, starts: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
+    """Of the texts of the messages that start at these bytes. A negative start stands for an empty text.
+
+    Every keyword that may name a host is added to `addresses`.
+    """
     word_starts, texts = np.zeros(len(starts) + 1, np.int64), np.zeros(len(starts), np.uint64)
-    words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts), np.uint64)
+    words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts, addresses), np.uint64)
     return Hashes(words, word_starts, texts)
 
 
-def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64]) -> Hashes:
+def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
     """The same, of these rows' texts, with each distinct piece scanned once. A negative row is an empty text."""
     word_starts, texts = np.zeros(len(rows) + 1, np.int64), np.zeros(len(rows), np.uint64)
     piece, ends = columns.piece, np.cumsum(columns.piece_counts)[rows]
     firsts = ends - columns.piece_counts[rows] * (rows >= 0)
-    words = scanner.of_pieces(piece.letters, piece.starts, piece.entries, firsts, ends, word_starts[1:], texts)
+    words = scanner.of_pieces(
+        piece.letters, piece.starts, piece.entries, firsts, ends, word_starts[1:], texts, addresses
+    )
     return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
 
 

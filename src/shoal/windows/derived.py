@@ -11,16 +11,18 @@ import logging
 import os
 import re
 import struct
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import xxhash
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
+
+T = TypeVar("T")
 
 _NAME = re.compile(r"([a-z]+\d*)-(\d+)-(-?\d+)-(-?\d+)-([0-9a-f]+)")
 _ENTRY = struct.Struct("<QQQ")  # a section's place, size and checksum
@@ -64,7 +66,7 @@ class DerivedFiles:
 
     def __init__(self, folder: Path | None, calendar: Calendar, has_room: Callable[[], bool] = lambda: True) -> None:
         self.kinds: dict[str, DerivedKind] = {}  # filled before `run`, which removes the files of any other kind
-        self._folder, self._calendar, self._has_room = folder, calendar, has_room
+        self._folder, self._calendar, self.has_room = folder, calendar, has_room
         self._held = self._list()
         self._changing, self._building = asyncio.Lock(), Once[DerivedName, Sequence[bytes]]()
 
@@ -79,10 +81,22 @@ class DerivedFiles:
         """These sections, or all. None if the file is absent or damaged."""
         if self._folder is None or name not in self._held:
             return None
-        found = await asyncio.to_thread(_read, self._folder / str(name), sections)
+        found = await asyncio.to_thread(read_sections, self._folder / str(name), sections)
         if found is None:
             await or_none(self.remove(name))
         return found
+
+    async def read_each(
+        self, sections: Mapping[DerivedName, Sequence[int]], use: Callable[[list[bytes]], T]
+    ) -> dict[DerivedName, T]:
+        """What `use` makes of some sections of each file, all in one thread. Absent and damaged files are left out."""
+        if (folder := self._folder) is None or not (held := self._held.intersection(sections)):
+            return {}
+        read = ((name, read_sections(folder / str(name), sections[name])) for name in held)
+        used = await asyncio.to_thread(lambda: {name: use(found) for name, found in read if found is not None})
+        if damaged := held.difference(used):
+            await or_none(self.remove(*damaged))
+        return used
 
     async def read_or_build(
         self, name: DerivedName, build: Callable[[], Awaitable[Sequence[bytes]]], sections: Sequence[int] | None = None
@@ -98,20 +112,21 @@ class DerivedFiles:
         built = await self._building.run(name, build_and_write)
         return list(built) if sections is None else [built[number] for number in sections]
 
-    async def write(self, name: DerivedName, sections: Sequence[bytes]) -> None:
-        """Replaces any file of the same kind and slots. Nothing is kept if the sources have gone or the disk fails."""
-        await asyncio.shield(spawn(self._write_in_turn(name, sections)))  # a cancelled caller's thread would write on
+    async def write(self, name: DerivedName, sections: Sequence[bytes], *, replaces: bool = True) -> None:
+        """It `replaces` any file of the same kind and slots. Nothing is kept if the key is stale or the disk fails."""
+        await asyncio.shield(spawn(self._write_in_turn(name, sections, replaces)))  # a thread cannot be cancelled
 
-    async def _write_in_turn(self, name: DerivedName, sections: Sequence[bytes]) -> None:
+    async def _write_in_turn(self, name: DerivedName, sections: Sequence[bytes], replaces: bool) -> None:
         async with self._changing:
             kind = self.kinds[name.kind]
-            if self._folder is None or not self._has_room() or kind.has_expired(name, self._calendar.page):
+            if self._folder is None or not self.has_room() or kind.has_expired(name, self._calendar.page):
                 return
             try:
                 if await kind.is_current(name):
                     await asyncio.to_thread(_write, self._folder / str(name), sections)
                     self._held.add(name)
-                    await self._remove([each for each in self._held if each[:-1] == name[:-1] and each != name])
+                    if replaces:
+                        await self._remove([each for each in self._held if each[:-1] == name[:-1] and each != name])
             except (OSError, RetryLater) as error:
                 log.warning("The derived file %s was not kept: %s", name, error)
 
@@ -119,6 +134,11 @@ class DerivedFiles:
         """Raises RetryLater if one stays."""
         async with self._changing:
             await self._remove(names)
+
+    async def look_again(self) -> None:
+        """Notices files that have gone from the disk while the node ran."""
+        async with self._changing:
+            self._held = await asyncio.to_thread(self._list)
 
     async def drop_stale(self) -> None:
         """Ends a node's part in an erasure, once it knows the new seals. No stale file can be written afterwards."""
@@ -182,7 +202,7 @@ def _write(path: Path, sections: Sequence[bytes]) -> None:
         unfinished.unlink(missing_ok=True)
 
 
-def _read(path: Path, numbers: Sequence[int] | None) -> list[bytes] | None:
+def read_sections(path: Path, numbers: Sequence[int] | None) -> list[bytes] | None:
     with contextlib.suppress(OSError, struct.error), path.open("rb", buffering=0) as file:
         at, end = partial(os.pread, file.fileno()), os.fstat(file.fileno()).st_size
         count, checksum = _HEAD.unpack(at(_HEAD.size, 0))

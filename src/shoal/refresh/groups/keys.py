@@ -4,16 +4,10 @@ import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from shoal.records.hosts import host_in
 from shoal.records.keywords import keyword_hash
 
 LEAST_SCRIPT_WORDS = 3
-_HOST = re.compile(
-    r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
-          | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
-          | \w[^/?]* (?=[/?])  # only a link keeps a path or a parameter
-        ) (?=[/?:]|$)""",
-    re.VERBOSE,
-)
 # Browsers open an address that is one number. Its keyword is that of any other number, so it is never taken for a site.
 _ADDRESS = re.compile(r"[0-9]{9}|[1-4][0-9]{9}|0x[0-9a-f]{7,8}")
 
@@ -36,11 +30,11 @@ def is_one_script(shared: int, words: int, other_words: int) -> bool:
 
 
 def keys_of(keywords: Iterable[str]) -> GroupKeys:
-    hosts = {word: _HOST.match(word) for word in keywords}
+    hosts = {word: host_in(word) for word in keywords}
     words = frozenset(word for word, host in hosts.items() if not host)
     return GroupKeys(
         frozenset(word for word, host in hosts.items() if host or _ADDRESS.fullmatch(word)),
-        frozenset(host[0].removesuffix(".") for host in hosts.values() if host),
+        frozenset(filter(None, hosts.values())),
         words,
         frozenset(map(keyword_hash, words)),
     )

@@ -1,0 +1,98 @@
+"""What a segment indexes: the terms that an object has, and those that a reader asks for."""
+
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.arrays.runs import firsts
+from shoal.native import blobs
+from shoal.records.columnar import Columnar
+from shoal.records.hosts import hosts_in
+from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in
+from shoal.records.record import fold, mixed, stable_hashes
+from shoal.records.table import Columns
+from shoal.windows.seal.contents import Contents, Opened
+
+FINGERPRINT_BITS = 28  # an absent term then matches one hour of a full lane in 2,000
+_NAME, _NICK, _ROOM, _WORD, _HOST = map(np.uint64, range(5))
+
+Numbers = NDArray[np.uint64]
+
+
+class Terms(NamedTuple):
+    """Names and nicks are folded. Words and hosts are given by their `keyword_hash`, and a link is a word."""
+
+    names: Collection[str] = ()
+    nicks: Collection[str] = ()
+    rooms: Collection[str] = ()
+    words: Collection[int] = ()
+    hosts: Collection[int] = ()
+    name_hashes: Collection[int] = ()
+
+    def fingerprints(self) -> Numbers:
+        """Distinct and ascending."""
+        names = np.concatenate([stable_hashes(self.names), _numbers(self.name_hashes)])
+        plain = _plain(names, stable_hashes(self.rooms), _numbers(self.words), _numbers(self.hosts))
+        return np.union1d(plain, _fingerprints(stable_hashes(self.nicks) + _NICK))
+
+
+class ObjectTerms(NamedTuple):
+    """An object's terms. A nick is there for each name that showed it, with a hash of the two as its `showing`.
+
+    That is 0 for other terms. It lets a look-up read one object for each name, however many have the nick.
+    """
+
+    fingerprints: Numbers
+    showings: Numbers
+
+    @classmethod
+    def joined(cls, parts: Iterable["ObjectTerms"]) -> "ObjectTerms":
+        return cls(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def terms_in(stored: bytes) -> ObjectTerms:
+    """Every message's, also of those beyond their sender's rate. A stamp counts for its name."""
+    blob, columns, _ = Opened.of(stored)
+    of_rows = _of_rows(Contents.of(blob))
+    return ObjectTerms.joined([of_rows, _of_columns(columns)]) if columns else of_rows
+
+
+def _of_rows(contents: Contents) -> ObjectTerms:
+    rows, addresses, shown = Columns.of(contents.blob), list[str](), list(blobs.nicks(contents.blob))
+    words = keyword_hashes(contents.blob, rows.store.starts[rows.places], addresses).words
+    names = np.concatenate([stable_hashes(rows.names), _numbers(each.name_hash for each in contents.stamps)])
+    plain = _plain(names, rows.room, words, _hosts(addresses))
+    return _with_nicks(plain, stable_hashes(name for name, _ in shown), stable_hashes(fold(nick) for _, nick in shown))
+
+
+def _of_columns(columns: Columnar) -> ObjectTerms:
+    user, nick, addresses = columns.user, columns.nick, list[str]()
+    words = keyword_hashes_in(columns, np.arange(len(columns)), addresses).words
+    plain = _plain(user.hashes, columns.room.hashes, words, _hosts(addresses))
+    shows = (firsts(user.entries) | firsts(nick.entries)) & (nick.sizes > 0)[nick.entries]
+    return _with_nicks(plain, user.hashes[user.entries[shows]], nick.folded_hashes()[nick.entries[shows]])
+
+
+def _hosts(addresses: list[str]) -> Numbers:
+    return _numbers(map(keyword_hash, {host for address in set(addresses) for host in hosts_in(address)}))
+
+
+def _plain(names: Numbers, rooms: Numbers, words: Numbers, hosts: Numbers) -> Numbers:
+    hashes = np.sort(np.concatenate([names + _NAME, rooms + _ROOM, words + _WORD, hosts + _HOST]))
+    return _fingerprints(hashes[firsts(hashes)])
+
+
+def _with_nicks(plain: Numbers, names: Numbers, nicks: Numbers) -> ObjectTerms:
+    showings = np.maximum(mixed(names) + nicks, 1)
+    fingerprints = np.concatenate([plain, _fingerprints(nicks + _NICK)])
+    return ObjectTerms(fingerprints, np.concatenate([np.zeros_like(plain), showings]))
+
+
+def _fingerprints(hashes: Numbers) -> Numbers:
+    return mixed(hashes) >> np.uint64(64 - FINGERPRINT_BITS)
+
+
+def _numbers(hashes: Iterable[int]) -> Numbers:
+    return np.fromiter(hashes, np.uint64)
