@@ -40,7 +40,7 @@ static inline void write_number(NumberWriter *writer, uint64_t number) {
     write_bytes(&writer->symbols, &(uint8_t){symbol}, 1);
 }
 
-/* A string of up to 8 bytes is its own `key`. `entry` counts from 1. */
+/* No two strings of one size have the same `key` unless they have over 8 bytes. `entry` counts from 1. */
 typedef struct {
     uint64_t key;
     uint32_t size, entry;
@@ -56,9 +56,7 @@ typedef struct {
     size_t count, slot_count;
 } Dictionary;
 
-static inline size_t place_of(const Dictionary *dictionary, uint64_t key) {
-    return mixed(key ^ secret[0]) & (dictionary->slot_count - 1);
-}
+static inline size_t place_of(const Dictionary *dictionary, uint64_t key) { return key & (dictionary->slot_count - 1); }
 
 static __attribute__((noinline)) bool add_slots(Dictionary *dictionary) {
     size_t before = dictionary->slot_count, count = before ? 4 * before : FIRST_SLOTS;
@@ -79,12 +77,23 @@ static inline size_t start_of(const Dictionary *dictionary, size_t entry) {
     return entry < dictionary->count ? ((size_t *)dictionary->starts.at)[entry] : dictionary->letters.size;
 }
 
-/* The string's number, once it has been added if need be. The 8 bytes from its start must be readable. */
-static inline size_t entry_of(Dictionary *dictionary, Span string) {
+typedef struct {
+    Span string;
+    uint64_t key;
+} Keyed;
+
+/* The 8 bytes from the string's start must be readable. */
+static inline Keyed keyed(Span string) {
+    if (string.size > sizeof(uint64_t)) return (Keyed){string, secret_hash(string.at, string.size).low};
+    return (Keyed){string, mixed((load64(string.at) & ((1ULL << 4 * string.size << 4 * string.size) - 1)) ^ secret[0])};
+}
+
+/* The string's number, once it has been added if need be. */
+static inline size_t entry_of(Dictionary *dictionary, Keyed sought) {
+    Span string = sought.string;
+    uint64_t key = sought.key;
     bool is_short = string.size <= sizeof(uint64_t), remembers = dictionary->count < MOST_REMEMBERED;
     if (remembers && 2 * dictionary->count >= dictionary->slot_count && !add_slots(dictionary)) return 0;
-    uint64_t key = is_short ? load64(string.at) & ((1ULL << 4 * string.size << 4 * string.size) - 1)
-                            : secret_hash(string.at, string.size).low;
     Slot *slot;
     for (size_t place = place_of(dictionary, key); (slot = dictionary->slots + place)->entry;
          place = (place + 1) & (dictionary->slot_count - 1))
@@ -104,9 +113,9 @@ typedef struct {
     size_t last;
 } StringWriter;
 
-static inline size_t write_string(StringWriter *writer, Span string) {
-    size_t next = writer->dictionary.count, entry = entry_of(&writer->dictionary, string);
-    if (entry == next) write_number(&writer->sizes, string.size);
+static inline size_t write_string(StringWriter *writer, Keyed given) {
+    size_t next = writer->dictionary.count, entry = entry_of(&writer->dictionary, given);
+    if (entry == next) write_number(&writer->sizes, given.string.size);
     write_number(&writer->codes, entry == next ? NEXT : entry == writer->last ? SAME : FIRST_ENTRY + entry);
     return writer->last = entry;
 }
@@ -115,7 +124,7 @@ static inline size_t write_string(StringWriter *writer, Span string) {
 static inline size_t write_lasting_string(StringWriter *writer, Span string) {
     const Dictionary *known = &writer->dictionary;
     size_t start = start_of(known, writer->last), size = start_of(known, writer->last + 1) - start;
-    if (!known->count || !are_equal(string, (Span){known->letters.at + start, size})) return write_string(writer, string);
+    if (!known->count || !are_equal(string, (Span){known->letters.at + start, size})) return write_string(writer, keyed(string));
     write_bytes(&writer->codes.symbols, &(uint8_t){SAME}, 1);
     return writer->last;
 }

@@ -124,7 +124,7 @@ static PyObject *of_messages(PyObject *module, PyObject *args) {
 /* ---- Texts that are stored as pieces from a dictionary, each of which is scanned only once ---- */
 
 /* What a piece comes to, if that is so little. `reach` is 0 until it has been scanned. */
-enum { PIECE_WORDS = 2, PIECE_LETTERS = 27, IS_SCANNED = 8 };
+enum { PIECE_WORDS = 2, PIECE_LETTERS = 27, IS_SCANNED = 8, PIECES_AHEAD = 32 };
 
 typedef struct {
     uint64_t words[PIECE_WORDS];
@@ -208,10 +208,13 @@ static PyObject *of_pieces(PyObject *module, PyObject *args) {
 
     Pieces all = {given[LETTERS].buf, starts, calloc(count, sizeof(Piece))};
     bool fits = all.pieces;
+    int64_t last = ITEMS(given[ENTRIES], int64_t);
     Py_BEGIN_ALLOW_THREADS
     for (size_t row = 0; fits && row < ITEMS(given[FIRSTS], int64_t); row++) {
         const int64_t *first = entries + firsts[row], *end = entries + ends[row];
         uint64_t *text_hash = (uint64_t *)given[TEXTS].buf + row;
+        for (int64_t ahead = firsts[row] + PIECES_AHEAD; ahead < Py_MIN(ends[row] + PIECES_AHEAD, last); ahead++)
+            __builtin_prefetch(&all.pieces[entries[ahead]].reach), __builtin_prefetch(all.pieces + entries[ahead]);
         if (first < end) fits = add_up(hashing, &all, first, end, text_hash) || hash_whole(hashing, &all, first, end, text_hash);
         ((int64_t *)given[WORD_ENDS].buf)[row] = hashing->words.size / sizeof(uint64_t);
     }

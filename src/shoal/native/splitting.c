@@ -35,10 +35,18 @@ static inline const uint8_t *after_piece(const uint8_t *at, const uint8_t *end) 
 
 /* A text's first piece is never SAME, so a reader can skip texts by their symbols alone. */
 static inline void write_text(Splitter *splitter, Span text) {
+    const Dictionary *known = &splitter->strings[PIECE].dictionary;
     size_t count = 0;
     splitter->strings[PIECE].last = SIZE_MAX;
-    for (const uint8_t *at = text.at, *end = at + text.size, *next; at <= end; at = next + 1, count++)
-        next = after_piece(at, end), write_string(splitter->strings + PIECE, (Span){at, next - at});
+    for (const uint8_t *at = text.at, *end = at + text.size; at <= end;) {
+        Keyed pieces[32]; /* all cut before any is looked up, so that their slots are on their way from memory together */
+        size_t cut = 0;
+        for (; at <= end && cut < Py_ARRAY_LENGTH(pieces); at += pieces[cut++].string.size + 1) {
+            pieces[cut] = keyed((Span){at, after_piece(at, end) - at});
+            if (known->slots) __builtin_prefetch(known->slots + place_of(known, pieces[cut].key));
+        }
+        for (size_t i = 0; i < cut; i++, count++) write_string(splitter->strings + PIECE, pieces[i]);
+    }
     write_number(splitter->numbers + PIECE_COUNT, count);
 }
 
@@ -91,7 +99,7 @@ static bool write_relay_sets(Splitter *splitter) {
     Dictionary *sets = &splitter->strings[RELAY_SET].dictionary;
     uint32_t *members = (uint32_t *)sets->letters.at;
     for (size_t i = 0; i < sets->letters.size / sizeof *members; i++)
-        members[i] = entry_of(&splitter->marks, (Span){(uint8_t *)&(uint64_t){members[i]}, sizeof *members});
+        members[i] = entry_of(&splitter->marks, keyed((Span){(uint8_t *)&(uint64_t){members[i]}, sizeof *members}));
     size_t count = splitter->marks.count;
     if (splitter->marks.letters.has_failed || splitter->marks.starts.has_failed) return false;
     if (!has_room(&splitter->relays, count * sizeof(Relay)) || !has_room(&splitter->scratch, count * sizeof(uint64_t))) return false;
