@@ -46,11 +46,13 @@ MOST_SEARCHED = 8
 class Casework:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
         storage = keeper.name, keeper.calendar, keeper.network, keeper.objects, keeper.seals, keeper.sealer
-        self.excerpts = excerpts = Excerpts(*storage, refresher.reader, refresher.tables)
+        self.excerpts = excerpts = Excerpts(*storage, refresher.reader, refresher.tables, refresher.segments)
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = SightingLog(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
-        self.nicks = Nicks(*storage, keeper.member, lambda: keeper.is_refreshing)
+        self.nicks = Nicks(
+            keeper.name, keeper.calendar, keeper.network, keeper.objects, refresher.segments, keeper.member
+        )
         self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall, self.logs_events)
         self.events = EventLog(keeper.ledger)
@@ -82,8 +84,7 @@ class Casework:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
-        ready = self._search.keep_ready(), self.nicks.keep_ready()
-        return [self.sightings.keep_writing(), *ready, *keep_up]
+        return [self.sightings.keep_writing(), self._search.keep_ready(), *keep_up]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""

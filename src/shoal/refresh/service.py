@@ -31,6 +31,9 @@ from shoal.runtime.network import Handlers
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.keeper import Keeper
+from shoal.windows.segments.indexing import Indexer
+from shoal.windows.segments.planning import SegmentPlans
+from shoal.windows.segments.searching import SegmentSearch
 
 
 class Results:
@@ -92,6 +95,10 @@ class Refresher(Results):
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
+        plans, derived = SegmentPlans(calendar, keeper.seals), keeper.derived
+        self.segments = SegmentSearch(calendar, keeper.seals, keeper.sealer, derived, plans)
+        stored = name, calendar, keeper.seals, objects, derived, plans
+        self._indexer = Indexer(*stored, lambda: not (keeper.is_refreshing or keeper.is_shedding), self.twins.in_child)
         precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         self.handlers |= Worker(
@@ -114,4 +121,4 @@ class Refresher(Results):
         self._precedence.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [*super().duties(), self.tables.keep_ready()]
+        return [*super().duties(), self.tables.keep_ready(), self._indexer.run()]
