@@ -6,7 +6,7 @@ import json
 
 import pytest
 
-from shoal.records.readers.files import BadFile, chunks
+from shoal.records.readers.files import BadFile
 from tests.records.reading import ISO, OWN, TS, row
 from tests.support.cluster import json_lines
 
@@ -177,21 +177,34 @@ def test_a_row_may_repeat_its_user_beside_its_text(read):
     assert [each.text for each in read(json_lines([event]))] == ["hi"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a record that somebody has pasted")
-@pytest.mark.parametrize(("key", "prefix"), [("text", ""), ("message", "INFO ")])
-def test_an_envelopes_user_is_not_given_a_record_under_text_or_after_other_words(tmp_path, key, prefix):
-    (path := tmp_path / "log").write_text(
-        json_lines([row(0), {"time": TS, "user": "root", key: prefix + json.dumps(OWN)}])
-    )
-    assert b'"root"' not in b"".join(chunk.body for chunk in chunks(str(path), 1 << 16, on_note=len))
+@pytest.mark.parametrize("written", [json.dumps, json_lines, as_table])
+@pytest.mark.parametrize("key", ["text", "message"])
+@pytest.mark.parametrize("line", ["{}", "INFO {}", "10:00:00 [{{main}}] chatd[7]: {} (3 ms)\n"])
+def test_an_envelopes_user_is_not_given_a_record_under_text_or_among_other_words(read, written, key, line):
+    content = written([{"time": TS, "user": "root", key: line.format(json.dumps(OWN))}])
+    assert read(content, rejected=[f"--map record={key} to read that, or --map text={key}"]) == []
+    assert read(content, names={"record": key}) == read(json_lines([OWN]))
+    assert [each.user for each in read(content, names={"text": key})] == ["root"]
+
+
+@pytest.mark.parametrize("outer", [OWN, row(0)])
+def test_a_record_in_the_text_of_one_with_shoals_names_may_be_pasted_or_shipped_and_is_text_with_a_warning(
+    read, notes, outer
+):
+    content = json_lines([outer | {"ts": TS + n, "user": "root", "text": json.dumps(row(n))} for n in range(20)])
+    assert {each.user for each in read(content)} == {"root"}
+    assert "--map record=text" in notes.pop()
+    assert len({each.user for each in read(content, names={"record": "text"})}) == 20
+    assert len(read(content + json_lines([row(0)]))) == 21 and not notes
 
 
 FROM_XML = {"time": TS, "user": {"$": "ann", "@role": "member"}, "text": {"_": "hi"}}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name may be a type tag, as Telethon's are")
-def test_json_that_was_made_from_xml_opens_as_it_is(read):
-    assert [each.user for each in read(json_lines([row(0), FROM_XML]))] == ["u0", "ann"]
+@pytest.mark.parametrize("user", [FROM_XML["user"], {"_": "ann", "$": {"role": "x"}}, {"#text": "ann", "@role": "x"}])
+def test_json_that_was_made_from_xml_opens_as_it_is(read, user):
+    assert [(each.user, each.text) for each in read(json_lines([FROM_XML | {"user": user}]))] == [("ann", "hi")]
+    assert read(f"time,user.$,user.@role,text._\n{TS},ann,member,hi\n")[0].user == "ann"
 
 
 def test_map_opens_json_that_was_made_from_xml(read):

@@ -8,7 +8,7 @@ import random
 import pytest
 
 from shoal.records.parse import parse
-from shoal.records.readers.files import chunks
+from shoal.records.readers.files import BadFile, chunks
 from shoal.records.readers.layout import Layout
 from shoal.records.record import decode
 from tests.records.reading import TS
@@ -137,9 +137,11 @@ def test_between_tabs_a_quote_hides_no_short_row_and_no_bad_one(read):
     assert [each.user for each in read(table, rejected=['"user"'])] == ["ann", "bob", "cy"]
 
 
-def test_a_header_inside_a_quote_that_is_in_doubt_is_not_followed(read):
-    table = f'ts\tuser\ttext\n{TS}\tann\t"look\n{TS}\tbob\tone\nts\ttext\tuser\nend"\n{TS}\tcy\thi\n'
-    assert read(table, rejected=["missing", "--quotes"])[-1].user == "cy"
+def test_between_tabs_a_header_inside_a_quote_that_no_row_closes_is_part_of_a_text(read, notes):
+    text = f"look\n{TS}\tbob\tone\nts\ttext\tuser\nend"
+    table = f'ts\tuser\ttext\n{TS}\tann\t"{text}"\n{TS}\tcy\thi\n'
+    assert [(each.user, each.text) for each in read(table)] == [("ann", text), ("cy", "hi")]
+    assert "--quotes no" in notes[0]
 
 
 @pytest.mark.parametrize("last_cell", ["", ",5"])
@@ -209,10 +211,21 @@ def test_a_stray_quote_in_or_above_the_header_takes_in_no_row(read, top):
     assert [each.user for each in read(f'{top}\n{TS},ann,hi\n{TS},bob,it is 27"\n')] == ["ann", "bob"]
 
 
-def test_between_tabs_a_quote_takes_in_no_later_table_in_silence(read):
+def test_between_tabs_quotes_around_another_header_may_be_a_text_or_two_tables_and_stop_the_file(read):
     tables = f'ts\tuser\ttext\n{TS}\tann\t"so\nid\tts\tuser\ttext\n1\t{TS}\tbob\tit is 27"\n'
-    assert [each.text for each in read(tables, rejected=["--quotes", "4 cells"])] == ['"so']
+    with pytest.raises(BadFile, match=r"no further than line 2, .* --quotes yes or no"):
+        read(tables)
     assert [each.user for each in read(tables, quotes=False)] == ["ann", "bob"]
+    assert [each.user for each in read(tables, quotes=True)] == ["ann"]
+
+
+@pytest.mark.parametrize("rest", [f'{TS}\tbob\t"so\nuser\tts\ttext\ncy\t{TS}\tit"\n', "ts\ttext\twho\n"])
+def test_a_file_that_is_stopped_is_read_as_far_as_it_says(tmp_path, rest):
+    (path := tmp_path / "chat.txt").write_text(f"ts\tuser\ttext\n{TS}\tann\thi\n{rest}")
+    lines = []
+    with pytest.raises(BadFile, match="no further than line 3"):
+        lines.extend(line for chunk in chunks(str(path), 1 << 16) for line in chunk.lines)
+    assert lines == [2]
 
 
 def test_between_tabs_quotes_that_have_paired_up_leave_no_doubt_of_a_later_header(read):
@@ -237,7 +250,6 @@ def test_a_text_whose_unquoted_commas_push_the_time_along_makes_no_header(read):
     assert [(each.user, each.text) for each in read(table, rejected=["5 cells"])] == [("ann", "hi")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line may be a row or a text, so it is not followed")
 @pytest.mark.parametrize(
     "tables",
     [
@@ -246,20 +258,62 @@ def test_a_text_whose_unquoted_commas_push_the_time_along_makes_no_header(read):
     ],
     ids=["between paired quotes", "with a date where the times were"],
 )
-def test_no_row_is_read_by_the_header_of_an_earlier_table(tmp_path, tables):
-    messages, _ = outcome(tmp_path / "chat.txt", tables)
-    assert {each.user for each in messages} <= {"ann", "bob"}
+def test_no_row_is_read_by_the_header_of_an_earlier_table(read, tables):
+    assert [each.user for each in read(tables)] == ["ann", "bob"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first table settles the line end and the delimiter")
+def test_a_line_with_a_time_and_names_of_columns_may_be_a_row_or_a_header_and_is_a_row_with_a_warning(read, notes):
+    write, first = valid_csv(",", csv.QUOTE_MINIMAL)[1], {"ts": TS, "user": "ann", "text": "hi", "room": "#a"}
+    one_table = write(list(first), [first, {"ts": "2026-01-16", "user": "ts", "text": "user", "room": "text"}])
+    assert one_table == write(list(first), [first]) + write(["2026-01-16", "ts", "user", "text"], [])
+    assert [each.user for each in read(one_table)] == ["ann", "ts"]
+    assert "give that table as a file of its own" in notes[0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_joined_tables_are_read_as_each_is_alone_or_the_option_is_named(tmp_path, seed):
+    chance, path, stopped = random.Random(seed), tmp_path / "chat.txt", 0
+    names = "as of 2026-01-16", "score at 9:05", "2026 total", "a, b", "x;y", ""
+    texts = "hi", '"so', 'it is 27"', "a, b; c", "one\ntwo", "ts,user,text", "time|user|text", "cr\rlf"
+    for _ in range(100):
+        tables = []
+        for _, write, as_written in chance.choices(list(TABLES.values()), k=3):
+            columns = chance.sample([*COLUMNS, chance.choice(names)], 6)
+            cells = [(TS + n, f"u{n}", as_written(chance.choice(texts)), "#a", chance.random()) for n in range(3)]
+            tables.append(
+                write(
+                    columns,
+                    [dict.fromkeys(columns, "1") | dict(zip(COLUMNS, map(str, each), strict=True)) for each in cells],
+                )
+            )
+        try:
+            assert outcome(path, "".join(tables)) == ([each for one in tables for each in outcome(path, one)[0]], 0), (
+                tables
+            )
+        except BadFile as error:
+            assert "--quotes" in str(error), tables
+            stopped += 1
+    assert stopped < 3
+
+
 @pytest.mark.parametrize(
     "later",
     [
         f"ts,user,text\r{TS},bob,ho\r{TS},cy,yo\r",
         f'\r{TS},bob,"ho,ho"\n\r{TS},cy,yo\n',
         f"ts;text;user;a, b\n{TS};ho;bob;1\n{TS};yo;cy;1\n",
+        f"ts;text;user;a, b, c, d\n{TS};ho;bob;1\n{TS};yo;cy;1\n",
+        f'text;user;ts\r"two\nlines";bob;{TS}\ryo;cy;{TS}\r',
+        f"{TS},bob,ho\r{TS},cy,yo\r",
     ],
-    ids=["lone returns", "returns after line feeds", "the old delimiter in a name"],
+    ids=[
+        "lone returns",
+        "returns after line feeds",
+        "the old delimiter in a name",
+        "often",
+        "a line feed among returns",
+        "no header",
+    ],
 )
 def test_a_later_table_may_be_written_in_another_way(tmp_path, later):
     messages, rejected = outcome(tmp_path / "chat.txt", f"ts,user,text\n{TS},ann,hi\n{later}")

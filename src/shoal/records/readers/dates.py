@@ -6,7 +6,7 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 from shoal.records.readers.layout import DayOrder
-from shoal.records.times import IN_DOUBT
+from shoal.records.times import IN_DOUBT, epoch_seconds
 
 _ROUNDED = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+|[0-9]{16,}\.0")
 _GROUPED = re.compile(r"([0-9]{1,3}([,.' \u00a0\u202f\u2019])[0-9]{3}(?:\2[0-9]{3}){2,})(?:(?!\2)[.,]([0-9]+))?")
@@ -114,6 +114,14 @@ class Dates:
         if is_at_end and len(self._years_if_last) < len(self._years_if_first):  # days change more often than years
             return False
         return not self._is_year_last and not any(year_first <= date <= soon for date in year_last)
+
+
+def is_time(cell: str, order: DayOrder | None) -> bool:
+    try:
+        epoch_seconds(Dates(order).time_in(cell, is_at_end=False))
+    except ValueError as error:
+        return isinstance(error, Undecided)
+    return True
 
 
 @functools.lru_cache(maxsize=4096)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from shoal.records.parse import parse
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
 from shoal.records.readers.jsonlines import sample
+from shoal.records.readers.layout import holds_record
 from shoal.records.readers.remarks import Remarks
 from shoal.records.receipt import RejectedLine
 from shoal.records.record import Message, decode
@@ -17,6 +18,7 @@ _TELLING_MESSAGES = 20  # fewer may well share a time
 _LOOKED_AT_WHOLE = 100_000  # messages; of the times after those, a sample will do
 _BEFORE_CHAT_S, _YEAR_S = 4e8, 366 * 86_400  # the first is in 1982
 _NO_TEXTS = "warning: every text in FILES is empty, so no words link its users; --map text=NAME names the texts"
+_WRAPPED = "warning: every text in FILES holds a whole record; --map record=text reads those"
 _COARSE = (
     "warning: the times in FILES are all equal, or whole hours apart, which can hide groups; "
     "--map ts=NAME names the times, and --map ts=DATE+TIME joins two columns"
@@ -28,7 +30,7 @@ def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Rema
     """The same chunks. Once their messages have shown each warning to be wrong, they cost nothing."""
     bad, held, readable = list[RejectedLine](), list[Chunk](), False
     warn_at = time.monotonic() + SUSPECT_S if is_pipe else None
-    warnings, first_ts, messages = {_NO_TEXTS, _COARSE, _FAR_OFF}, 0.0, 0
+    warnings, first_ts, messages = {_NO_TEXTS, _WRAPPED, _COARSE, _FAR_OFF}, 0.0, 0
     for chunk in chunks:
         for body in (sample(chunk.body), chunk.body)[: 1 + (messages < _LOOKED_AT_WHOLE or _NO_TEXTS in warnings)]:
             if len(ts := (parsed := parse(body)).ts[parsed.is_message]):
@@ -37,8 +39,8 @@ def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Rema
                     warnings.discard(_COARSE)
                 if ((ts > _BEFORE_CHAT_S) & (ts < time.time() + 2 * _YEAR_S)).any():
                     warnings.discard(_FAR_OFF)
-                if _NO_TEXTS in warnings and _has_text(parsed.records):
-                    warnings.discard(_NO_TEXTS)
+                if _WRAPPED in warnings and any(_texts(parsed.records)):
+                    warnings -= {_NO_TEXTS} if all(map(holds_record, _texts(parsed.records))) else {_NO_TEXTS, _WRAPPED}
             if not warnings:
                 yield from (*held, chunk)
                 yield from chunks
@@ -66,7 +68,7 @@ def diagnosed(source: str, chunks: Iterator[Chunk], is_pipe: bool, remarks: Rema
         raise (NoMessages if all(map(is_no_message, bad)) else BadFile)(
             f"{source} has no line that can be read, of {len(bad):,} tried. Line {first.line}: {first.reason}"
         )
-    for warning in sorted(warnings):
+    for warning in sorted(warnings - {_WRAPPED} if _NO_TEXTS in warnings else warnings):
         if messages >= (1 if warning is _NO_TEXTS else _TELLING_MESSAGES):
             remarks.count(source, warning)
 
@@ -76,5 +78,5 @@ def is_no_message(rejected: RejectedLine) -> bool:
     return any(words in rejected.reason for words in ("has no field named", "is missing", "item is not a JSON object"))
 
 
-def _has_text(records: list[bytes]) -> bool:
-    return any(isinstance(record, Message) and record.text.strip() for record in map(decode, records))
+def _texts(records: list[bytes]) -> Iterator[str]:
+    return (each.text for each in map(decode, records) if isinstance(each, Message) and each.text.strip())

@@ -2,13 +2,13 @@
 
 import re
 from collections.abc import Callable, Generator, Iterator
-from itertools import count
+from itertools import chain, count, islice
 
 from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages, Unreadable
 from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson, Streamed, decoded, runs_past_first_line
 from shoal.records.readers.objects import ObjectReader
-from shoal.records.readers.rows import Converter, Row
+from shoal.records.readers.rows import Converter
 from shoal.records.readers.traversal import Traversal, holds_chat
 
 ITEMS_AT_ONCE = 2000
@@ -46,7 +46,7 @@ def has_record(head: bytes, objects: ObjectReader) -> bool:
 
 def chunks(converter: Converter, head: bytes, read: Callable[[int], bytes]) -> Generator[Chunk, None, JsonText]:
     """Items are numbered from 1, in place of lines. It stops where JSON Lines follow a value that took one line."""
-    objects, text, numbers, batch = ObjectReader(converter), JsonText(head, read), count(1), list[Row]()
+    objects, text, numbers = ObjectReader(converter), JsonText(head, read), count(1)
     traversal = Traversal(converter, objects, numbers)
 
     def values() -> Iterator[object]:
@@ -59,21 +59,15 @@ def chunks(converter: Converter, head: bytes, read: Callable[[int], bytes]) -> G
             line = start if (end or text.line) == start else 0
 
     try:
-        for row in traversal.rows_of(values()):
-            batch.append(row)
-            if len(batch) >= ITEMS_AT_ONCE or text.runs_dry():
-                yield from converter.chunks(batch)
-                batch = []
-    except (NotJson, EOFError) as error:
-        yield from converter.chunks(batch)
-        if isinstance(error, EOFError):
-            raise
+        for first in (rows := traversal.rows_of(values())):
+            arrived = (row for _, row in zip(iter(text.runs_dry, True), rows, strict=False))
+            yield from converter.chunks(chain([first], islice(arrived, ITEMS_AT_ONCE - 1)))
+    except NotJson as error:
         problem = f"{converter.source} is not valid JSON after item {next(numbers) - 1:,}: {error}"
         raise (Unreadable if error.is_cut else BadFile)(problem) from None
     if not traversal.found and not text.peek():
         remedy = traversal.advice or 'save the messages as one array, in pandas with orient="records"'
         raise NoMessages(f"{converter.source} is a JSON document with no array of messages; {remedy}")
-    yield from converter.chunks(batch)
     return text
 
 

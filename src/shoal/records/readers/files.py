@@ -188,6 +188,7 @@ def _whole_lines(block: bytes, read: Read, size_bytes: int, longest: int, or_ret
     """Blocks that end with a line feed, or a lone return. Of a line past the `longest`, the middle is dropped."""
     rest = b""
     while block:
+        or_return |= longest > len(rest) > LONGEST_LINE_BYTES  # a later table's lines may end so
         end = block.rfind(b"\n") + 1 or (block.rfind(b"\r", 0, -1) + 1 if or_return else 0)
         if end:
             yield rest + memoryview(block)[:end]

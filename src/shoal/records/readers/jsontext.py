@@ -21,6 +21,7 @@ _MOST_DIGITS = 4000  # Python refuses to read many more
 _KEPT_ITEMS, _KEPT_MEMBERS = 10, 1000
 _READ_BYTES = 1 << 20
 _SPACE = re.compile(r"[ \t\r\n]*")
+_OPENS_OBJECT = re.compile(r'\{\s*"')
 _BETWEEN_VALUES = re.compile(r"[ \t\r\n,\]}]*")
 _NUMBER_GOES_ON = re.compile(r"[0-9.eE+-]*\Z")
 
@@ -46,6 +47,13 @@ def decoded(line: bytes | str) -> Any:
         return _STRICT.decode(line if isinstance(line, str) else line.decode(errors="surrogateescape"))
     except (ValueError, RecursionError):
         return UNDECODED
+
+
+def unwrapped(text: str) -> Any:
+    """The JSON that a string is, or else the object in it that a logger has put its own words around, or UNDECODED."""
+    if (value := decoded(text)) is UNDECODED and (start := _OPENS_OBJECT.search(text)):
+        return decoded(text[start.start() : text.rfind("}") + 1])
+    return value
 
 
 def runs_past_first_line(start: bytes) -> bool:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, get_args
 
 from shoal.records.readers.exporters import NO_EXPORTER, Exporter, exporter_of
-from shoal.records.readers.jsontext import decoded
+from shoal.records.readers.jsontext import unwrapped
 
 DayOrder = Literal["dmy", "mdy", "ymd"]
 RoomFrom = Literal["file", "folder", "id"]
@@ -28,9 +28,11 @@ _PLAIN_NAMES = {
     "same_as": "same_as",
 }
 FIELDS = (*_PLAIN_NAMES, "record")  # the last is for an envelope, which holds the whole row in one of its fields
+TIME_NAMES = _PLAIN_NAMES["ts"].split()
+NEEDED = ("ts", "user", "text")
 _SPARE_ROOM = "spare room"  # for a row that leaves the best place empty
 _BARE_CHANNEL = "bare channel"  # beside a `chat_id` that may be the message's own; it may be a medium such as "web"
-_CEE_COOKIE = "@cee:"  # syslog's mark before a message that is JSON
+_XML_VALUES = (".$", "._", ".#text")  # where converters from XML put an element's value, beside its attributes
 _TIMES_OF_DAY = ("time", "timeutc", "timegmt", "utctime", "timeofday")  # beside a date
 
 
@@ -101,7 +103,7 @@ class Layout:
 
     def shape(self, names: Collection[str], is_table: bool = False) -> Shape:
         """A field is where the user says, under its own name, where its exporter puts it, or under a plain one."""
-        spelt = {plain(name): name for name in names} | {name: name for name in names}
+        spelt = _xml_values(names) | {plain(name): name for name in names} | {name: name for name in names}
         exporter, places = NO_EXPORTER if is_table else exporter_of(set(names)), dict[str, tuple[str, ...]]()
         for each, wanted in self.names.items():
             parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
@@ -129,7 +131,8 @@ class Layout:
         needed = ["ts", "user", *["text"] * ("same_as" not in places), *filter(self.names.get, _PLAIN_NAMES)]
         lacking = {each: self.names.get(each) or each for each in needed if each not in places}
         text = places.get("text", ("text",))[0]
-        may_wrap = exporter is NO_EXPORTER and "text" not in self.names and plain(text) != "text"
+        is_own = all(plain(places.get(each, (each,))[0]) == each for each in NEEDED)
+        may_wrap = exporter is NO_EXPORTER and "text" not in self.names and not is_own
         return Shape(names, places, lacking, exporter, text if may_wrap else "")
 
 
@@ -147,6 +150,13 @@ def _other_rooms(places: dict[str, tuple[str, ...]], spelt: dict[str, str]) -> d
         if "channel" in spare:
             return others | {_BARE_CHANNEL: spare["channel"]}
     return others
+
+
+def _xml_values(names: Collection[str]) -> dict[str, str]:
+    """By their elements' plain names. A type tag has such a name too, but has fields beside it and no attributes."""
+    with_fields = {name.partition(".")[0] for name in names if re.search(r"\._*[^\W_]", name)}
+    values = ((name.partition(".")[0], name) for name in names if name.endswith(_XML_VALUES))
+    return {plain(element): name for element, name in values if element not in with_fields}
 
 
 def plain(name: str) -> str:
@@ -181,13 +191,6 @@ def at(value: Any, path: str) -> Any:
     return at(inner, rest) if rest else inner
 
 
-def unwrapped(text: str) -> Any:
-    """The JSON that a string holds, or UNDECODED."""
-    return decoded(text.lstrip().removeprefix(_CEE_COOKIE))
-
-
 def holds_record(text: object) -> bool:
-    is_object = (
-        type(text) is str and text.lstrip().startswith(("{", _CEE_COOKIE)) and type(value := unwrapped(text)) is dict
-    )
+    is_object = type(text) is str and "{" in text and type(value := unwrapped(text)) is dict
     return is_object and not OWN_LAYOUT.shape(leaves(value)).lacking

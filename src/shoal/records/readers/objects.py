@@ -8,10 +8,10 @@ from typing import Any
 
 from shoal.records.readers.exporters import MATRIX, OWN_RECORD
 from shoal.records.readers.joining import joined
-from shoal.records.readers.layout import Fields, Outcome, Shape, at, holds_record, leaves, plain, unwrapped
+from shoal.records.readers.jsontext import unwrapped
+from shoal.records.readers.layout import NEEDED, Fields, Outcome, Shape, at, holds_record, leaves, plain
 from shoal.records.readers.rows import MOST_SHAPES, NESTED, Converter
 
-NEEDED = ("ts", "user", "text")
 HELD_BY_KEY = "that an object holds by key, since only arrays of messages are read"
 _DEEPEST_REPLY = 100
 _DEEPEST_NAMED = 6  # objects around what is not read, and yet is named

@@ -74,24 +74,23 @@ class Converter:
     def chunks(self, rows: Iterable[Row], last: bool = False) -> Iterator[Chunk]:
         """Unless these are the `last` rows, one whose time has two readings is kept for `finish`."""
         body, numbers, rejected = bytearray(), list[int](), list[RejectedLine]()
-        for number, row in rows:
-            try:
-                line = self._line(number, row, last) if isinstance(row, dict) else row
-            except ValueError as error:
-                if isinstance(error, Undecided) and isinstance(row, dict) and not last:
-                    self._undecided.add((number, row | {_WAITED: True}))
+        failure = None
+        try:
+            for number, line in self._lines(rows, last):
+                if isinstance(line, str) or len(line) > LONGEST_LINE_BYTES + 1:
+                    rejected.append(RejectedLine(number, line if isinstance(line, str) else LINE_TOO_LONG))
                     continue
-                line = _reason(error)
-            if isinstance(line, str) or len(line) > LONGEST_LINE_BYTES + 1:
-                rejected.append(RejectedLine(number, line if isinstance(line, str) else LINE_TOO_LONG))
-                continue
-            if body and len(body) + len(line) > self.size_bytes:
-                yield Chunk(self.source, bytes(body), numbers, rejected)
-                body, numbers, rejected = bytearray(), [], []
-            body += line
-            numbers.append(number)
+                if body and len(body) + len(line) > self.size_bytes:
+                    yield Chunk(self.source, bytes(body), numbers, rejected)
+                    body, numbers, rejected = bytearray(), [], []
+                body += line
+                numbers.append(number)
+        except Exception as error:  # the rows before it are still given
+            failure = error
         if body or rejected:
             yield Chunk(self.source, bytes(body), numbers, rejected)
+        if failure:
+            raise failure
         if self._whole_dates >= _SURE_WHOLE_DATES and not self._has_whole_dates:  # a pipe may never end
             self._has_whole_dates = True
             yield from self.chunks(self._undecided.taken(), last)
@@ -99,6 +98,16 @@ class Converter:
     def finish(self) -> Iterator[Chunk]:
         """The rows that waited for the rest of the file to show how their times are read."""
         return self.chunks(self._undecided.taken(), last=True)
+
+    def _lines(self, rows: Iterable[Row], last: bool) -> Iterator[tuple[int, bytes | str]]:
+        for number, row in rows:
+            try:
+                yield number, self._line(number, row, last) if isinstance(row, dict) else row
+            except ValueError as error:
+                if isinstance(error, Undecided) and isinstance(row, dict) and not last:
+                    self._undecided.add((number, row | {_WAITED: True}))
+                else:
+                    yield number, _reason(error)
 
     def _line(self, number: int, fields: Fields, last: bool) -> bytes:
         if "ts" in fields:

@@ -1,10 +1,11 @@
 """Tables, read by column name: CSV as RFC 4180 has it, and tables parted by tabs with or without quoting.
 
 Where a row ends depends only on the file's quotes, never on what its text looks like. The one exception is for tabs,
-which loggers write with no quoting at all: there a quote never takes in another whole row.
+which loggers write with no quoting at all: there a quote in one row is never closed by another row.
 """
 
 import csv
+import functools
 import io
 import re
 from collections import deque
@@ -13,8 +14,9 @@ from itertools import islice
 
 from shoal.records.parse import LONGEST_TEXT
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
-from shoal.records.readers.joining import joined
-from shoal.records.readers.layout import PADDING, Fields, Layout, Outcome
+from shoal.records.readers.dates import is_time
+from shoal.records.readers.joining import joined, joined_time
+from shoal.records.readers.layout import PADDING, TIME_NAMES, Fields, Layout, Outcome, plain
 from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.rows import Converter, Row, name_cell
 
@@ -33,11 +35,15 @@ _OPEN_QUOTES = (
     "warning: FILES: read COUNT whose quote is still open at its end as it is written; "
     "if this table quotes its cells, give --quotes yes"
 )
+_ROW_OR_HEADER = (
+    "warning: FILES: read COUNT with both a time and names of columns as a row; "
+    "if it is the header of another table, give that table as a file of its own"
+)
 
 
 class _Header:
     def __init__(self, line: str, delimiter: str, layout: Layout) -> None:
-        self.delimiter, self._is_spaced = delimiter, f"{delimiter} " in line
+        self.delimiter, self._layout, self._is_spaced = delimiter, layout, f"{delimiter} " in line
         self.is_quoted = layout.quotes or delimiter != "\t" or '"' in line  # for sure
         self.dialect = csv.reader([], delimiter=delimiter, strict=True, skipinitialspace=self._is_spaced).dialect
         self.names = self.names_in(line)
@@ -45,9 +51,7 @@ class _Header:
         self.shape = layout.shape(names := self.names + inner, is_table=True)
         self.holds_json = bool(inner or "record" in self.shape.places)  # in a cell that --map reaches into
         self.columns = {field: list(map(names.index, places)) for field, places in self.shape.places.items()}
-        self._time_column = self.columns.get("ts", [0])[0]
-        before = f'(?:(?:"[^"]*+")*+[^{delimiter}]*+[{delimiter}]){{{self._time_column}}}'
-        self.time_in_place = re.compile(f"{before}[^{delimiter}]*?(?:{_TIME.pattern})").match  # quick, for most rows
+        self._names_a_time = _time_name(layout.names.get("ts", "")).search
 
     @classmethod
     def best_reading(cls, line: str, layout: Layout) -> "_Header":
@@ -67,33 +71,71 @@ class _Header:
     def cell(self, cells: list[str], field: str) -> str:
         return joined(cells[column] for column in self.columns.get(field, ()) if column < len(cells))
 
-    def encloses_row(self, first: str, line: str) -> bool:
-        """Whether a quote that the first line leaves open takes in cells of this one, and it may be a row by itself."""
-        return self.delimiter in first.rpartition('"')[2] + line.partition('"')[0] and self.is_whole_row(line)
-
     def is_whole_row(self, line: str) -> bool:
         """Some writers leave out the empty cells at a row's end."""
         if len(cells := self.split(line)) == len(self.names) and self.delimiter == "\t":
             return bool(self.cell(cells, "user") or self.cell(cells, "ts") or self.holds_json)
-        return all(self.cell(cells, each) for each in ("user", "text")) and self.has_time(line)
+        return all(self.cell(cells, each) for each in ("user", "text")) and self._has_time(line)
 
-    def has_time(self, line: str) -> bool:
+    def _has_time(self, line: str) -> bool:
         return self.holds_json or bool(_TIME.search(self.cell(self.split(line), "ts")))
 
-    def may_have_rows_time(self, line: str) -> bool:
-        """Whether it has a time where a row does, or as much further on as its cells outnumber the columns."""
-        if self.holds_json or "\r" in line.rstrip():  # rows may follow a lone return
-            return bool(_TIME.search(line))
-        cells, column = line.split(self.delimiter), self._time_column
-        return any(map(_TIME.search, cells[column : column + 1 + max(len(cells) - len(self.names), 0)]))
+    def rows_in(self, lines: list[str]) -> int:
+        """How many of the lines that a quote spans may be rows. The cells after its end make none by themselves."""
+        first, *others = lines
+        enclosed = [line for line in others if self.delimiter in first.rpartition('"')[2] + line.partition('"')[0]]
+        return sum(map(self.is_whole_row, [first, *enclosed]))
 
-    def may_be_unquoted(self, lines: list[str], cells: list[str]) -> bool:
-        """Of lines that also make one row of these cells. Pasted code or cells have other lines among them."""
-        first, *others = (line for line in lines if line.strip())
-        if not others:
-            return len(cells) < len(self.names) == len(self.split(first))
-        are_rows = all(map(self.is_whole_row, (first, *others)))
-        return are_rows and (len(cells) > len(self.names) or any(self.encloses_row(first, each) for each in others))
+    def is_several_lines(self, line: str) -> bool:
+        """Whether its lone returns end lines. They may be a text's, unless it has too many or few cells for a row."""
+        return len(self.split(line)) < _LEAST_COLUMNS or any(self.names_in(line)[len(self.names) :])
+
+    def later(self, line: str) -> "_Header | None":
+        """The header that the line would be, since tables that are joined end to end each bring their own.
+
+        A text is one cell, so it cannot name several columns. Nor is it searched for names under another delimiter.
+        """
+        if not self._names_a_time(f",{line.lower()}") or line.count('"') % 2 or "\r" in line.strip():
+            return None
+        cells, texts = self.names_in(line), self.columns.get("text")
+        if len(cells) < _LEAST_COLUMNS:
+            later = _Header.best_reading(line, self._layout)
+        elif (later := _Header(line, self.delimiter, self._layout)).shape.lacking and texts and not self.holds_json:
+            before_text = _Header.best_reading(" ".join(cells[: min(texts)]), self._layout)
+            later = later if before_text.shape.lacking else _Header(line, before_text.delimiter, self._layout)
+        is_alike = len(later.columns) > 1 and later.shape.places.get("ts") == self.shape.places.get("ts")
+        is_no_row = self.cell(cells, "ts") or len(cells) != len(self.names)
+        return later if "ts" in later.columns and (not later.shape.lacking or (is_alike and is_no_row)) else None
+
+    def has_rows_time(self, line: str) -> bool:
+        """Whether it has a time where a row does, or as much further on as its cells outnumber the columns."""
+        if self.holds_json:
+            return bool(_TIME.search(line))
+        shifts = range(1 + max(len(cells := self.names_in(line)) - len(self.names), 0))
+        times = ([cells[at + shift] for at in self.columns["ts"] if at < len(cells)] for shift in shifts)
+        return any(is_time(joined_time(time, "ts" in self._layout.names)[0], self._layout.day_order) for time in times)
+
+    def after_rows(self, lines: list[str]) -> "_Header | None":
+        """If lines that a quote spans may be rows of a table with no quoting, the header that holds after them.
+
+        The quote then opens in one row and closes in another. Pasted code or cells have other lines among them.
+        """
+        header, are_rows = self, list[bool]()
+        for line in filter(str.strip, lines):
+            if (later := header.later(line)) and not header.has_rows_time(line):
+                header = later
+            are_rows.append(header.is_whole_row(line))
+        ends_in_row = all(are_rows) or (are_rows[-1] and header._has_time(lines[-1]))
+        return header if are_rows[0] and ends_in_row and (header is not self or self.rows_in(lines) > 1) else None
+
+
+@functools.cache
+def _time_name(mapped: str) -> re.Pattern[str]:
+    """Finds a cell that names a time, as `plain` compares names. It spares most rows a closer look."""
+    names = {plain(name) for name in (*TIME_NAMES, mapped, *mapped.split("+"), mapped.split(".")[0]) if name}
+    mark = rf"(?:[^\w{_DELIMITERS}]|_)*+"
+    spellings = "|".join(mark.join(map(re.escape, name)) for name in sorted(names))
+    return re.compile(f"[{_DELIMITERS}]{mark}(?:{spellings}){mark}(?![^{_DELIMITERS}])")
 
 
 def has_header(block: bytes, layout: Layout) -> bool:
@@ -109,14 +151,13 @@ def has_header(block: bytes, layout: Layout) -> bool:
 
 
 class TableReader:
-    """`blocks` end where lines do. A lone return ends a line only in a file whose first line ends so."""
+    """`blocks` end where lines do. A lone return always ends a line in a table whose header ends so."""
 
     def __init__(self, converter: Converter, blocks: Iterator[bytes], ends_in_returns: bool) -> None:
         csv.field_size_limit(max(csv.field_size_limit(), LONGEST_ROW))
         self._converter, self._layout, self._objects = converter, converter.layout, ObjectReader(converter)
         self._blocks, self._newline = blocks, "" if ends_in_returns else "\n"
         self._waiting, self._number, self._reread = deque[str](), 0, 0
-        self._has_stray_quotes, self._quote_closes_on = False, 0
         nearest = _Header("", ",", self._layout)
         for above, line in enumerate(islice((each for each in self._lines() if each.strip()), _HEADER_WITHIN)):
             if not (header := self._header_from(line)).shape.lacking:
@@ -146,15 +187,13 @@ class TableReader:
         self._number -= len(lines)
         self._waiting.extendleft(reversed(lines))
 
-    def _rest_of_row(self, line: str, delimiter: str) -> list[str]:
-        """Takes the lines that this one's quotes run on into, unless they do not fit."""
+    def _quoted_row(self, line: str, header: _Header) -> tuple[list[str], list[str]]:
+        """Its cells, which are none if its quotes do not fit, and the further lines that were taken to find out."""
         taken = list[str]()
         try:
-            next(csv.reader(self._taking(line, taken), delimiter=delimiter, strict=True))
+            return next(csv.reader(self._taking(line, taken), header.dialect)), taken
         except csv.Error:
-            self._put_back(taken)
-            return []
-        return taken
+            return [], taken
 
     def _taking(self, line: str, taken: list[str]) -> Iterator[str]:
         yield line
@@ -168,9 +207,9 @@ class TableReader:
     def _header_from(self, line: str) -> _Header:
         """A quoted name may have several lines, but none with a time in it."""
         for delimiter in _DELIMITERS if line.count('"') % 2 else "":
-            rest = self._rest_of_row(line, delimiter)
+            cells, rest = self._quoted_row(line, _Header(line, delimiter, self._layout))
             header = _Header("".join([line, *rest]), delimiter, self._layout)
-            if rest and not header.shape.lacking and not any(map(_TIME.search, rest)):
+            if cells and rest and not header.shape.lacking and not any(map(_TIME.search, rest)):
                 return header
             self._put_back(rest)
         return _Header.best_reading(line, self._layout)
@@ -186,86 +225,63 @@ class TableReader:
 
     def _arrived(self) -> Iterator[Row]:
         while self._waiting:
-            line, number = self._waiting.popleft(), self._number + 1
+            line, number = self._waiting.popleft().lstrip("\r"), self._number + 1
+            if "\r" in line.rstrip() and self._header.is_several_lines(line):
+                line, *others = io.StringIO(line, newline="")
+                self._waiting.extendleft(reversed(others))
             self._number = number
             try:
-                if not self._is_later_header(line):
+                if not ((later := self._header.later(line)) and self._follows(later, line)):
                     for outcome in self._outcomes(self._cells(line)):
                         yield number, outcome
             except ValueError as error:
                 yield number, str(error)
 
-    def _is_later_header(self, line: str) -> bool:
-        """Files that are joined end to end each bring their own. No text can make one of a row, whose time stays."""
-        header = self._header
-        if (
-            header.time_in_place(line)
-            or header.may_have_rows_time(line)
-            or not line.strip()
-            or "ts" not in header.columns
-        ):
+    def _follows(self, later: _Header, line: str) -> bool:
+        """Takes a later header, unless the line has a time. No words can then make anything of it but a row."""
+        if self._header.has_rows_time(line):
+            if not later.shape.lacking:
+                self._converter.remarks.count(self._converter.source, _ROW_OR_HEADER, "line")
             return False
-        time = header.cell(cells := header.names_in(line), "ts")
-        if line.count('"') % 2 or time[:1].isdigit() or _TIME.search(time):
-            return False
-        later = _Header(line, header.delimiter, self._layout) if cells[1:] else _Header.best_reading(line, self._layout)
-        is_alike = len(later.columns) > 1 and later.shape.places.get("ts") == header.shape.places["ts"]
-        if later.shape.lacking and not (is_alike and (time or len(cells) != len(header.names))):
-            return False
-        if later.names != header.names and self._may_be_in_quotes():
-            raise ValueError("the line may be another header, or part of a quoted text; give --quotes yes or no")
         if later.shape.lacking:
-            where = f"{self._converter.source} is read no further than line {self._number:,}"
-            raise BadFile(f"{where}, a header with {later.shape.advice('column')}")
+            raise self._stop(f"a header with {later.shape.advice('column')}")
         self._converter.leave_out("among the rows", noun="header")
         self._take_header(later)
+        if (newline := "" if line.endswith("\r") else "\n") != self._newline:
+            self._newline, self._waiting = newline, deque(io.StringIO("".join(self._waiting), newline=newline))
         return True
 
-    def _may_be_in_quotes(self) -> bool:
-        """Whether a quote between tabs that was read as it is written can still be closed, further on."""
-        if self._has_stray_quotes and self._number > self._quote_closes_on:
-            rest = self._rest_of_row('"', self._header.delimiter)
-            self._has_stray_quotes, self._quote_closes_on = bool(rest), self._number
-            self._put_back(rest)
-        return self._has_stray_quotes
+    def _stop(self, why: str) -> BadFile:
+        return BadFile(f"{self._converter.source} is read no further than line {self._number:,}, {why}")
 
     def _cells(self, line: str) -> list[str]:
-        header, taken = self._header, list[str]()
+        header = self._header
         if '"' not in line or self._layout.quotes is False:
             return header.split(line)
-        self._has_stray_quotes &= not line.count('"') % 2
-        try:
-            lines = self._taking(line, taken)
-            cells = next(csv.reader(lines if header.is_quoted else self._within_one_row(lines), header.dialect))
-        except csv.Error:
-            cells = []
-        if not cells or (not header.is_quoted and header.may_be_unquoted([line, *taken], cells)):
-            self._put_back(taken)
-            self._reread += len(taken)
-            self._has_stray_quotes |= bool(taken) and not header.is_quoted
-            if self._reread > _MOST_REREAD + 4 * self._number:
-                problem = f"has too many unpaired quotes to be read, as on line {self._number}; give --quotes no"
-                raise BadFile(f"{self._converter.source} {problem}") from None
-            if header.is_quoted:
-                raise ValueError(_STRAY_QUOTE) from None
-            if taken:
-                self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
-            return header.split(line)
-        if taken and self._layout.quotes is None:
-            rows = header.is_whole_row(line) + sum(header.encloses_row(line, each) for each in taken)
-            if rows > 1:
-                self._converter.leave_out(_QUOTED_ROWS, rows - 1, "line")
-        return cells
+        cells, taken = self._quoted_row(line, header)
+        if cells and (header.is_quoted or not self._is_unquoted([line, *taken], cells)):
+            if taken and self._layout.quotes is None and (rows := header.rows_in([line, *taken]) - 1) > 0:
+                self._converter.leave_out(_QUOTED_ROWS, rows, "line")
+            return cells
+        self._put_back(taken)
+        self._reread += len(taken)
+        if self._reread > _MOST_REREAD + 4 * self._number:
+            raise self._stop("because it has too many unpaired quotes; give --quotes no")
+        if header.is_quoted:
+            raise ValueError(_STRAY_QUOTE)
+        if taken:
+            self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
+        return header.split(line)
 
-    def _within_one_row(self, lines: Iterator[str]) -> Iterator[str]:
-        """Ends where the first line's quote would take in a header, or another whole row that has a time."""
-        yield (first := next(lines))
-        header, rows = self._header, int(self._header.is_whole_row(first))
-        for line in lines:
-            rows += header.encloses_row(first, line) and header.has_time(line)
-            if rows > 1 or (line.count("\t") > 1 and not _Header(line, "\t", self._layout).shape.lacking):
-                return
-            yield line
+    def _is_unquoted(self, lines: list[str], cells: list[str]) -> bool:
+        """Of lines between tabs that also make one row of these cells."""
+        header, width = self._header, len(self._header.names)
+        if len(lines) == 1:
+            return len(cells) < width == len(header.split(lines[0]))
+        if (after := header.after_rows(lines)) and after.columns != header.columns and len(cells) == width:
+            self._put_back(lines[1:])
+            raise self._stop("whose quote may hold a text, or end in another table; give --quotes yes or no")
+        return after is not None or any(cells[width:])
 
     def _outcomes(self, cells: list[str]) -> list[Outcome]:
         header, width = self._header, len(self._header.names)
