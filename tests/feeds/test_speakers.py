@@ -412,7 +412,6 @@ def test_a_clone_under_the_former_nick_of_another_may_be_renamed_or_new_and_is_a
     assert (clones.users(), clones.users(last=2)) == (3, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old aliases still give the nick to its last wearer")
 def test_a_clone_that_took_the_last_nick_of_another_unseen_is_not_that_person(room):
     room.join("ann", "bob")
     room.say("ann")
@@ -421,6 +420,15 @@ def test_a_clone_that_took_the_last_nick_of_another_unseen_is_not_that_person(ro
         room.rename("bob", "ann")
     room.say("ann")
     assert room.users() == 2
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_clone_whose_address_lost_a_connection_unseen_may_be_either_and_is_a_new_person(tmp_path, restarts):
+    """Cat may have left. Or ann has, and cat has taken her nick."""
+    connections = ["cat JOIN #a", *TOGETHER[:3]], TOGETHER[:3], TOGETHER[:3]
+    runs = [(tmp_path, each) for each in connections] if restarts else [(tmp_path, *connections)]
+    result = shoal.analyze(heard_by_listeners(*runs))
+    assert (result.messages, result.users) == (3, 2)
 
 
 def test_a_message_with_no_account_tag_may_have_an_account_or_none_and_is_sent_with_a_report():

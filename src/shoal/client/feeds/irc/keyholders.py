@@ -9,24 +9,29 @@ import json
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-NOTE_PREFIX = "person "
+NOTE_PREFIX, COMPANY_PREFIX = "person ", "company "
 
 
 @dataclass(eq=False)
 class Keyholder:
-    """`key` is what their aliases point to, and `mask` the last that they wore. They hold the `announced` names too."""
+    """`key` is what their aliases point to, and `mask` the last that they wore. They hold the `announced` names too.
+
+    `company` is how many other connections were at their address when they were last heard.
+    """
 
     key: str
     mask: str = ""
     seen_at: float = 0.0
     announced: dict[str, float] = field(default_factory=dict)
+    company: int = 0
 
 
 class Keyholders:
-    """`notes` are the latest that `changes` gave. They use `json`, which can write a nick that is not UTF-8."""
+    """`notes` and `companies` are the latest from `changes`. They use `json`, since a nick may not be UTF-8."""
 
-    def __init__(self, notes: Iterable[bytes] = ()) -> None:
-        people = [Keyholder(**json.loads(note)) for note in notes]
+    def __init__(self, notes: Iterable[bytes] = (), companies: Iterable[bytes] = ()) -> None:
+        company = dict(map(json.loads, companies))
+        people = [Keyholder(**each, company=company.get(each["key"], 0)) for each in map(json.loads, notes)]
         self._by_name = {name: person for person in people for name in (person.key, *person.announced)}
         self._changed_keys = set[str]()
         self._lost_sight_of = set[Keyholder]()
@@ -79,10 +84,15 @@ class Keyholders:
                 self._lost_sight_of.discard(person)
 
     def changes(self) -> dict[str, bytes | None]:
-        """A note for each key that has changed since the last call, or None if nobody has that key now."""
-        keys, self._changed_keys = self._changed_keys, set()
-        return {NOTE_PREFIX + json.dumps(key): self._note(key) for key in keys}
+        """The notes of each key that has changed since the last call, or None for those that it no longer has.
 
-    def _note(self, key: str) -> bytes | None:
-        person = self._by_name.get(key)
-        return json.dumps(vars(person)).encode() if person and person.key == key else None
+        The company has a note of its own, so that 0.4.0 can still read the spool.
+        """
+        keys, self._changed_keys = self._changed_keys, set()
+        notes = dict[str, bytes | None]()
+        for key in keys:
+            fields = dict(vars(person)) if (person := self._by_name.get(key)) and person.key == key else {}
+            company = fields.pop("company", 0)
+            notes[NOTE_PREFIX + json.dumps(key)] = json.dumps(fields).encode() if fields else None
+            notes[COMPANY_PREFIX + json.dumps(key)] = json.dumps([key, company]).encode() if company else None
+        return notes

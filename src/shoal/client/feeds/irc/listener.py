@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import msgspec
 from irctokens.line import Line, build
 
-from shoal.client.feeds.irc.keyholders import NOTE_PREFIX, Keyholders
+from shoal.client.feeds.irc.keyholders import COMPANY_PREFIX, NOTE_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session, WantsTls
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.progress import NEVER
@@ -52,8 +52,8 @@ class Listener:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
-        self._holders, self._forgot_at = Keyholders(spool.recall_all(NOTE_PREFIX)), -math.inf
-        self._records = 0
+        self._holders = Keyholders(spool.recall_all(NOTE_PREFIX), spool.recall_all(COMPANY_PREFIX))
+        self._records, self._forgot_at = 0, -math.inf
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None
         self._tls_port, self._tls_until = msgspec.json.decode(spool.recall(f"{TLS_POLICY}{server}") or b"[0,0]")

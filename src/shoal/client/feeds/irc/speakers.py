@@ -6,7 +6,8 @@ any listener reads off the message itself. All its copies then have one name, an
 What a listener has seen goes into aliases, which give the mask to a person. IRC shows clients no id for a connection,
 so the person is the address, `ident@host`. Only a clone, a connection that shares its address, needs more. Its person
 is the mask that it first spoke under. A clone that has quit may be followed by anybody under its nick, so while others
-are at that address, the next one is a new person.
+are at that address, the next one is a new person. So is one whose address has lost a connection while the listener
+was away, since the one that left may have been the nick's last wearer.
 """
 
 import math
@@ -114,7 +115,7 @@ class Speakers:
         speaker.person = speaker.person or self._last_wearer(speaker, ts)  # only the old nick shows who it is
         speaker.nick = new
         if speaker.person:
-            self._wear(speaker.person, speaker.mask, ts)
+            self._wear(speaker.person, speaker, ts)
 
     def readdress(self, nick: str, address: str, ts: float) -> None:
         if nick in self._by_nick:
@@ -134,7 +135,7 @@ class Speakers:
         address = speaker.address
         has_company = len(self._at_address[address]) > 1
         person = speaker.person = speaker.person or self._person_of(speaker, has_company, ts, message_id)
-        self._wear(person, speaker.mask, ts)
+        self._wear(person, speaker, ts)
         if person.key != address:
             if not self._has_warned:
                 self._has_warned = True
@@ -177,6 +178,8 @@ class Speakers:
             return person
         address, mask = speaker.address, speaker.mask
         known, present = self._holders.get(mask), self._at_address[address]
+        if known and known.mask == mask and self._may_have_left_unseen(known, address):
+            return self._holders.get_or_add(f"{mask}/{message_id}")
         if not has_company:
             if address not in self._shared:
                 return self._found(self._holders.get_or_add(address), address, address, ts)
@@ -189,14 +192,19 @@ class Speakers:
         return self._holders.get_or_add(key)
 
     def _last_wearer(self, speaker: Speaker, ts: float) -> Keyholder | None:
-        """One who comes back under their last mask is who they were, unless they had quit and have company."""
+        """One who comes back under their last mask is who they were, unless a clone may have taken it."""
         address, mask = speaker.address, speaker.mask
         known, present = self._holders.get(mask), self._at_address[address]
         if not known or known.mask != mask or any(each.person is known for each in present):
             return None
-        if known in self._have_quit and len(present) > 1:
+        if (known in self._have_quit and len(present) > 1) or self._may_have_left_unseen(known, address):
             return None
         return self._found(known, address if known.key == address and len(present) == 1 else mask, address, ts)
+
+    def _may_have_left_unseen(self, person: Keyholder, address: str) -> bool:
+        """Whether fewer are at the address than before a gap. Those whose address is not yet known may be at it."""
+        present = len(self._at_address[address]) + len(self._at_address.get("", ()))
+        return self._holders.is_out_of_sight(person) and present <= person.company
 
     def _found(self, person: Keyholder, name: str, address: str, ts: float) -> Keyholder:
         """After a gap they are whoever `name` now stands for, and nothing says who was last alone, or since when."""
@@ -207,7 +215,8 @@ class Speakers:
                 self._holders.take_back(address, person, ts)
         return person
 
-    def _wear(self, person: Keyholder, mask: str, ts: float) -> None:
+    def _wear(self, person: Keyholder, speaker: Speaker, ts: float) -> None:
+        mask, person.company = speaker.mask, len(self._at_address[speaker.address]) - 1
         self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
         self._holders.wear(person, mask, ts)
         self._have_quit.discard(person)
