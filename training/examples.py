@@ -9,7 +9,9 @@ import numpy as np
 
 from shoal.collectives.team import Team
 from shoal.detector.campaigns import judged
+from shoal.detector.confirm.bystanders import without_bystanders
 from shoal.detector.confirm.choose import campaigns_of
+from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.model import Judge
@@ -45,13 +47,14 @@ class Examined(NamedTuple):
         verdicts = [one.verdict._replace(probability=p) for one, p in zip(self.examples, probabilities, strict=True)]
         members = {one.verdict.candidate: one.members for one in self.examples}
         groups = campaigns_of([one for one in verdicts if one.probability >= threshold])
-        return [frozenset().union(*(members[part.candidate] for part in parts)) for parts in groups]
+        people = (frozenset().union(*(members[part.candidate] for part in parts)) for parts in groups)
+        return [each for each in people if len(each) >= FEWEST_MEMBERS]
 
 
 def examine(table: Table, question: Question, casts: list[Cast]) -> Examined:
     index = Index.of(table, question, Team.solo())
     verdicts, matches, _ = judged(index, UNTRAINED, Team.solo())
-    users = (index.user[matches.acts_of(verdict.candidate)].tolist() for verdict in verdicts)
+    users = (index.user[without_bystanders(index, one, matches.acts_of(one.candidate))].tolist() for one in verdicts)
     return labelled(verdicts, [frozenset(index.table.names[user] for user in each) for each in users], casts)
 
 

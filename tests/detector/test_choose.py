@@ -18,6 +18,7 @@ def chosen(*versions):
         fields |= {"candidate": number, "size": len(members), "strength": len(members), "anchor": 1, "repeats": 1}
         fields |= {"features": np.zeros(len(NAMES)), "said": np.ones((2, 1))}
         fields |= {"others": np.flatnonzero(common), "common": common[common > 0]}
+        fields |= {"borrowed": np.zeros(np.count_nonzero(common))}
         verdicts.append(Verdict(*(given.get(name, fields.get(name)) for name in Verdict._fields)))
     return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts)))
 
@@ -28,6 +29,11 @@ def test_the_whole_stands_for_its_parts():
 
 def test_groups_that_only_overlap_both_stay():
     assert chosen((range(30), {}), (range(15, 45), {})) == [0, 1]
+
+
+def test_one_whose_acts_are_mostly_a_better_groups_accuses_nobody_else():
+    assert chosen((range(100), {}), (range(87, 106), {"borrowed": np.array([0.7, 1])})) == [0]
+    assert chosen((range(100), {}), (range(87, 106), {"borrowed": np.array([0, 1])})) == [0, 1]
 
 
 def test_a_doubtful_blend_gives_way_to_its_parts():

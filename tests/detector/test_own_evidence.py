@@ -60,6 +60,58 @@ def test_two_scripts_are_not_joined_by_a_word_that_others_say_now_and_then(seed)
     assert members(chat) == sorted(crews)
 
 
+@pytest.mark.parametrize("users", [100, 3000])
+@pytest.mark.parametrize(
+    "texts",
+    [
+        (
+            "Verdopple deine Münzen diese Woche, jetzt mitmachen",
+            "Gleich beginnt unsere Lernrunde, bitte alle mitmachen",
+        ),
+        ("Удвой свои монеты за неделю бесплатно", "Скоро начнём учебный марафон, приходите бесплатно"),
+        ("Verdopple deine Münzen diese Woche und komm mit", "Gleich beginnt unsere Lernrunde mit Kaffee und Kuchen"),
+    ],
+    ids=["German", "Russian", "two words"],
+)
+def test_two_scripts_are_not_joined_by_a_word_of_a_language_that_nobody_else_speaks(texts, users, seed):
+    chat = Chat(users=users, seed=seed)
+    crews = [post(chat, text, waves=[start] * 3) for text, start in zip(texts, (100, 600), strict=True)]
+    assert members(chat) == sorted(crews)
+
+
+LINE = "does anyone know why the harbour ferry was cancelled this morning"
+
+
+@pytest.mark.parametrize("warmed_up", [False, True])
+def test_the_author_of_a_line_that_a_crew_copies_is_no_member(warmed_up, seed):
+    chat = Chat(users=600, seed=seed)
+    [author], room = chat.newcomers(1, messages=12), chat.any_room()
+    chat.say(author, 95, [LINE], room)
+    chat.say(author, 105, ["the harbour ferry was cancelled", *chat.filler()], room)
+    crew = post(chat, f"{LINE} https://ferry.example/news" if warmed_up else LINE, 30)
+    for person in crew * warmed_up:
+        chat.say(person, chat.random.uniform(0, 90), chat.filler(), chat.any_room())
+    assert members(chat) == [crew]
+
+
+def test_somebody_who_quotes_a_crew_to_answer_it_is_no_member(seed):
+    chat = Chat(users=600, seed=seed)
+    crew = post(chat, text := ADVERT.format("in", "https://signals.example/go"), 30)
+    for person, answer in zip(chat.newcomers(2), ("is this a scam?", "please ban them"), strict=True):
+        chat.say(person, 115, [f"> {text}\n{answer}"], chat.any_room())
+    assert members(chat) == [crew]
+    assert spread(chat.table(), 5)[0].groups == central(chat.table()).groups
+
+
+def test_a_talker_who_posts_a_crews_text_as_often_as_it_does_is_a_member(seed):
+    chat = Chat(users=600, seed=seed)
+    crew = post(chat, text := ADVERT.format("in", "https://signals.example/go"), 30, waves := (100, 400, 700))
+    [talker] = chat.newcomers(1, messages=30)
+    for wave in waves:
+        chat.say(talker, wave + 10, [text], chat.any_room())
+    assert members(chat) == [sorted([*crew, talker])]
+
+
 def test_two_crews_that_spray_the_rooms_at_one_time_stay_apart(seed):
     chat = Chat(users=100, seed=seed)
     chat.records, chat.rooms = [], [f"#r{at}" for at in range(20)]
@@ -75,6 +127,13 @@ def test_over_days_the_same_seconds_make_a_group_and_the_same_minutes_do_not(wit
     chat = scene(seed, 2500, 3 * DAY_S, gathering=(within_s, messages))
     groups = detect_in_range(chat.table, chat.question, Team.solo()).groups
     assert [set(group.members) for group in groups] == (chat.crews if are_a_group else [])
+
+
+def test_over_days_the_same_minutes_make_a_group_of_accounts_that_post_in_another_room_each_time(seed):
+    chat = scene(seed, 2500, 3 * DAY_S, gathering=(400, 1), roaming=True)
+    assert [
+        set(group.members) for group in detect_in_range(chat.table, chat.question, Team.solo()).groups
+    ] == chat.crews
 
 
 @pytest.mark.parametrize("padded", [False, True])

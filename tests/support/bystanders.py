@@ -43,10 +43,11 @@ class Scene:
         return sorted({member for group in groups for member in group.members} - guilty)
 
 
-def scene(seed, messages, seconds, crews=0, flood=0, gathering=None):
+def scene(seed, messages, seconds, crews=0, flood=0, gathering=None, roaming=False):
     """`messages` are ordinary. The `crews` are small, and a further one sends `flood` times that many.
 
     In a `gathering` of so many seconds, each of 20 people sends so many ordinary messages. It happens 12 times.
+    They keep to their own rooms, unless they are `roaming`.
     """
     random = np.random.default_rng([seed, messages, seconds])
     rooms = int(random.choice([1, 5, 40, 40 + messages // 200]))
@@ -60,7 +61,8 @@ def scene(seed, messages, seconds, crews=0, flood=0, gathering=None):
         lines += _spam(random, crew, text, count, seconds, rooms)
     if gathering:
         members.append([f"gatherer{at}" for at in range(20)])
-        lines += _gatherings(random, members[-1], *gathering, seconds, lines[:messages])
+        said = _gatherings(random, members[-1], *gathering, seconds, lines[:messages])
+        lines += [(at, user, random.integers(40) if roaming else room, text) for at, user, room, text in said]
     if random.random() < 0.5:
         lines = [(second, user, room, _foreign(text)) for second, user, room, text in lines]
     records = [

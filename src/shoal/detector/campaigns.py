@@ -7,6 +7,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import runs
 from shoal.collectives.team import Team
+from shoal.detector.confirm.bystanders import without_bystanders
 from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
@@ -86,7 +87,7 @@ class Campaigns:
         if probability < self._judge.threshold:
             return Verdict.of(profile, _pattern(profile), probability, features, divisible=False).abridged()
         divisible = not profile.tally.by_ticks and len(parts_of(profile)) > 1
-        return Verdict.of(profile, _pattern(profile), probability, features, divisible=divisible)
+        return Verdict.of(profile, _pattern(profile), probability, features, divisible=divisible).accepted(profile)
 
     def _profile(self, counts: Tally) -> Profile:
         return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
@@ -129,13 +130,21 @@ def _nearness(verdict: Verdict) -> tuple[float, float]:
     return max(verdict.probability, NEGLIGIBLE), verdict.score / verdict.size
 
 
-def campaigns(verdicts: list[Verdict], matches: MatchedMessages, threshold: float) -> tuple[list[Found], list[Found]]:
+def campaigns(
+    index: Index, verdicts: list[Verdict], matches: MatchedMessages, threshold: float
+) -> tuple[list[Found], list[Found]]:
     """The groups, and the rejected candidates that are `worth_showing`."""
     accepted = campaigns_of([one for one in verdicts if one.probability >= threshold])
     doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)
     rejected = distinct_groups(doubted, before=[part for parts in accepted for part in parts])
-    shown = [found([rejected[at]], matches) for at in worth_showing(rejected)]
-    return [found(parts, matches) for parts in accepted], shown
+
+    def acts_of(verdict: Verdict) -> Array:
+        acts = matches.acts_of(verdict.candidate)
+        return acts if verdict.rejected else without_bystanders(index, verdict, acts)
+
+    groups = accepted + [[rejected[at]] for at in worth_showing(rejected)]
+    each = [found(parts, list(map(acts_of, parts))) for parts in groups]
+    return each[: len(accepted)], each[len(accepted) :]
 
 
 def worth_showing(rejected: list[Verdict]) -> list[int]:

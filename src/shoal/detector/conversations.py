@@ -94,7 +94,7 @@ def conversations(index: Index, team: Team) -> tuple[list[Found], float]:
     seeds, fit = propose(index, entries, team, FAINT)
     with team.phase("confirm", "evidence"):
         verdicts, matches = confirm(_Conversations(index, entries), [_whole(index, seed) for seed in seeds], team)
-    return [found([one], matches) for one in distinct_groups(best_first(verdicts))], fit
+    return [found([one], [matches.acts_of(one.candidate)]) for one in distinct_groups(best_first(verdicts))], fit
 
 
 def _distinctive(index: Index) -> Entries:

@@ -12,6 +12,7 @@ from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm.choose import SAME_GROUP
 from shoal.detector.confirm.match import id_of
+from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.confirm.verdict import Found
 from shoal.detector.findings import Group, KeywordRate, Rejected, Timeline
 from shoal.detector.index.bins import MAX_BINS
@@ -45,12 +46,17 @@ def describe(
     if parts is None:
         return None
     each = enumerate(zip(found, parts, reasons, strict=False))
-    groups = {at: _group(index, one, part, why) for at, (one, part, why) in each if part}
+    groups = {at: _group(index, one, part, why) for at, (one, part, why) in each if part and _is_enough(one, part)}
     campaigns = [set(group.members) for group in groups.values() if group.probability is not None]
     kept = [at for at, group in groups.items() if group.probability is not None or not _is_one_of(group, campaigns)]
     kept.sort(key=lambda at: (-groups[at].score, groups[at].members))
     rejections = [_rejection(one, part) for one, part in zip(rejected, parts[len(found) :], strict=True) if part]
     return {at: groups[at] for at in kept}, rejections
+
+
+def _is_enough(found: Found, part: _Part) -> bool:
+    """Whether a campaign is still a group without its bystanders."""
+    return len(part.members) >= FEWEST_MEMBERS or found.verdict.pattern == "conversation"
 
 
 def _reasons(found: Found, *, reported: bool) -> list[str]:

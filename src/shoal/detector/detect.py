@@ -62,7 +62,7 @@ def search(index: Index, question: Question, team: Team, members: set[str] | Non
 def _candidates(index: Index, question: Question, team: Team, searches: int) -> _Candidates:
     """From at most so many searches."""
     verdicts, matches, fit = judged(index, judge(), team)
-    found, rejected = campaigns(verdicts, matches, judge().threshold)
+    found, rejected = campaigns(index, verdicts, matches, judge().threshold)
     if searches > 1 and (floods := drowning(found + rejected)):
         return _with_the_rest(index, floods, fit, question, team, searches - 1)
     if question.rooms is None:

@@ -11,7 +11,6 @@ from scipy.sparse.csgraph import connected_components
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.match import MatchedMessages
 from shoal.detector.confirm.profile import MINORITY, MOST, PHRASE, RARE
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
 from shoal.detector.everyday import is_everyday
@@ -21,6 +20,8 @@ from shoal.detector.judge.features import NAMES
 
 SAME_GROUP = 0.7
 """The share of members in common that makes two candidates one. Groups that merely overlap have up to half."""
+BORROWED = 0.5
+"""A candidate with more of its acts in better groups was judged on their evidence, and has none against its others."""
 DOUBT_POWER = 4
 """A blend of two campaigns is larger than either, so doubt must count for more than size."""
 BOND, LINK_BOND = 0.7, 0.3
@@ -78,21 +79,27 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
 
 
 def _loses_script(whole: Verdict, part: Verdict) -> bool:
-    """Two adverts may share a word, and everyone who says it is no campaign if it is common or their links differ."""
-    if whole.features[_SHARED_WORDS] >= 0.5 * part.features[_SHARED_WORDS]:
-        return False
-    if part.features[_SHARED_WORDS] >= PHRASE and not whole.named and (whole.said[0] >= CLEAR_ANCHOR).any():
+    """Two adverts may share words, and all who say those are no campaign if they are common or the links differ."""
+    script = part.features[_SHARED_WORDS]
+    in_whole, in_part = (np.count_nonzero(one.said[0] >= CLEAR_ANCHOR) for one in (whole, part))
+    is_halved = whole.features[_SHARED_WORDS] < 0.5 * script
+    if script >= PHRASE and not whole.named and in_whole and (is_halved or 2 * in_whole < in_part):
         return True
+    if not is_halved:
+        return False
     links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
     return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
-    """Whether its people are mostly in other groups, or it swallows groups that have its keywords."""
+    """Whether its people or its acts are mostly in other groups, or it swallows groups that have its keywords."""
     others = [each for each in others if words & each[1] or not _is_side_flood(verdict, each[0])]
     if all(_is_another_line(verdict, words, *each) for each in others):
         return False
     if sum(common for _, _, common in others) > SAME_GROUP * verdict.size:
+        return True
+    borrowed = dict(zip(verdict.others.tolist(), verdict.borrowed.tolist(), strict=False))  # a rejection has none
+    if sum(borrowed.get(other.candidate, 0) for other, _, _ in others) > BORROWED:
         return True
     alike = [(other, common) for other, theirs, common in others if not words or words & theirs]
     return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP
@@ -152,7 +159,8 @@ def _is_theirs(word: int, groups: list[Verdict], said: Array) -> bool:
     if strays > STRAY_USES * ours.min():
         return False
     of_all_messages, other_talk = inside[0] * groups[0].share / ours[0], 1 - sum(group.share for group in groups)
-    is_rare = (strays - _ROUNDING) * of_all_messages <= RARE * max(other_talk, 0)
+    most = min(RARE * max(other_talk, 0), max(group.name_share for group in groups))
+    is_rare = (strays - _ROUNDING) * of_all_messages <= most
     return bool(is_address(np.array(word, np.uint64)) or (is_rare and len({group.site for group in groups} - {0}) < 2))
 
 
@@ -226,8 +234,8 @@ def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:
                 yield [place[other], at]
 
 
-def found(parts: Sequence[Verdict], matches: MatchedMessages) -> Found:
-    """The first part speaks for the whole."""
+def found(parts: Sequence[Verdict], acts: Sequence[Array]) -> Found:
+    """Given each part's acts on this seat. The first part speaks for the whole."""
     words = np.concatenate([part.words[: max(SHOWN_WORDS // len(parts), 1)] for part in parts])
     rooms = np.concatenate([part.rooms for part in parts])
     whole = parts[0]._replace(
@@ -235,4 +243,4 @@ def found(parts: Sequence[Verdict], matches: MatchedMessages) -> Found:
         rooms=np.array(list(dict.fromkeys(rooms.tolist()))[:SHOWN_ROOMS], np.uint64),
         score=round(sum(part.score for part in parts), 1),
     )
-    return Found(whole, parts, distinct(np.concatenate([matches.acts_of(part.candidate) for part in parts])))
+    return Found(whole, parts, distinct(np.concatenate(acts)))

@@ -11,6 +11,7 @@ from shoal.detector.confirm.manner import Manner, site_of
 from shoal.detector.confirm.match import FIXED_POINT, MatchedMessages, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.confirm.tally import (
+    FEW_LINES,
     MOST_ACTS,
     TRAIT_WORDS,
     Rows,
@@ -75,7 +76,7 @@ class Counter:
             self._rooms(candidate, message) if judging else no_rows(3, facts=2),
             self._stops(candidate, message) if judging else no_rows(1),
             no_rows(MOMENT_COUNTS),
-            self._overlaps(matches) if judging else no_rows(1),
+            self._overlaps(matches) if judging else no_rows(2),
             rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
             self._texts(candidate, message, np.flatnonzero(index.copied[message] | judging)),
             self._traits(candidate, message, starts, tokens, signatures),
@@ -108,6 +109,7 @@ class Counter:
             matches.evidence,
             total(of_member, acts * FIXED_POINT // activity),
             total(of_member, acts == activity),
+            total(of_member, activity - acts <= FEW_LINES),
             total(distinct(pair[visits[talks_there]]) >> 32),
             total(candidate[visits]),
             total(of_member, index.draw[user[starts]] * (1 << _DRAW_BITS)),
@@ -160,11 +162,12 @@ class Counter:
         return rows_of(candidate, text, [np.ones(len(text), bool), new_member, index.copied[message]])
 
     def _overlaps(self, matches: MatchedMessages) -> Rows:
-        pairs = distinct(matches.candidate << 32 | self._index.user[matches.message])
-        entries = np.ones(len(pairs), np.int32), np.divmod(pairs, 1 << 32)
-        belongs = scipy.sparse.csr_array(entries, shape=(len(matches.evidence), len(self._index.activity)))
-        common = (belongs @ belongs.T).tocoo()
-        return rows_of(common.row, common.col, [common.data])
+        candidates, index = len(matches.evidence), self._index
+        pairs = distinct(matches.candidate << 32 | index.user[matches.message])
+        members = _in_common(*np.divmod(pairs, 1 << 32), (candidates, len(index.activity)))
+        acts = _in_common(matches.candidate, matches.message, (candidates, len(index.user)))
+        counts = [np.pad(members.data, (0, acts.nnz)), np.pad(acts.data, (members.nnz, 0))]
+        return rows_of(np.append(members.row, acts.row), np.append(members.col, acts.col), counts)
 
     def _words(self, candidate: Array, message: Array, tokens: Array, uses: Array) -> Rows:
         word, act = word_of(tokens), message_of(tokens)
@@ -208,6 +211,12 @@ class Counter:
         millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)
         first = np.minimum.reduceat(millisecond, starts)
         return np.column_stack([keys_of(candidate[starts], np.uint64(0)), first, np.bitwise_or.reduceat(masks, starts)])
+
+
+def _in_common(candidate: Array, item: Array, shape: tuple[int, int]) -> scipy.sparse.coo_array:
+    """How many items each two candidates both have."""
+    has = scipy.sparse.csr_array((np.ones(len(item), np.int32), (candidate, item)), shape=shape)
+    return (has @ has.T).tocoo()
 
 
 def _word_counts(candidate: Array, tokens: Array) -> Rows:

@@ -74,11 +74,15 @@ class Manner(NamedTuple):
             command=bool(_COMMAND.match(text)),
             address=bool(_ADDRESS.match(text)),
             tag=bool(_TAG.match(text)),
-            quote=bool(_QUOTE.match(text)),
+            quote=is_quotation(text),
             event=not link and len(said) <= LONGEST_NOTICE and not said.isdisjoint(EVENTS),
             pitch=len(said & SELLING) + bool(_PRICE.search(text)) >= 2,
             disguise=not text.isascii() and bool(_DISGUISE.search(text)),
         )
+
+
+def is_quotation(text: str) -> bool:
+    return bool(_QUOTE.match(text[:_LONGEST_READ]))
 
 
 def site_of(message: Message) -> int:

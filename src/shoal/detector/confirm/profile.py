@@ -10,9 +10,10 @@ from scipy.special import xlogy
 from shoal.arrays import Array
 from shoal.arrays.runs import runs
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.tally import Tally
+from shoal.detector.confirm.signature import ANY_TALK
+from shoal.detector.confirm.tally import FEW_LINES, Tally
 from shoal.detector.everyday import is_everyday
-from shoal.detector.index.tokens import Index
+from shoal.detector.index.tokens import Index, is_address
 
 FEWEST_MEMBERS = 5
 MOST_WORDS = 256
@@ -35,8 +36,12 @@ ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
 """With so many own words in an act, it is one word; or a message needs two of them, or three."""
 RARE = 1e-3
 """A word that is in a greater share of ordinary messages is nobody's name."""
+STANDS_OUT = 300
+"""Nor is one that is not this many times rarer than the commonest quarter of the words around it."""
 
 _COMMONEST = 0.95
+_NEARLY_ALL = 0.9
+_MANY_TEXTS = 4
 _PASSING_SIGMAS = 4.0
 _PRIOR_TALK = 50
 """Stands in for ordinary messages, where a range has none."""
@@ -98,6 +103,34 @@ class Profile:
     def rare(self) -> Array:
         """Whether each word could be a name or link of the group's own."""
         return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
+
+    @property
+    def name_share(self) -> float:
+        """A word can be a name only if its other uses are at most this share of all messages. It may be negative.
+
+        Ordinary talk lacks common words too, if little of it is in the acts' language. Their commonest words show how
+        much is. If those are on the list of everyday words, the list knows the language, and no talk is needed.
+        """
+        words, sums = self.tally.words, self.tally.sums
+        elsewhere = np.where(
+            is_everyday(words.word), np.inf, words.uses - words.messages * sums.acts / sums.sampled_acts
+        )
+        order = np.argsort(elsewhere, kind="stable")
+        said = np.cumsum((words.messages * ~is_address(words.word))[order])
+        commonest = elsewhere[order[np.searchsorted(said, said[-1] * (1 - MINORITY), "right")]] if said.any() else 0
+        return float(commonest / STANDS_OUT - 1) / self.index.totals.messages
+
+    @property
+    def texts_share_one_word(self) -> bool:
+        """Whether many texts have next to no other word in common. A language's common words would not come alone."""
+        texts = len(self.tally.texts.text)
+        return texts >= _MANY_TEXTS and len(self.tally.words.word) - 1 >= _NEARLY_ALL * texts * (self.length - 1)
+
+    @property
+    def most_talk(self) -> int:
+        """The other messages beyond which a member is unlike the rest, if nearly all of those say little else."""
+        sums, nearly_all = self.tally.sums, max(FEWEST_MEMBERS, min(_NEARLY_ALL * self.size, self.size - 1))
+        return 0 if sums.silent >= nearly_all else 2 * FEW_LINES if sums.reticent >= nearly_all else ANY_TALK
 
     @property
     def _other_talk(self) -> int:

@@ -16,6 +16,7 @@ from shoal.detector.confirm.signature import Signatures
 
 MOST_ACTS = 64
 TRAIT_WORDS = 64
+FEW_LINES = 3
 _ID_MASK = np.uint64((1 << ID_BITS) - 1)
 
 Rows = tuple[Array, Array, Array]
@@ -23,10 +24,10 @@ Rows = tuple[Array, Array, Array]
 
 
 class Sums(NamedTuple):
-    """`silent` members say nothing else, and those `at_home` also talk in a room where they act. `visits` counts each
-    member's rooms. `fingerprint` stands for the set of members. Of the `lone` acts, those `in_passing` are from users
-    with a message or two in all. The `sampled_` acts' words are counted with repeats, squared, once a message, and if
-    nobody else says them.
+    """`silent` members say nothing else, `reticent` ones at most FEW_LINES, and those `at_home` also talk in a room
+    where they act. `visits` counts each member's rooms. `fingerprint` stands for the set of members. Of the `lone`
+    acts, those `in_passing` are from users with a message or two in all. The `sampled_` acts' words are counted with
+    repeats, squared, once a message, and if nobody else says them.
     """
 
     members: int
@@ -38,6 +39,7 @@ class Sums(NamedTuple):
     evidence: int
     devotion: int
     silent: int
+    reticent: int
     at_home: int
     visits: int
     fingerprint: int
@@ -95,10 +97,11 @@ class Texts(NamedTuple):
 
 
 class Overlaps(NamedTuple):
-    """The other candidates that have some of the members, and how many."""
+    """The other candidates that have some of the members, how many, and how many of the acts."""
 
     other: Array
     members: Array
+    acts: Array
 
 
 class Tallies(NamedTuple):
@@ -217,7 +220,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             Rooms(*_columns(own.rooms)),
             _columns(own.stops)[0],
             own.moments[1],
-            Overlaps(*_columns(own.overlaps)[:2]),
+            Overlaps(*_columns(own.overlaps)[:3]),
             _commonest(own.sites[0] & _ID_MASK, own.sites[1][:, 0], Sums(*sums).sampled_members),
             Texts(*_columns(own.texts)[:4]),
             np.sort(own.traits[:, 1].astype(np.int64)),

@@ -9,6 +9,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.detector.confirm.profile import ALONE, MOST, Profile
+from shoal.detector.index.tokens import is_address
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
@@ -21,13 +22,14 @@ FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.5
 
 class Verdict(NamedTuple):
     """`words` and `rooms` are hashes, strongest first. `said` has each word's share of the acts, and the acts' share
-    of its uses. `common` counts the members that it shares with each of the `others`.
+    of its uses. `common` counts the members that it shares with each of the `others`, and `borrowed` is the
+    share of its acts that each has too.
 
     `site` stands for where its links lead, or is 0, and `route` has some of its stops, if it tours.
     `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
     and are `scripted` if they have most of their words in common. An act's room has `room_share` of them.
     One is `named` if most acts hold one rare word. One that is `divisible` would still come apart in two.
-    One `at_edge` acts in the range's first or last bin.
+    One `at_edge` acts in the range's first or last bin. `name_share` and `most_talk` are its profile's.
     """
 
     candidate: int
@@ -48,10 +50,13 @@ class Verdict(NamedTuple):
     route: Array
     others: Array
     common: Array
+    borrowed: Array = np.zeros(0, np.float16)
     share: float = 0.0
     room_share: float = 0.0
     scripted: bool = False
     named: bool = True
+    name_share: float = 0.0
+    most_talk: int = 0
     rejected: bool = False
 
     @classmethod
@@ -78,11 +83,18 @@ class Verdict(NamedTuple):
             route=_route(profile),
             others=tally.overlaps.other.astype(np.int32),
             common=tally.overlaps.members.astype(np.int32),
+            borrowed=(tally.overlaps.acts / tally.sums.acts).astype(np.float16),
             share=tally.sums.acts / profile.index.totals.messages,
             room_share=_room_share(profile),
-            named=bool((profile.rare & (profile.inside >= MOST)).any()),
             scripted=not tally.by_ticks and (profile.shared_words >= max(ALONE, profile.length / 2) or profile.copied),
         )
+
+    def accepted(self, profile: Profile) -> "Verdict":
+        """With what only a group needs, to be joined with others and to be cleared of bystanders."""
+        name_share, strays = profile.name_share, profile.inside * self.share * (1 / profile.ours - 1)
+        stands_out = is_address(profile.words) | (strays <= name_share) | profile.texts_share_one_word
+        named = (profile.rare & (profile.inside >= MOST) & stands_out).any()
+        return self._replace(named=bool(named), name_share=name_share, most_talk=profile.most_talk)
 
     def abridged(self) -> "Verdict":
         """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""
@@ -94,6 +106,7 @@ class Verdict(NamedTuple):
             route=self.route[:0],
             others=self.others[near],
             common=self.common[near],
+            borrowed=self.borrowed[:0],
             rejected=True,
         )
 

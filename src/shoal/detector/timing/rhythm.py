@@ -41,6 +41,8 @@ FEWEST_KEPT, LEAST_KEPT, KEPT_SIGMAS = 3, 0.4, 4.0
 DIAL_S, IN_STEP = 120, 0.3
 """A wave's messages must point the same way, this much, on a dial that goes round in so many seconds. Those within
 10 s give 0.98, within a minute 0.4, and within a few minutes 0."""
+ROAMING_ROOMS = 4
+"""People who merely keep the same hours go to their own rooms. Members who act in so many need only share minutes."""
 
 _RADIUS = 16
 _DIAL = np.round(_RADIUS * np.stack([turn(np.arange(DIAL_S) * math.tau / DIAL_S) for turn in (np.cos, np.sin)]))
@@ -93,7 +95,8 @@ class Rhythms:
             return []
         extra = (inside - outside) * said / size
         beside = np.convolve(supported & clear, np.ones(3, bool))[1:-1]
-        if not _in_same_seconds(tally.moments[beside], waves_of(np.flatnonzero(beside))):
+        roams = tally.sums.visits >= ROAMING_ROOMS * size
+        if not roams and not _in_same_seconds(tally.moments[beside], waves_of(np.flatnonzero(beside))):
             return []
         at = np.flatnonzero(beside & (inside > EDGE_LIFT * outside))
         return [self._signature(at, extra[at], outside[at], size, tally.sums.fingerprint)]

@@ -1,0 +1,47 @@
+"""Takes out of a group the people who have its words or moments without being part of it.
+
+A campaign may copy somebody's line, and people quote a campaign to answer it. Words cannot tell either from a member,
+so each is compared with the group as it was judged. That needs no further round.
+"""
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import runs
+from shoal.detector.confirm.manner import is_quotation
+from shoal.detector.confirm.profile import ALIKE, MINORITY
+from shoal.detector.confirm.verdict import Verdict
+from shoal.detector.index.tokens import PASSING, Index, message_of, word_of
+from shoal.detector.judge.features import NAMES
+
+FAIR_SHARE = 0.5
+"""A talker among accounts that say little else must do this share of what a member does, and act at least twice."""
+_QUOTING = NAMES.index("quote")
+
+
+def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
+    """Of this seat's acts in a group, which are in order, those whose senders belong to it."""
+    if not len(acts):
+        return acts
+    starts, counts = runs(index.user[acts])
+    other_talk = index.activity[index.user[acts[starts]]] - counts
+    is_talker = other_talk > verdict.most_talk
+    if verdict.pattern == "timing":  # ordinary talk falls in a few of the moments by chance
+        return np.asarray(acts[np.repeat(~is_talker | (counts > other_talk), counts)])
+    is_own = np.ones(len(acts), bool)
+    if len(doubted := np.flatnonzero(np.repeat(is_talker, counts))):
+        is_own[doubted] = _hold_the_script(index, verdict, acts[doubted])
+    if verdict.features[_QUOTING] <= MINORITY:
+        read = np.flatnonzero(is_own & np.repeat(counts <= PASSING, counts) & ~index.copied[acts])
+        is_own[read] = [not is_quotation(index.table.message(row).text) for row in index.row[acts[read]].tolist()]
+    needed = np.where(is_talker, max(2, FAIR_SHARE * verdict.repeats), 1)
+    return np.asarray(acts[np.repeat(np.add.reduceat(is_own, starts, dtype=np.int64) >= needed, counts)])
+
+
+def _hold_the_script(index: Index, verdict: Verdict, acts: Array) -> Array:
+    """Whether each act has about as much of the group's keywords as a usual one."""
+    tokens, inside = index.tokens_in(acts), verdict.said[0].astype(np.float64)
+    token, keyword = np.nonzero(word_of(tokens)[:, None] == verdict.words)
+    return np.asarray(
+        np.bincount(message_of(tokens[token]), inside[keyword], len(acts)) >= ALIKE * np.square(inside).sum()
+    )
