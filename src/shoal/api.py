@@ -19,8 +19,15 @@ import numpy as np
 
 from shoal.backup.records import erase_for_good
 from shoal.casework.decisions import Finding, Verdicts
+from shoal.casework.events.bodies import EventKind
+from shoal.casework.events.receiver import Format
+from shoal.casework.events.webhooks import Webhook
 from shoal.casework.evidence import Evidence
+from shoal.casework.orders import USUAL_DAYS
 from shoal.casework.report import Report
+from shoal.casework.rules.rule import BenignRule
+from shoal.casework.rules.service import RuleRecord
+from shoal.casework.watches.watch import TextWatch, WatchList, WatchRecord
 from shoal.central.factors import Tucker3, factors_behind
 from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
@@ -120,13 +127,75 @@ class Client:
     ) -> Verdicts:
         """Rules on the members that `seen_in` shows, or else the newest version with the group, but for those named."""
         new: dict[str, object] = {"verdict": verdict, "reason": reason, "by": by}
-        if names := [excepting] if isinstance(excepting, str) else list(map(str, excepting)):
+        if names := _texts(excepting):
             new["except"] = names
         if seen_in:
             new["shown"] = [name for each in seen_in.groups if each.id == group for name in each.members]
         path, source = f"/v1/verdicts/{quote(group, safe='')}", _source_of(seen_in) if seen_in else None
         answer = self._call(lambda cluster: cluster.request("PUT", path, params=source, json=new))
         return msgspec.json.decode(answer, type=Verdicts)
+
+    def withdraw_verdict(self, group: str) -> Verdicts:
+        """Leaves the group with no verdict."""
+        return self._ask(Verdicts, "DELETE", "verdicts", group)
+
+    def add_rule(
+        self,
+        reason: str,
+        *,
+        links: Iterable[str] = (),
+        scripts: Iterable[str] = (),
+        like: str | None = None,
+        rooms: Iterable[str] = (),
+        days: float = USUAL_DAYS,
+    ) -> BenignRule:
+        """Raises no alert for crowds that post only these links and texts, or those of a group, in these rooms."""
+        given = {"links": _texts(links), "scripts": _texts(scripts), "like": like, "rooms": _texts(rooms)}
+        return self._ask(BenignRule, "POST", "rules", json=given | {"reason": reason, "days": float(days)})
+
+    def rules(self) -> list[BenignRule]:
+        return self._ask(list[BenignRule], "GET", "rules")
+
+    def rule(self, id: str) -> RuleRecord:
+        """A rule, with the groups that it `hid`."""
+        return self._ask(RuleRecord, "GET", "rules", id)
+
+    def remove_rule(self, id: str) -> None:
+        self._ask(object, "DELETE", "rules", id)
+
+    def add_watch(self, text: str, reason: str, *, days: float = USUAL_DAYS) -> TextWatch:
+        """Watches every message from now on for a word, a link or a site. Watches need an investigator."""
+        return self._ask(TextWatch, "POST", "watches", json={"text": str(text), "reason": reason, "days": float(days)})
+
+    def watches(self) -> WatchList:
+        return self._ask(WatchList, "GET", "watches")
+
+    def watch(self, id: str) -> WatchRecord:
+        """A watch, with its newest `matches`."""
+        return self._ask(WatchRecord, "GET", "watches", id)
+
+    def remove_watch(self, id: str) -> None:
+        self._ask(object, "DELETE", "watches", id)
+
+    def add_webhook(
+        self,
+        url: str,
+        *,
+        format: Format | None = None,
+        events: Iterable[EventKind] = (),
+        console: str | None = None,
+        new_secret: bool = False,
+    ) -> Webhook:
+        """Posts events to a URL, or changes which and how. The answer has its `secret`. Webhooks need an admin."""
+        new = {"url": url, "format": format, "events": _texts(events) or None, "console": console}
+        webhooks = self._ask(list[Webhook], "POST", "webhooks", json=new | {"new_secret": new_secret})
+        return next(each for each in webhooks if each.url == url)
+
+    def webhooks(self) -> list[Webhook]:
+        return self._ask(list[Webhook], "GET", "webhooks")
+
+    def remove_webhook(self, id: str) -> None:
+        self._ask(object, "DELETE", "webhooks", id)
 
     def status(self) -> Status:
         return self._call(lambda cluster: cluster.get("/v1/status", Status))
@@ -152,6 +221,10 @@ class Client:
         """Any other call of the HTTP interface that answers with JSON."""
         return msgspec.json.decode(self._call(lambda cluster: cluster.request(method, path, params=params, json=json)))
 
+    def _ask(self, shape: type[T], method: str, *parts: str, json: object = None) -> T:
+        path = "/".join(["/v1", *(quote(part, safe="") for part in parts)])
+        return msgspec.convert(self.request(method, path, json=json), shape)
+
     def _report(self, ask: Callable[[Cluster], Awaitable[bytes]]) -> Report:
         async def asked(cluster: Cluster) -> bytes:
             return await reported(cluster, await ask(cluster))
@@ -174,6 +247,10 @@ class Client:
             except KeyboardInterrupt:
                 interrupted.set_result(None)
                 raise
+
+
+def _texts(given: Iterable[str]) -> list[str]:
+    return [given] if isinstance(given, str) else list(map(str, given))
 
 
 def _source_of(report: Report) -> Params:

@@ -12,6 +12,7 @@ from tests.support.etcd import require_etcd
 from tests.support.scripted import START
 
 PLACES = {"version": 1, "group": "g-1", "digest": "ab", "name": "n0", "token": "x", "webhook": "ab"}
+PLACES |= {"rule": "r-1", "watch": "w-1"}
 
 
 @pytest.fixture(scope="module")

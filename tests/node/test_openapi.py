@@ -31,7 +31,12 @@ def examples(cluster):
     group, window = result["groups"][0], result["coverage"]["windows"][0]
     places = {"version": 1, "group": group["id"], "digest": window["digest"], "name": "n3", "file": "main.js"}
     places |= {"token": "ana", "webhook": "ab"}
+    rule, watch = {"like": group["id"], "reason": "ours"}, {"text": "nine", "reason": "odd"}
+    places["rule"] = cluster.call("POST", "/v1/rules", rule).json()["id"]
+    places["watch"] = cluster.call("POST", "/v1/watches", watch).json()["id"]
     return places, {
+        "addRule": ("", rule),
+        "addWatch": ("", watch),
         "addToken": ("", {"role": "analyst", "sha256": "ab" * 32}),
         "revokeCertificates": ("", {"serials": ["1f"]}),
         "addWebhook": ("", {"url": cluster.url("n0") + "/hook"}),

@@ -11,7 +11,7 @@ from shoal.refresh.result import Result
 
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 Status = Literal["new", "continuing", "returning"]
-Standing = Literal["coordinated", "watch", "benign", "none", "partial"]
+Standing = Literal["coordinated", "watch", "benign", "none", "partial", "hidden"]
 Order = Literal["score", "size", "growth"]
 
 
@@ -21,7 +21,8 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
     It is `in_room` if a member wrote any of its keywords there, or anything if it has none. Its growth is the members
     who joined, less those who left; a new group has grown by its size. `sort` puts the largest first.
 
-    A `verdict` is `partial` if the group has members who were not shown when it was given.
+    A `verdict` is `partial` if the group has members who were not shown when it was given. It is `hidden`, and not
+    `none`, if a benign rule hides the group.
     """
 
     in_room: Text | None = None

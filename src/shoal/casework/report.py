@@ -1,6 +1,6 @@
 """A result as analysts see it now: less the allowlist, and with their verdicts. The stored version never changes."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 import xxhash
@@ -30,6 +30,7 @@ class Report(Result, kw_only=True):
 
     A verdict is only on the members whom `covers` lists as `ruled`. Nobody in a group without one has been ruled on.
     A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else or has doubled.
+    `by_rule` has the groups with no verdict that a benign rule keeps from raising alerts, and that rule's id.
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 
@@ -37,7 +38,12 @@ class Report(Result, kw_only=True):
     verdicts: dict[str, Ruling] | UnsetType = UNSET
     covers: dict[str, Cover] | UnsetType = UNSET
     outdated: dict[str, Ruling] | UnsetType = UNSET
+    by_rule: dict[str, str] | UnsetType = UNSET
     filter: Filtered | UnsetType = UNSET
+
+    @property
+    def needing_attention(self) -> list[Group]:
+        return [each for each in self.groups if each.id not in (self.by_rule or {})]
 
     def cover_of(self, group: Group) -> Cover:
         """A node of release 0.4.0 does not say whom a verdict covers."""
@@ -85,6 +91,12 @@ def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
             is_outdated = each.group in groups and not ruling.covers(groups[each.group], report)
             (outdated if is_outdated else standing)[each.group] = ruling
     return replace(report, verdicts=standing or UNSET, outdated=outdated or UNSET)
+
+
+def with_rules(report: Report, rule_for: Callable[[str, int], str | None]) -> Report:
+    ruled_on = {*(report.verdicts or ()), *(report.outdated or ())}
+    ids = (each.id for each in report.groups if each.id not in ruled_on)
+    return replace(report, by_rule={id: rule for id in ids if (rule := rule_for(id, report.version or 0))} or UNSET)
 
 
 def with_covers(report: Report, member_lists: Iterable[MemberList]) -> Report:

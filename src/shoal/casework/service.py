@@ -27,9 +27,11 @@ from shoal.casework.member_lists import MemberLists
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
 from shoal.casework.remembered import RememberedNames
-from shoal.casework.report import Report, report_of, with_covers
+from shoal.casework.report import Report, report_of, with_covers, with_rules
+from shoal.casework.rules.service import BenignRules
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import SightingLog
+from shoal.casework.watches.service import Watches
 from shoal.identity.names import as_shown, former_holder, founding_name, held_until
 from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
@@ -37,6 +39,7 @@ from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers
 from shoal.runtime.tasks import or_none, together
+from shoal.windows.erasures import Erased
 from shoal.windows.keeper import Keeper
 
 MOST_QUERIES_KEPT = 4
@@ -73,18 +76,22 @@ class Casework:
         )
         known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
         self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query)
+        self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
+        self.watches = Watches(keeper, refresher, wall)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.repair.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers
         )
+        self.handlers |= self.watches.scanner.handlers
         self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
         self._answers = OrderedDict[Hashable, Result]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
-        return [self.sightings.keep_writing(), self._search.keep_ready(), *keep_up]
+        orders = *self.rules.duties(), *self.watches.duties()
+        return [self.sightings.keep_writing(), self._search.keep_ready(), *orders, *keep_up]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
@@ -93,6 +100,11 @@ class Casework:
         self._case_search.forget()
         self.member_lists.forget()
         self._search.forget_all_but(held)
+
+    async def erase(self, erased: Erased) -> None:
+        """Takes people out of all that analysts have put in the ledger."""
+        for each in (self.decisions, self.rules.book, self.watches.book):
+            await each.erase(erased)
 
     async def logs_events(self) -> bool:
         """It asks the ledger before it says no, since another node may have finished the upgrade just now."""
@@ -108,6 +120,8 @@ class Casework:
         allowlist = await self.decisions.allowlist()
         verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
         report = report_of(result, allowlist, verdicts, only)
+        if result.version:
+            report = with_rules(report, (await self.rules.hiding.read(result.version)).rule_for)
         member_lists = await self.member_lists.standing(
             each for each in verdicts if each.group in (report.verdicts or {})
         )
@@ -122,7 +136,8 @@ class Casework:
                 in_room |= await self.inquiry.groups_in(report, by.in_room)
             except NotRetained:
                 has_expired = True
-        verdicts = {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}
+        verdicts: dict[str, str | None] = dict.fromkeys(report.by_rule or (), "hidden")
+        verdicts |= {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}
         partial = {id for id, cover in (report.covers or {}).items() if cover.unseen}
         groups = by.passed(report, verdicts, partial, in_room, await self._members_known_as(by.user, report.end))
         covers = {group.id: report.covers[group.id] for group in groups if report.covers and group.id in report.covers}

@@ -26,6 +26,10 @@ def outdated(group: str, result: Result) -> Ruling | None:
     return (result.outdated or {}).get(group) if isinstance(result, Report) else None
 
 
+def rule(group: str, result: Result) -> str | None:
+    return (result.by_rule or {}).get(group) if isinstance(result, Report) else None
+
+
 def cover(group: Group, result: Result) -> Cover | None:
     """None if the group has no verdict."""
     return result.cover_of(group) if isinstance(result, Report) and ruling(group.id, result) else None
@@ -34,7 +38,7 @@ def cover(group: Group, result: Result) -> Cover | None:
 def verdict(group: Group, result: Result) -> str:
     """Such as "coordinated (16 of 56)"."""
     if not ((standing := ruling(group.id, result)) and (covered := cover(group, result))):
-        return "was benign" if outdated(group.id, result) else ""
+        return "was benign" if outdated(group.id, result) else "by rule" if rule(group.id, result) else ""
     share = f"{len(covered.ruled):,} of {len(group.members):,}" if covered.is_known else "on whom is unknown"
     return f"{standing.verdict} ({share})" if covered.unruled else f"{standing.verdict}"
 
@@ -59,6 +63,8 @@ def about(group: Group, result: Result, *, full: bool = False) -> Iterator[str]:
     if (standing := ruling(group.id, result)) and (covered := cover(group, result)):
         yield harmless(f"Verdict: {standing.verdict} ({standing.reason})")
         yield from _cover_lines(covered, len(group.members) if full else 10)
+    if id := rule(group.id, result):
+        yield f"It raises no alert, because of the benign rule {id}."
     if old := outdated(group.id, result):
         change = "says something else or has doubled"
         yield harmless(f"It was ruled benign ({old.reason}), but now {change}, and needs a new verdict.")

@@ -37,6 +37,8 @@ COMMANDS = {
     "verdict": "give, undo or list verdicts on groups",
     "cases": "list the case files that are kept with verdicts, or delete some",
     "allow": "change or list the allowlist of known bots",
+    "rule": "add, list or remove an expiring benign rule, or see what it hid",
+    "watch": "add, list or remove a watch on a word, a link or a site, or see its matches",
     "export": "write a result or a group as JSON, CSV or GraphML",
     "webhook": "add, list or remove a URL that is told of new groups, verdicts and matches",
     "status": "show a cluster's health",

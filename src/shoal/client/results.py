@@ -1,8 +1,9 @@
 """Getting a result from a cluster, waiting where it is not ready yet."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from functools import partial
 from http import HTTPStatus
 
@@ -10,7 +11,7 @@ import msgspec
 
 from shoal.casework.decisions import Allowlist, Verdicts
 from shoal.casework.member_list import MemberList
-from shoal.casework.report import report_of, with_covers
+from shoal.casework.report import Report, report_of, with_covers
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import progress
@@ -39,20 +40,36 @@ async def reported(cluster: Cluster, encoded: bytes) -> bytes:
         await cluster.get("/v1/verdicts", list[Verdicts]),
     )
     report = report_of(msgspec.json.decode(encoded, type=Result), allowlist, verdicts)
+    if report.version and await _has_rules(cluster):
+        hidden = await cluster.get("/v1/report", Report, {"version": report.version, "verdict": "hidden"})
+        report.by_rule = hidden.by_rule
     return msgspec.json.encode(with_covers(report, await _member_lists(cluster, list(report.verdicts or ()))))
+
+
+async def _has_rules(cluster: Cluster) -> bool:
+    with _unless_too_old():
+        return bool(await cluster.get("/v1/rules", list[msgspec.Raw]))
+    return False
 
 
 async def _member_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]:
     member_lists = list[MemberList]()
-    try:
+    with _unless_too_old():
         for first in range(0, len(groups), GROUPS_A_CALL):
             member_lists += await cluster.get(
                 "/v1/member-lists", list[MemberList], {"group": groups[first : first + GROUPS_A_CALL]}
             )
-    except Refused as refusal:
-        if refusal.status != HTTPStatus.NOT_FOUND:  # the node still runs release 0.4.0
-            raise
     return member_lists
+
+
+@contextlib.contextmanager
+def _unless_too_old() -> Iterator[None]:
+    """For calls that a node of release 0.4.0 does not know."""
+    try:
+        yield
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.NOT_FOUND:
+            raise
 
 
 async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:

@@ -160,7 +160,7 @@ class Eraser:
         return await self._steps.until_followed(last_step) if last_step else []
 
     async def _rewrite_ledger(self, erased: Erased) -> None:
-        await self._casework.decisions.erase(erased)
+        await self._casework.erase(erased)
         await self._refresher.archive.ruled.erase(erased)
         await self._refresher.filing.erase(erased)
         await self._audit.erase(erased)

@@ -39,7 +39,9 @@ from shoal.node.http import expiry as api_expiry
 from shoal.node.http import peers as api_peers
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
+from shoal.node.http import rules as api_rules
 from shoal.node.http import settings as api_settings
+from shoal.node.http import watches as api_watches
 from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.aside import unless_aside
 from shoal.node.http.auditing import audit_answer, audited
@@ -117,6 +119,8 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
         api_access,
         api_casework,
         api_webhooks,
+        api_rules,
+        api_watches,
         api_backup,
         api_erasing,
         api_expiry,

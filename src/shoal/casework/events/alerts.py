@@ -24,7 +24,7 @@ _KINDS: dict[str, EventKind] = {
 def alert_keys(report: Report, oldest_version: int, known: dict[str, None]) -> Iterator[tuple[Group, str]]:
     """What has been told of a change or a growth is noted in `known`, so that a further one can be told from it."""
     peaks = dict(each.split("=") for each in known if "=" in each)
-    for group in report.groups:
+    for group in report.needing_attention:
         yield group, _key_of_appearance(report, group, oldest_version, known)
         if (watch := _watch_on(report, group.id)) and (newcomers := _newcomers(report, group, watch)):
             mark = _mark(f"{group.id} {watch.member_list_id}", watch.at)

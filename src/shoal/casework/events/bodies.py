@@ -7,6 +7,7 @@ import msgspec
 from shoal.casework.decisions import Finding
 from shoal.casework.events.log import LoggedKind
 from shoal.casework.member_list import Cover
+from shoal.casework.watches.watch import TextWatch, WatchMatch
 from shoal.detector.findings import Group
 
 AlertKind = Literal["group.new", "group.changed", "group.returned", "group.grown", "campaign.new"]
@@ -69,4 +70,13 @@ class VerdictEvent(msgspec.Struct, kw_only=True):
     overruled: Overruled | None
 
 
-Event = GroupEvent | VerdictEvent
+class MatchEvent(WatchMatch, kw_only=True):
+    """Some messages have what a `watch` is for."""
+
+    event: LoggedKind = "watch.matched"
+    id: str
+    url: str
+    watch: TextWatch
+
+
+Event = GroupEvent | VerdictEvent | MatchEvent

@@ -7,12 +7,12 @@ and Slack's 3,000. Whatever a user or an analyst wrote goes through `_quoted`.
 import re
 from collections.abc import Iterable, Sequence
 
-from shoal.casework.events.bodies import Event, GroupEvent, VerdictEvent
+from shoal.casework.events.bodies import Event, GroupEvent, MatchEvent, VerdictEvent
 from shoal.runtime.terminal import counted
 from shoal.runtime.visible import harmless
 
 LONGEST_LINE = 280  # in UTF-16 units, as Discord counts
-MOST_NAMED = 12
+MOST_NAMED, MOST_QUOTED = 12, 3
 SUPPRESS_EMBEDS = 1 << 2
 
 _HEADLINES = {
@@ -37,8 +37,20 @@ def for_discord(event: Event) -> dict[str, object]:
 
 
 def _message(event: Event, bold: str, link: str) -> str:
-    headline, *lines = _of_group(event) if isinstance(event, GroupEvent) else _of_verdict(event)
+    headline, *lines = _lines(event)
     return "\n".join([bold + headline + bold, *filter(None, lines), link])
+
+
+def _lines(event: Event) -> Iterable[str]:
+    if isinstance(event, MatchEvent):
+        return _of_watch(event)
+    return _of_group(event) if isinstance(event, GroupEvent) else _of_verdict(event)
+
+
+def _of_watch(event: MatchEvent) -> Iterable[str]:
+    yield f"Watch {event.watch.id} has matched {counted(event.total, 'message')}"
+    yield f"Watched: {_quoted(event.watch.text)}"
+    yield from (_quoted(f"{each.user} in {each.room}: {each.text}") for each in event.messages[:MOST_QUOTED])
 
 
 def _of_group(event: GroupEvent) -> Iterable[str]:

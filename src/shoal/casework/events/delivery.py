@@ -8,15 +8,18 @@ from collections.abc import Sequence
 import aiohttp
 from msgspec.structs import replace
 
+from shoal.casework.events.bodies import Event
 from shoal.casework.events.feed import EventFeed, Owed
-from shoal.casework.events.log import Subscription
+from shoal.casework.events.log import Logged, Subscription
 from shoal.casework.events.log_feed import LogFeed
 from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
 from shoal.casework.events.verdicts import VerdictEvents
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhooks import Webhook
+from shoal.casework.report import Report
 from shoal.casework.service import Casework
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 
@@ -46,7 +49,7 @@ class WebhookCalls:
             return None
         (before, revision), subscribed = stored, await casework.events.subscription(self._id)
         self.is_failing = bool(before.webhook.trouble)  # perhaps from before a restart, or from another sender
-        versions = VersionFeed(before, self._archive, casework.report)
+        versions = VersionFeed(before, self._archive, self._report)
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
         feeds: list[EventFeed] = [logged, versions] if logged else [versions]
         has_more = any([await feed.queue_more() for feed in feeds])
@@ -66,9 +69,20 @@ class WebhookCalls:
         self._tell_operator(before.webhook, after.webhook)
         return 0.0 if has_more else self._wait_s(webhook, left[0]) if left else None
 
+    async def _report(self, result: Result) -> Report:
+        """An alert cannot be taken back, so it waits for the benign rules however long they take."""
+        await self._casework.rules.hiding.decide_through(result.version or 0)
+        return await self._casework.report(result, None)
+
     def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:
         verdicts = VerdictEvents(self._casework.decisions, self._casework.member_lists)
-        return LogFeed(subscription, webhook.events, self._casework.events, self._calendar.page.floor, verdicts.make)
+
+        async def make(logged: Logged) -> Event | None:
+            if logged.kind == "watch.matched":
+                return await self._casework.watches.event_of(logged)
+            return await verdicts.make(logged)
+
+        return LogFeed(subscription, webhook.events, self._casework.events, self._calendar.page.floor, make)
 
     def _tell_operator(self, before: Webhook, after: Webhook) -> None:
         """The trouble may quote the URL, which is a secret, so the log does not get it."""

@@ -22,9 +22,7 @@ MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledge
 class VersionFeed:
     """Implements `EventFeed`."""
 
-    def __init__(
-        self, progress: Progress, archive: Archive, report: Callable[[Result, None], Awaitable[Report]]
-    ) -> None:
+    def __init__(self, progress: Progress, archive: Archive, report: Callable[[Result], Awaitable[Report]]) -> None:
         self._before, self._archive, self._report = progress, archive, report
         self._seen, self.expired = max(progress.seen, progress.webhook.through), 0
         self._known, self._waiting = dict.fromkeys(progress.known), {each.key: each for each in progress.waiting}
@@ -64,7 +62,7 @@ class VersionFeed:
             await asyncio.to_thread(self._queue_alerts, report, version)
 
     def _queue_alerts(self, report: Report, version: int) -> None:
-        """A group that the allowlist hides does not become known, so it is announced once it is shown."""
+        """A group that a rule or the allowlist hides does not become known, so it is announced once it is shown."""
         known, waiting = self._known, self._waiting
         for group, key in alert_keys(report, self._archive.head.oldest, known):
             track = report.tracking[group.id]
@@ -87,7 +85,7 @@ class VersionFeed:
             return None
         if (report := await self._report_of(alert.version)) is None:
             raise RetryLater(f"version {alert.version} has just expired")
-        group = next((each for each in report.groups if each.id == alert.group), None)
+        group = next((each for each in report.needing_attention if each.id == alert.group), None)
         if not (group and (kind := kind_for(alert.key, report, self._before.webhook.events))):
             del self._waiting[alert.key]
             return None
@@ -115,7 +113,7 @@ class VersionFeed:
         if not (self._last_read and self._last_read.version == version):
             try:
                 result = await read_result(self._archive, version)
-                self._last_read = await self._report(result, None) if result else None
+                self._last_read = await self._report(result) if result else None
             except RetryLater as error:
                 raise RetryLater(f"version {version} cannot be read") from error
         return self._last_read

@@ -11,6 +11,7 @@ import { hiddenByAllowlist } from "./groups.js";
 import { keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
 import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
+import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
 
 export async function groupPage(parameters, view) {
@@ -68,7 +69,7 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), allow),
+      section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), ruleOn(group, report), allow),
     ),
     whenRead((found) => membersAndSamples(found, source, report, cover), () => plainMembers(group, report, cover)),
     hiddenByAllowlist(report),

@@ -77,7 +77,7 @@ function filterable(first, filter, list) {
     field("Keyword", input("keyword")),
     field("Member", input("user")),
     first.version && field("History", pick("status", "any", "new", "continuing", "returning")),
-    field("Verdict", pick("verdict", "any", "none", "partial", "coordinated", "watch", "benign")),
+    field("Verdict", pick("verdict", "any", "none", "partial", "coordinated", "watch", "benign", "hidden")),
     field("Least size", input("min_size", "number")),
     first.version && field("Least growth", input("min_growth", "number")),
     field("Sort by", pick("sort", "score", "size", ...(first.version ? ["growth"] : []))),
@@ -119,7 +119,8 @@ function ranking(report, filter) {
   ];
 }
 
-function verdictOf({ verdicts, covers, outdated }, id) {
+function verdictOf({ verdicts, covers, outdated, by_rule: rules = {} }, id) {
+  if (id in rules) return Object.assign(link("rules", { rule: rules[id] }, el("span.badge.benign", "by rule")), { tabIndex: -1 });
   if (id in outdated) return [el("span.badge.bad", "changed"), el("small", "was benign")];
   return id in verdicts && [badge(verdicts[id].verdict), el("small", share(covers[id]))];
 }

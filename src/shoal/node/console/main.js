@@ -1,6 +1,7 @@
 // Shows the page that the address names: #/PAGE?PARAMETERS. `#token=` signs in, and is then taken out.
 // A page is given the parameters and a `view`, with which it can `reload`, and on which it notes its `version`.
 
+import { ALERT_PAGES } from "./alerts.js";
 import { get } from "./api.js";
 import { coveragePage } from "./coverage.js";
 import { decisionsPage } from "./decisions.js";
@@ -23,8 +24,9 @@ const PAGES = new Map([
   ["query", queryPage],
   ["decisions", decisionsPage],
   ["lookup", lookUpPage],
+  ...ALERT_PAGES,
 ]);
-const TABS = ["Groups", "Coverage", "Versions", "Query", "Decisions"];
+const TABS = ["Groups", "Coverage", "Versions", "Query", "Decisions", "Alerts"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
 let turn = 0;
@@ -46,7 +48,7 @@ async function show() {
   const [[page, parameters], mine] = [route(), ++turn];
   if (!token.get()) return signIn();
   main.ariaBusy = "true";
-  drawNav(page);
+  drawNav(ALERT_PAGES.has(page) ? "alerts" : page);
   poll();
   const view = { reload: show };
   const content = await learnName().then(() => PAGES.get(page)(parameters, view)).catch((error) => error);

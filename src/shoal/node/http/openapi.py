@@ -19,6 +19,8 @@ _PATH_PARAMETERS = {
     "name": "A node's name",
     "token": "A token's name",
     "webhook": "A webhook's id",
+    "rule": "A benign rule's id",
+    "watch": "A watch's id",
     "digest": "A sealed object's digest",
     "file": "A file's name",
 }

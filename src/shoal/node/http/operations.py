@@ -14,6 +14,9 @@ from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report
+from shoal.casework.rules.rule import BenignRule
+from shoal.casework.rules.service import NewRule, RuleRecord
+from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRecord
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked, Caller
@@ -123,6 +126,22 @@ OPERATIONS = [
               READERS, Allowlist),
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
               READERS, ChangedAllowlist, body=AllowlistChange),
+    Operation("listRules", "GET /v1/rules", "List the benign rules, also those that have ended",
+              READERS, list[BenignRule]),
+    Operation("addRule", "POST /v1/rules", "Add a benign rule, or renew the same one",
+              READERS, BenignRule, body=NewRule, errors=(409,)),
+    Operation("readRule", "GET /v1/rules/{rule}", "Read a benign rule, with the groups that it has hidden",
+              READERS, RuleRecord, errors=(404,)),
+    Operation("removeRule", "DELETE /v1/rules/{rule}", "End a benign rule, and show its groups again",
+              READERS, list[BenignRule], errors=(404,)),
+    Operation("listWatches", "GET /v1/watches", "List the watches on words, links and sites",
+              INVESTIGATORS, WatchList),
+    Operation("addWatch", "POST /v1/watches", "Add a watch, or renew the same one",
+              INVESTIGATORS, TextWatch, body=NewWatch, errors=(409,)),
+    Operation("readWatch", "GET /v1/watches/{watch}", "Read a watch, with the messages of its newest matches",
+              INVESTIGATORS, WatchRecord, errors=(404,)),
+    Operation("removeWatch", "DELETE /v1/watches/{watch}", "Remove a watch, if it is there",
+              INVESTIGATORS, WatchList),
     Operation("readStatus", "GET /v1/status", "Read the cluster's health",
               MONITORS, Status),
     Operation("readMetrics", "GET /metrics", "Read this node's Prometheus metrics",

@@ -1,0 +1,63 @@
+"""A benign rule, and which keywords it fits. No I/O."""
+
+from collections.abc import Hashable, Sequence
+from functools import cached_property
+from typing import Self
+
+from msgspec.structs import replace
+
+from shoal.casework.orders import StandingOrder
+from shoal.records.keywords import keyword_hash
+from shoal.refresh.groups.keys import LEAST_SCRIPT_WORDS, keys_of
+from shoal.windows.erasures import Erased
+
+
+class BenignRule(StandingOrder, frozen=True, kw_only=True):
+    """Crowds that post these `links`, or the words of this `script`, in these `rooms` need nobody's attention.
+
+    Such crowds may also say the `usual_words`. It applies to what is published `after_version`.
+    A rule that `is_removed` hides nothing, not even in earlier results.
+    """
+
+    links: tuple[str, ...]
+    script: tuple[str, ...]
+    usual_words: tuple[str, ...]
+    rooms: tuple[str, ...]
+    after_version: int
+    is_removed: bool = False
+
+    @property
+    def essence(self) -> Hashable:
+        return frozenset(self.links), frozenset(self.script), frozenset(self.rooms)
+
+    def renewing(self, earlier: Self) -> Self:
+        words = tuple(sorted({*self.usual_words, *earlier.usual_words}))
+        after_version = self.after_version if earlier.is_removed else earlier.after_version
+        return replace(super().renewing(earlier), usual_words=words, after_version=after_version)
+
+    def without(self, erased: Erased) -> Self:
+        words = tuple(word for word in self.usual_words if erased.from_text(word) == word)
+        links, script, rooms = (tuple(map(erased.from_text, it)) for it in (self.links, self.script, self.rooms))
+        masked = replace(super().without(erased), links=links, script=script, usual_words=words, rooms=rooms)
+        return masked if masked.essence == self.essence else masked.removed(erased.each[-1].until)
+
+    def removed(self, now: float) -> Self:
+        return replace(self, is_removed=True, until=min(self.until, int(now)))
+
+    @cached_property
+    def words(self) -> frozenset[int]:
+        """The hashes of all that it vouches for beside its links."""
+        return frozenset(map(keyword_hash, (*self.script, *self.usual_words)))
+
+    def fits(self, keywords: Sequence[str], rooms: Sequence[str], end: int) -> bool:
+        """Whether a group's keywords and busiest rooms, in the range that ends then, show nothing else.
+
+        Links are compared as they are spelt, since one that only looks like a harmless link is the usual way to phish.
+        """
+        if end > self.until or not rooms or not all(room in self.rooms for room in rooms):
+            return False
+        keys = keys_of(keywords)
+        if not keys.links <= set(self.links) or (new := len(keys.script - self.words)) >= LEAST_SCRIPT_WORDS:
+            return False
+        has_script = not keys.script.isdisjoint(map(keyword_hash, self.script)) and 2 * new < len(keys.script)
+        return bool(keys.links) or has_script

@@ -1,0 +1,143 @@
+"""Makes, lists and removes benign rules, and finds what each has hidden."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Annotated, Any
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from shoal.casework.decisions import BadDecision, Decisions, Verdicts
+from shoal.casework.inquiry import Inquiry
+from shoal.casework.keeping import Keeping
+from shoal.casework.orders import DAY_S, NewOrder, OrderBook, Typed, new_id
+from shoal.casework.rules.hiding import HiddenIn, RuleHiding
+from shoal.casework.rules.rule import BenignRule
+from shoal.detector.findings import Group
+from shoal.records.keywords import keywords
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.keys import keys_of
+from shoal.refresh.queries import NotRetained
+from shoal.windows.keeper import Keeper
+
+MOST_RULES, MOST_USUAL_WORDS = 1000, 200
+
+
+class NewRule(NewOrder, kw_only=True):
+    """It vouches for these `links` and the words of these `scripts`, and for those of the group that it is `like`.
+
+    Without `rooms`, it is for that group's. It lasts for so many `days` from now.
+    """
+
+    links: Annotated[tuple[Typed, ...], msgspec.Meta(max_length=100)] = ()
+    scripts: Annotated[tuple[Typed, ...], msgspec.Meta(max_length=20)] = ()
+    like: Annotated[str, msgspec.Meta(max_length=100)] | None = None
+    rooms: Annotated[tuple[Typed, ...], msgspec.Meta(max_length=1000)] = ()
+
+
+class HiddenGroup(msgspec.Struct):
+    """A group that a rule has hidden. The last `version` in which it did so has this `size`."""
+
+    id: str
+    version: int
+    first_seen: int
+    last_seen: int
+    size: int
+
+
+class RuleRecord(BenignRule, frozen=True, kw_only=True):
+    """A rule, and the groups that it `hid` in the retained versions, the newest first."""
+
+    hid: list[HiddenGroup]
+
+
+class BenignRules:
+    def __init__(
+        self,
+        keeper: Keeper,
+        archive: Archive,
+        inquiry: Inquiry,
+        decisions: Decisions,
+        keeping: Keeping,
+        wall: Callable[[], float],
+    ) -> None:
+        self.book = OrderBook(keeper.ledger, "rules", msgspec.json.Decoder(list[BenignRule]).decode, MOST_RULES)
+        self.hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book)
+        self._name, self._calendar, self._now = keeper.name, keeper.calendar, keeper.liveness.now
+        self._archive, self._decisions, self._keeping, self._wall = archive, decisions, keeping, wall
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        expiry = self.book.keep_up(self._name, self._calendar, lambda settings: settings.result_life)
+        return [self.hiding.keep_up(self._name, self._calendar), expiry]
+
+    async def add(self, asked: NewRule, by: str) -> BenignRule:
+        said, rooms = _vouched_for(asked, await self._in_full(asked.like) if asked.like else None)
+        links = keys_of(said).links
+        rule = BenignRule(
+            id=new_id("r"),
+            reason=asked.reason,
+            by=by,
+            at=int(self._wall()),
+            until=int(self._now() + asked.days * DAY_S),
+            links=tuple(each for each in said if each in links),
+            script=tuple(each for each in said if each not in links),
+            usual_words=await asyncio.to_thread(_usual_words, said, await self._decisions.verdicts()),
+            rooms=rooms,
+            after_version=(await self._archive.fresh_head()).version,
+        )
+        return await self.book.add(rule)
+
+    async def remove(self, id: str) -> list[BenignRule]:
+        """It stays listed, so that analysts can still see what it hid."""
+        return await self.book.change(lambda old: [it.removed(self._now()) if it.id == id else it for it in old])
+
+    async def _in_full(self, id: str) -> Group:
+        """The group as it was last seen, with any keywords that its result had no room for."""
+        if (found := await self._keeping.newest(id)) is None:
+            raise BadDecision(f"no retained version has a group {id}")
+        try:
+            return replace(found[1], keywords=(await self.hiding.conduct_of(*found)).keywords)
+        except NotRetained:
+            return found[1]
+
+    async def record_of(self, rule: BenignRule) -> RuleRecord:
+        head = await self._archive.fresh_head()
+        versions = (await self.hiding.read(head.version)).versions
+        return RuleRecord(**asdict(rule), hid=await asyncio.to_thread(_hidden_by, rule.id, versions, head.oldest))
+
+
+def _hidden_by(rule: str, versions: dict[int, HiddenIn], oldest: int) -> list[HiddenGroup]:
+    hid = dict[str, HiddenGroup]()
+    for version, hidden in sorted(versions.items(), key=lambda each: (each[1].end, each[0])):
+        for id, row in hidden.groups.items():
+            if row.rule == rule and version >= oldest:
+                first_seen = hid.pop(id).first_seen if id in hid else hidden.end
+                hid[id] = HiddenGroup(id, version, first_seen, hidden.end, row.size)
+    return list(hid.values())[::-1]
+
+
+def _vouched_for(asked: NewRule, like: Group | None) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """The keywords and the rooms."""
+    for link in asked.links:
+        if len(found := keywords(link)) != 1 or not keys_of(found).links:
+            raise BadDecision(f"{link!r} is not one link")
+    said = [word for text in (*asked.links, *asked.scripts) for word in keywords(text)] + (
+        like.keywords if like else []
+    )
+    if not said:
+        raise BadDecision("a rule needs a link, a script with some words, or a group that has keywords")
+    if not (rooms := asked.rooms or (like.rooms if like else [])):
+        raise BadDecision("a rule needs the rooms in which it holds")
+    return tuple(dict.fromkeys(said)), tuple(sorted(set(rooms)))
+
+
+def _usual_words(said: Sequence[str], verdicts: list[Verdicts]) -> tuple[str, ...]:
+    """The other words that analysts have ruled benign beside one of these links, or in this script."""
+    own, words = keys_of(said), Counter[str]()
+    for ruling in (each.standing for each in verdicts):
+        if ruling and ruling.verdict == "benign" and ruling.basis:
+            theirs = keys_of(ruling.basis.keywords)
+            if own.links & theirs.links or own.has_script_of(theirs) or (own.script and own.script <= theirs.script):
+                words.update(sorted(theirs.words - theirs.links - own.words))
+    return tuple(sorted(word for word, _ in words.most_common(MOST_USUAL_WORDS)))

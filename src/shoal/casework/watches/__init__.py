@@ -1,0 +1,1 @@
+"""Watches on words, links and sites in every sealed message."""

@@ -1,0 +1,103 @@
+"""Adds, lists and removes watches, and reads their matches."""
+
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict
+
+from shoal.casework.events.bodies import MatchEvent
+from shoal.casework.events.log import Logged
+from shoal.casework.orders import DAY_S, OrderBook, new_id
+from shoal.casework.watches.scanning import WindowScanner
+from shoal.casework.watches.watch import (
+    ListedWatch,
+    MatchPlace,
+    NewWatch,
+    TextWatch,
+    Watching,
+    WatchList,
+    WatchMatch,
+    WatchRecord,
+)
+from shoal.casework.watches.watcher import Watcher
+from shoal.records.keywords import keywords
+from shoal.refresh.service import Refresher
+from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import or_none, together
+from shoal.windows.keeper import Keeper
+
+MOST_WATCHES, MOST_SHOWN = 200, 20
+
+
+class Watches:
+    def __init__(self, keeper: Keeper, refresher: Refresher, wall: Callable[[], float]) -> None:
+        self.book = OrderBook(keeper.ledger, "watches", msgspec.json.Decoder(list[TextWatch]).decode, MOST_WATCHES)
+        self.scanner = WindowScanner(keeper, refresher.pool)
+        self.watcher = Watcher(keeper.calendar, keeper.ledger, refresher.archive, self.book, self.scanner)
+        self._name, self._calendar, self._wall, self._now = keeper.name, keeper.calendar, wall, keeper.liveness.now
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        expiry = self.book.keep_up(self._name, self._calendar, lambda settings: settings.message_life)
+        return [self.watcher.keep_up(self._name), expiry]
+
+    async def add(self, asked: NewWatch, by: str) -> TextWatch:
+        """It begins with the windows that are still open."""
+        page = await self._calendar.refresh()
+        watch = TextWatch(
+            id=new_id("w"),
+            reason=asked.reason,
+            by=by,
+            at=int(self._wall()),
+            until=int(self._now() + asked.days * DAY_S),
+            text=asked.text,
+            keywords=tuple(dict.fromkeys(keywords(asked.text))),
+            since=(page.closed + 1) * page.settings.window_s,
+        )
+        return await self.book.add(watch)
+
+    async def remove(self, id: str) -> None:
+        await self.book.change(lambda old: [each for each in old if each.id != id])
+
+    async def listed(self) -> WatchList:
+        state, _ = await self.watcher.state()
+        watches = [self._listed(each, state) for each in await self.book.read()]
+        through = self._end_of(state.through) if state.through else None
+        return WatchList(watches, through, sum(map(len, state.missing.values())), state.given_up)
+
+    def _listed(self, watch: TextWatch, state: Watching) -> ListedWatch:
+        last = max((self._end_of(each.slot) for each in state.recent.get(watch.id, ())), default=None)
+        return ListedWatch(**asdict(watch), total=state.totals.get(watch.id, 0), last_matched=last)
+
+    def _end_of(self, slot: int) -> int:
+        return (slot + 1) * self._calendar.settings.window_s
+
+    async def record_of(self, watch: TextWatch) -> WatchRecord:
+        state, _ = await self.watcher.state()
+        read = await together(or_none(self._read(watch, each)) for each in state.recent.get(watch.id, [])[::-1])
+        matches = [each for each in read if each and each.total]
+        return WatchRecord(**asdict(self._listed(watch, state)), matches=matches, unreadable=read.count(None))
+
+    async def event_of(self, logged: Logged) -> MatchEvent | None:
+        """None if the watch has been removed, or its messages have been erased or have expired."""
+        if (watch := await self.book.get(logged.subject)) is None:
+            return None
+        try:
+            match = await self._read(watch, msgspec.json.decode(logged.content, type=MatchPlace))
+        except RetryLater as error:
+            raise RetryLater(f"the messages that watch {watch.id} matched cannot be read") from error
+        url = f"/#/watches?watch={watch.id}"
+        return MatchEvent(id=logged.id, url=url, watch=watch, **asdict(match)) if match.total else None
+
+    async def _read(self, watch: TextWatch, place: MatchPlace) -> WatchMatch:
+        """From the windows as they are now."""
+        start, end = self._end_of(place.slot - 1), self._end_of(place.slot)
+        if place.slot < self._calendar.page.readable_from or not watch.keywords:
+            return WatchMatch(start=start, end=end, total=0, messages=[])
+        most = MOST_SHOWN + 1 - len(place.lanes)
+        found = await together(self.scanner.read(lane, place.slot, watch.text, most) for lane in place.lanes)
+        in_turns = [each.messages[turn] for turn in range(most) for each in found if turn < len(each.messages)]
+        messages = sorted(in_turns[:MOST_SHOWN], key=lambda each: (each.ts, each.user))
+        return WatchMatch(
+            start=start, end=end, total=place.elsewhere + sum(it.count for it in found), messages=messages
+        )

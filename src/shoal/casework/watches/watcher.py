@@ -1,0 +1,131 @@
+"""One node has every lane search each slot once it has closed, and logs an event for each watch that matched.
+
+The events are written by the same swap as the progress. So if the node dies, the next goes on with no slot left out.
+"""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.casework.events.log import Logged, entries_for
+from shoal.casework.orders import OrderBook, keeps_orders
+from shoal.casework.watches.scanning import WindowScanner
+from shoal.casework.watches.watch import MatchPlace, TextWatch, Watching
+from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.work.precedence import LONGEST_WAIT_S
+from shoal.runtime.tasks import keep_trying
+from shoal.windows.calendar import Calendar
+
+KEY = "watching"
+MOST_RECENT, MOST_LANES = 10, 20  # of one watch and one match, which keeps the entry under 300 kB
+MOST_MISSING = 20_000
+FIRST_RETRY_S, LONGEST_RETRY_S = 1.0, 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Watcher:
+    def __init__(
+        self, calendar: Calendar, ledger: Ledger, archive: Archive, book: OrderBook[TextWatch], scanner: WindowScanner
+    ) -> None:
+        self._calendar, self._ledger, self._archive = calendar, ledger, archive
+        self._book, self._scanner = book, scanner
+        self._retried, self._retry_s = 0, FIRST_RETRY_S
+
+    async def state(self) -> tuple[Watching, int]:
+        entry = await self._ledger.get(KEY)
+        return (msgspec.json.decode(entry.value, type=Watching), entry.revision) if entry else (Watching(), 0)
+
+    async def keep_up(self, name: str) -> None:
+        while True:
+            count, is_ours = self._calendar.changed.count, keeps_orders(name, self._calendar)
+            wait_s = await keep_trying(self._step, "search for what is watched") if is_ours else None
+            await self._calendar.changed.after(count, wait_s)
+
+    async def _step(self) -> float | None:
+        """Searches the next slot, or else one with missing lanes. Returns the seconds until there may be more to do."""
+        page = self._calendar.page  # it is read first, so any watch that began before these slots closed is listed
+        if not (watches := await self._book.read()):
+            return None
+        (state, revision), settings = await self.state(), page.settings
+        first = max(state.through + 1, page.floor, settings.slot(min(each.since for each in watches)))
+        stop = min(page.closed, settings.slot(max(each.until for each in watches))) + 1
+        if first < stop and (slot := next(iter(page.opened_in(first, stop)), None)) is not None:
+            await self._until_refreshed(slot)
+            await self._search(slot, None, watches, replace(state, through=slot), revision)
+            return 0.0
+        if not state.missing:
+            return None
+        slot = self._retried = min(state.missing, key=lambda each: (each <= self._retried, each))
+        if await self._search(slot, state.missing[slot], watches, state, revision):
+            self._retry_s = FIRST_RETRY_S
+            return 0.0
+        self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
+        return self._retry_s
+
+    async def _until_refreshed(self, slot: int) -> None:
+        """A slot that ends a period waits for that period's result."""
+        end = (slot + 1) * self._calendar.settings.window_s
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_WAIT_S):
+                while self._calendar.settings.end_after(end - 1) == end > self._archive.head.done:
+                    await self._archive.changed.after(self._archive.changed.count)
+
+    async def _search(
+        self, slot: int, lanes: list[int] | None, watches: list[TextWatch], state: Watching, revision: int
+    ) -> bool:
+        """Says whether it got any further."""
+        settings = self._calendar.settings
+        active = [each for each in watches if each.keywords and each.since <= slot * settings.window_s < each.until]
+        wanted = (lanes or list(settings.lanes_in(slot).all)) if active else []
+        is_retained = slot >= self._calendar.page.floor
+        counts = await self._scanner.count(slot, lanes, [it.text for it in active]) if active and is_retained else {}
+        places = {
+            watch.id: _place(slot, found)
+            for number, watch in enumerate(active)
+            if (found := {lane: some[number] for lane, some in counts.items() if number in some})
+        }
+        missing = state.missing | {slot: [lane for lane in wanted if lane not in counts]}
+        after = _with_matches(self._with_missing(state, missing), places, watches)
+        if lanes and after == state:
+            return False
+        events = [_event(id, place) for id, place in places.items()]
+        await self._ledger.swap(KEY, revision, msgspec.json.encode(after), entries_for(events))
+        return True
+
+    def _with_missing(self, state: Watching, missing: dict[int, list[int]]) -> Watching:
+        """Windows are given up once they expire, and the oldest if there is no room to list them."""
+        kept, room, lost = dict[int, list[int]](), MOST_MISSING, 0
+        for slot, lanes in sorted(missing.items(), reverse=True):
+            if slot < self._calendar.page.floor or (room := room - len(lanes)) < 0:
+                lost += len(lanes)
+            elif lanes:
+                kept[slot] = lanes
+        if lost:
+            log.warning("%d windows could not be searched for what is watched, and have been given up.", lost)
+        return replace(state, missing=kept, given_up=state.given_up + lost)
+
+
+def _place(slot: int, counts: dict[int, int]) -> MatchPlace:
+    lanes, total = sorted(counts)[:MOST_LANES], sum(counts.values())
+    return MatchPlace(slot, lanes, total - sum(counts[lane] for lane in lanes), total)
+
+
+def _event(watch: str, place: MatchPlace) -> Logged:
+    """Lanes that were missing give the slot a second event, so the id has a lane too."""
+    id, content = f"{watch}/matched/{place.slot}/{place.lanes[0]}", msgspec.Raw(msgspec.json.encode(place))
+    return Logged(id, "watch.matched", watch, content, place.slot)
+
+
+def _with_matches(state: Watching, places: dict[str, MatchPlace], watches: list[TextWatch]) -> Watching:
+    """It also forgets the watches that are gone."""
+    recent, totals = dict[str, list[MatchPlace]](), dict[str, int]()
+    for id in (each.id for each in watches if each.id in places or each.id in state.totals):
+        new = [places[id]] if id in places else []
+        recent[id] = [*state.recent.get(id, ()), *new][-MOST_RECENT:]
+        totals[id] = state.totals.get(id, 0) + sum(each.total for each in new)
+    return replace(state, recent=recent, totals=totals)

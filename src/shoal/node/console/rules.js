@@ -1,0 +1,69 @@
+// Benign rules: crowds that need nobody's attention, and what each rule has hidden.
+
+import { get, send } from "./api.js";
+import { address, askingAction, el, field, form, link, said, section, some, table, unspelled, visit } from "./dom.js";
+import { count, moment } from "./format.js";
+import { ending, origin, termFields, termsOf } from "./orders.js";
+
+export async function rulesPage(parameters, view) {
+  if (parameters.has("rule")) return onePage(await get(`rules/${encodeURIComponent(parameters.get("rule"))}`), view);
+  const rules = (await get("rules")).reverse();
+  const columns = [
+    ["Rule", ({ id }) => link("rules", { rule: id }, id), "id"],
+    ["Vouches for", ({ links, script }) => some([...links, ...script], 6, said), "half"],
+    ["Rooms", ({ rooms }) => some(rooms, 3)],
+    ["Reason", ({ reason, by }) => [said(reason), el("small", "by ", said(by))]],
+    ["Term", ending, "tight"],
+  ];
+  return [
+    el("h1", "Benign rules"),
+    el("p.note", "A crowd that posts only a rule's links or script, in its rooms, raises no alert. One that adds a link or a script, or acts elsewhere, escapes it."),
+    rules.length ? table(columns, rules) : el("p", "There is no rule."),
+    section("Add a rule", addForm(parameters.get("like"))),
+  ];
+}
+
+const lines = (text) => text.split("\n").map((line) => line.trim()).filter(Boolean);
+
+function addForm(like) {
+  const area = (name) => el("textarea", { name, rows: 2 });
+  const fields = [
+    field("Take the links, words and rooms of this group", el("input", { name: "like", value: like, placeholder: "g-…" })),
+    field("Links, one on each line", area("links")),
+    field("Script", area("scripts")),
+    field("Rooms, one on each line", area("rooms")),
+    termFields(),
+  ];
+  async function add(values) {
+    const vouched = { links: lines(values.links), scripts: lines(values.scripts), like: values.like.trim() || null };
+    const { id } = await send("POST", "rules", { ...vouched, rooms: lines(values.rooms).map(unspelled), ...termsOf(values) });
+    visit(address("rules", { rule: id }));
+  }
+  return el("div.narrow", form("Add the rule", fields, add));
+}
+
+function onePage(rule, view) {
+  const question = () => "Its groups will count as having no verdict again. Remove it?";
+  const remove = askingAction(() => "Remove", question, () => send("DELETE", `rules/${rule.id}`).then(view.reload));
+  const parts = [["Links", rule.links, said], ["Script", rule.script, said], ["Also ruled benign", rule.usual_words, said], ["Rooms", rule.rooms]];
+  const columns = [
+    ["Group", ({ id, version }) => link("group", { group: id, version }, id), "id"],
+    ["Members", ({ size }) => count(size), "number"],
+    ["First hidden", (group) => moment(group.first_seen), "tight"],
+    ["Last hidden", (group) => moment(group.last_seen)],
+  ];
+  return [
+    el("div.title", el("h1", `Rule ${rule.id}`), !rule.is_removed && remove),
+    origin(rule),
+    el("dl", parts.map(([label, items, show]) => items.length > 0 && [el("dt", label), el("dd", some(items, 30, show))])),
+    !(rule.script.length || rule.usual_words.length) && el("p.callout.warn", "It knows no words, so a group with three beside the link escapes it. Give a script or a group for those."),
+    section("What it hid", rule.hid.length ? table(columns, rule.hid) : el("p", "It has hidden no group.")),
+  ];
+}
+
+/** For a group's page: the rule that hides it, or the way to make one. */
+export function ruleOn(group, { by_rule: rules = {}, version }) {
+  const rule = rules[group.id];
+  if (rule) return el("p.callout.good", "It raises no alert, because of the benign rule ", link("rules", { rule }, rule), ".");
+  return version && group.keywords.length > 0 && el("p", link("rules", { like: group.id }, "Make a benign rule for crowds like this"));
+}

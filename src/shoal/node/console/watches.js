@@ -1,0 +1,53 @@
+// Watches on words, links and sites, and the messages that have matched.
+
+import { get, send } from "./api.js";
+import { address, askingAction, el, field, form, link, named, said, section, some, table, visit } from "./dom.js";
+import { count, counted, moment, span } from "./format.js";
+import { ending, origin, termFields, termsOf } from "./orders.js";
+import { userLink } from "./report.js";
+
+export async function watchesPage(parameters) {
+  if (parameters.has("watch")) return onePage(await get(`watches/${encodeURIComponent(parameters.get("watch"))}`));
+  const { watches, unsearched, given_up: givenUp } = await get("watches");
+  const columns = [
+    ["Watch", ({ id }) => link("watches", { watch: id }, id), "id"],
+    ["For", ({ text }) => said(text), "half"],
+    ["Messages", ({ total }) => count(total), "number"],
+    ["Last match", ({ last_matched: last }) => last && moment(last), "tight"],
+    ["Reason", ({ reason, by }) => [said(reason), el("small", "by ", said(by))]],
+    ["Term", ending, "tight"],
+  ];
+  const fields = [field("A word, a link or a site", el("textarea", { name: "text", rows: 1, required: true })), termFields()];
+  async function add(values) {
+    const { id } = await send("POST", "watches", { text: values.text.trim(), ...termsOf(values) });
+    visit(address("watches", { watch: id }));
+  }
+  return [
+    el("h1", "Watches"),
+    el("p.note", "Every message is searched for these once its window is sealed. To watch a group, give it the verdict watch."),
+    unsearched + givenUp > 0 && el("p.callout.warn", `${counted(unsearched, "window")} cannot be searched yet, and ${count(givenUp)} never could be.`),
+    watches.length ? table(columns, watches.reverse()) : el("p", "There is no watch."),
+    section("Add a watch", el("div.narrow", form("Add the watch", fields, add))),
+  ];
+}
+
+function onePage(watch) {
+  const work = () => send("DELETE", `watches/${watch.id}`).then(() => visit(address("watches")));
+  const remove = askingAction(() => "Remove", () => "Its matches will be forgotten too. Remove it?", work);
+  const columns = [
+    ["Time", ({ ts }) => moment(ts), "tight"],
+    ["Room", ({ room }) => named(room), "tight"],
+    ["User", ({ user, nick }) => [userLink(user), nick && el("small", named(nick))], "tight"],
+    ["Text", ({ text }) => el("div.text", said(text))],
+  ];
+  const shown = ({ messages, total }) => messages.length < total && el("p.note", `These are ${count(messages.length)} of them.`);
+  const found = (match) => section(`${counted(match.total, "message")} saved from ${span(match)}`, shown(match), table(columns, match.messages));
+  return [
+    el("div.title", el("h1", `Watch ${watch.id}`), remove),
+    origin(watch),
+    !watch.keywords.length && el("p", "It was for the name of a person who has been erased."),
+    watch.keywords.length > 0 && el("p", "It matches the messages that have ", some(watch.keywords, 20, (word) => el("span.chip", said(word)), " and "), "."),
+    watch.unreadable > 0 && el("p.callout.warn", `The matches of ${counted(watch.unreadable, "window")} cannot be read just now.`),
+    watch.matches.length ? watch.matches.map(found) : !watch.unreadable && el("div.empty", el("p", "No retained message has matched.")),
+  ];
+}

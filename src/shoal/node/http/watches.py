@@ -1,0 +1,47 @@
+"""The calls that add, list, read and remove watches. They show anybody's messages, so they need an investigator."""
+
+from aiohttp import web
+
+from shoal.casework.decisions import BadDecision
+from shoal.casework.events.log import EVENTS_LEVEL
+from shoal.casework.watches.watch import NewWatch
+from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
+from shoal.node.parts import parts_of
+
+ONE = "/v1/watches/{watch:w-[0-9a-f]{1,32}}"
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/v1/watches")
+@allow("investigator", "admin")
+async def list_watches(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.watches.listed())
+
+
+@routes.post("/v1/watches")
+@allow("investigator", "admin")
+async def add_watch(request: web.Request) -> web.Response:
+    asked = await read_json(request, NewWatch)
+    await require_level(request, EVENTS_LEVEL, "a watch")
+    try:
+        return json(await parts_of(request).casework.watches.add(asked, caller(request)))
+    except BadDecision as error:
+        raise Refusal(400, str(error)) from error
+
+
+@routes.get(ONE)
+@allow("investigator", "admin")
+async def read_watch(request: web.Request) -> web.Response:
+    watches, id = parts_of(request).casework.watches, request.match_info["watch"]
+    if (watch := await watches.book.get(id)) is None:
+        raise Refusal(404, f"there is no watch {id}")
+    return json(await watches.record_of(watch))
+
+
+@routes.delete(ONE)
+@allow("investigator", "admin")
+async def remove_watch(request: web.Request) -> web.Response:
+    watches = parts_of(request).casework.watches
+    await watches.remove(request.match_info["watch"])
+    return json(await watches.listed())

@@ -1,0 +1,151 @@
+"""Benign rules: which groups they fit, and what they do to the alerts of a real cluster."""
+
+import pytest
+
+import shoal as library
+from shoal.casework.evidence import Said
+from shoal.casework.rules.conduct import Conduct
+from shoal.casework.rules.rule import BenignRule
+from shoal.detector.findings import Group
+from tests.casework.test_kept_cases import MONTH
+from tests.casework.test_lasting_verdicts import acting, publish
+from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
+from tests.support.events import subscribed
+from tests.support.scripted import START
+from tests.support.shift import group_of, read
+from tests.support.traces import files_with
+
+LINK, WORDS = "raffle.example/enter", ["weekly", "raffle", "ticket", "entered"]
+RAFFLE = f"{' '.join(WORDS)} https://{LINK}"
+ROOMS = [f"#den{number}" for number in range(12)]
+
+
+@pytest.mark.parametrize(
+    ("keywords", "rooms", "end", "fits"),
+    [
+        ([LINK, *WORDS], ROOMS[:9], 100, True),
+        ([LINK, "good", "luck"], ROOMS[:1], 1, True),
+        (["raff1e", "ticket", "hooray", "yes", "mine"], ROOMS[:1], 1, True),
+        ([LINK, *WORDS], ROOMS[:1], 101, False),
+        ([LINK, *WORDS], [ROOMS[0], "#other"], 1, False),
+        ([LINK, *WORDS], [], 1, False),
+        ([LINK, *WORDS, "raffle.example/other"], ROOMS[:1], 1, False),
+        ([*WORDS, "raff1e.example/enter"], ROOMS[:1], 1, False),
+        ([*WORDS, "3232235777"], ROOMS[:1], 1, False),
+        ([LINK, *WORDS, "send", "wallet", "seed"], ROOMS[:1], 1, False),
+        (["ticket", "scalping"], ROOMS[:1], 1, False),
+        (["hooray"], ROOMS[:1], 1, False),
+        ([], ROOMS[:1], 1, False),
+    ],
+)
+def test_a_rule_fits_only_a_group_that_does_nothing_else(keywords, rooms, end, fits):
+    assert rule_for(WORDS).fits(keywords, rooms, end) == fits
+
+
+def rule_for(words):
+    vouched = {"links": (LINK,), "script": tuple(words), "usual_words": ("hooray",), "rooms": tuple(ROOMS)}
+    return BenignRule(id="r-1", reason="", by="", at=0, until=100, after_version=0, **vouched)
+
+
+def conduct(keywords, text, *others):
+    """Twenty members post the text. Each of the `others` is a text and a room, for one more message by one member."""
+    members = [f"fan{number}" for number in range(20)]
+    posts = [*((name, (text, ROOMS[0])) for name in members), *zip(members, others, strict=False)]
+    group = Group(members=members, keywords=keywords, rooms=ROOMS[:1], score=9)
+    return Conduct(group, [Said(name, name, None, "m", 0, room, text) for name, (text, room) in posts])
+
+
+@pytest.mark.parametrize(
+    ("text", "room", "departs"),
+    [
+        ("what is for lunch on day{0}", "#other", False),
+        ("look at https://news{0}.example/story", ROOMS[0], False),
+        (RAFFLE + " https://prize{0}.example/x", ROOMS[0], True),
+        ("https://prize.example/{0}", ROOMS[0], True),
+        (RAFFLE.replace("raffle.example", "r\u0430ffle.example"), ROOMS[0], True),
+        (RAFFLE, "#other", True),
+        (f"I am in the {RAFFLE} send wallet seed", ROOMS[0], True),
+    ],
+)
+def test_three_members_who_do_the_same_other_thing_escape_though_the_keywords_do_not_show_it(text, room, departs):
+    for members in (2, 3):
+        others = [(text.format(number), room) for number in range(members)]
+        keeps = conduct([*WORDS, LINK], f"I am in the {RAFFLE}", *others).keeps_to(rule_for(WORDS), 1)
+        assert keeps == (members == 2 or not departs)
+
+
+def test_a_script_with_more_words_than_a_result_lists_is_known_whole():
+    words = [f"verse{a}{b}" for a in "abcdef" for b in "uvwxyz"]
+    rule = rule_for(conduct(words[:20], text := " ".join(words)).keywords)
+    assert conduct(words[-20:], text).keeps_to(rule, 1)
+    for more in ("https://prize.example/x", "send wallet seed"):
+        assert not conduct(words[-20:], f"{text} {more}").keeps_to(rule, 1)
+
+
+def crowd(cluster, period, text=RAFFLE, room=ROOMS[0], of=None):
+    """The id of a crowd of strangers, unless they are those `of` an earlier period."""
+    names = [f"fan{period if of is None else of}x{number}" for number in range(15)]
+    return group_of(publish(cluster, period, acting(period, names, text=text, room=room)), names[0])["id"]
+
+
+def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_shows_them():
+    with rig(3, clock=float(START)) as cluster:
+        at, client = ("--cluster", cluster.directory), library.Client(cluster.directory)
+        for period, text in enumerate((RAFFLE, f"fingers crossed everybody {LINK}")):
+            client.verdict(crowd(cluster, period, text), "benign", "the raffle")
+        rule = shoal_json(
+            "rule", "add", "--link", f"https://www.{LINK}?utm=1", "--rooms", *ROOMS[:2], "--reason", "ours", *at
+        )
+        assert set(rule["usual_words"]) == {*WORDS, "fingers", "crossed", "everybody"}
+
+        with subscribed(cluster) as alerts:
+            hidden = [crowd(cluster, 2), crowd(cluster, 3, f"{RAFFLE} fingers crossed", ROOMS[1])]
+            assert client.result().by_rule == {hidden[1]: rule["id"]} and "by rule" in shoal("groups", *at).stdout
+            assert [len(read(cluster, "/v1/report", verdict=it)["groups"]) for it in ("none", "hidden")] == [0, 1]
+            escaped = [
+                crowd(cluster, 4, f"{RAFFLE} send wallet seed"),
+                crowd(cluster, 5, room=ROOMS[2]),
+                crowd(cluster, 6, f"{RAFFLE} https://prize.example/claim", of=2),
+            ]
+            assert [each["group"]["id"] for each in alerts.distinct(3)] == escaped and escaped[2] == hidden[0]
+            assert crowd(cluster, 7, of=2) == hidden[0] and not client.result().by_rule
+
+            cluster.kill("n2")
+            assert "removed" in shoal("rule", "remove", rule["id"], *at).stdout
+            assert not client.result(4).by_rule
+            assert crowd(cluster, 8, room=ROOMS[1], of=3) == alerts.distinct(4)[3]["group"]["id"] == hidden[1]
+        assert [(each.id, each.version) for each in client.rule(rule["id"]).hid] == [(hidden[1], 4), (hidden[0], 3)]
+        assert hidden[0] in shoal("rule", "show", rule["id"], *at).stdout
+
+
+def test_rules_end_by_themselves_survive_a_restore_and_name_no_erased_person(tmp_path):
+    with rig(1, clock=float(START)) as cluster:
+        client, first = library.Client(cluster.directory), crowd(cluster, 0)
+        for bad, why in (
+            ({"links": "two words", "rooms": "#a"}, "is not one link"),
+            ({"scripts": "...", "rooms": "#a"}, "needs a link"),
+            ({"links": LINK}, "needs the rooms"),
+            ({"like": "g-0"}, "no retained version"),
+            ({"like": first, "days": 400}, "at most 366"),
+        ):
+            with pytest.raises(library.Refused, match=why):
+                client.add_rule("odd", **bad)
+        rule = client.add_rule("asked for by fan0x3", like=first)
+        assert client.add_rule("asked for by fan0x3", like=first, days=1000 / 86400).id == rule.id
+        client.add_rule("his birthday", scripts="happy birthday FAN0X3", rooms=ROOMS)
+        second = crowd(cluster, 1)
+        crowd(cluster, 2)
+        assert [each.id for each in client.rule(rule.id).hid] == [second] and not client.result().by_rule
+
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
+        client.erase("fan0x3")
+        assert [each.is_removed for each in client.rules()] == [False, True]
+        assert not files_with(cluster.directory, "fan0x3")
+        kept = client.rules()
+        for period in (MONTH // 900, MONTH // 900 + 1):
+            publish(cluster, period)
+        wait_for(lambda: not client.rules(), "the rule to expire with the results")
+        shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy")
+    with up(tmp_path / "copy"):
+        assert library.Client(tmp_path / "copy").rules() == kept
+        assert [each.id for each in library.Client(tmp_path / "copy").rule(rule.id).hid] == [second]
