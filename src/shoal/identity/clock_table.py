@@ -36,7 +36,7 @@ def added(table: Clocks, entries: Iterable[WrongClock]) -> Clocks:
 
 def _replaced(stored: list[WrongClock], found: Measured, start: int, end: int, lead_in_s: int) -> list[WrongClock]:
     new = [_as_stored(each, stored) for each in found.wrong]
-    new = [each for each in new if each.alters or not (each.against and each.at_times)]  # or it would explain nothing
+    new = [each for each in new if not _is_mere_lag(each, lead_in_s)]
     before = [
         replace(each, until=min(each.holds_until, found.since), stands=False)
         for each in stored
@@ -50,6 +50,11 @@ def _replaced(stored: list[WrongClock], found: Measured, start: int, end: int, l
     if not (after or has_ended):
         new = [replace(each, stands=each.until == end) for each in new]
     return _joined([*before, *new, *after])
+
+
+def _is_mere_lag(entry: WrongClock, horizon_s: int) -> bool:
+    """One that comes and goes between two relays, and alters no text, explains nothing and so gets no room."""
+    return bool(entry.against) and entry.at_times and not entry.alters and 0 < entry.most <= horizon_s
 
 
 def _at(entries: Iterable[WrongClock], ts: int) -> list[WrongClock]:

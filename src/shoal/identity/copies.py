@@ -128,13 +128,13 @@ class Copies:
         kept = named[is_first & ~is_odd[message]]
         return Votes(self._by_relays[kept], self._mark[kept], self._ts[kept], self._text[kept])
 
-    def leads(self) -> list[older.Lead]:
+    def leads(self) -> list[older.EarlySighting]:
         """Each text's first sighting, if that has no stamp and so no vote, and another relay's came much later."""
         first = np.flatnonzero(firsts(self._text)[:-1] & ~firsts(self._text)[1:])
         mark, error = self._mark[first], self._ts[first] - self._ts[first + 1]
         leads = self._is_partial[first] & (mark != NO_RELAY) & (mark != self._mark[first + 1]) & (error < -AGREE_S)
         columns = mark, self._mark[first + 1], self._ts[first], error
-        return list(map(older.Lead, *(column[leads].tolist() for column in columns)))
+        return list(map(older.EarlySighting, *(column[leads].tolist() for column in columns)))
 
     def may_have_copies(self, among: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Whether each row would share a message with one of these, if no clock were trusted."""

@@ -20,7 +20,7 @@ from shoal.arrays.runs import distinct, firsts
 from shoal.collectives.team import Team
 from shoal.identity.clock_table import added, updated
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock, blaming, by_mark, is_named, nameless
-from shoal.identity.older import Lead
+from shoal.identity.older import EarlySighting
 from shoal.identity.verdicts import verdict_on
 from shoal.identity.votes import MOST_SLOT, VoteKind, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
@@ -56,7 +56,7 @@ class FirstWord(NamedTuple):
     """What the seats tell each other of clocks in any case. Relays are given by their marks, in order.
 
     The `compared` ones shared some message. Each has its `partners`, with a bit for every relay that it agreed with.
-    Some were `off` in a clear vote, and some were in a `close` one. Those that `led` have a `Lead`.
+    Some were `off` in a clear vote, and some were in a `close` one. Those that `led` have a `EarlySighting`.
     """
 
     compared: NDArray[np.uint32] = np.empty(0, np.uint32)
@@ -85,7 +85,7 @@ class ClockReadings:
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
         self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
         self._settled, self._close = VoteTally.joined([]), list[Votes]()
-        self._leads = set[Lead]()
+        self._leads = set[EarlySighting]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
         """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree."""
@@ -111,7 +111,7 @@ class ClockReadings:
         self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
         self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
 
-    def add_leads(self, leads: Sequence[Lead]) -> None:
+    def add_leads(self, leads: Sequence[EarlySighting]) -> None:
         """Only their slots and whole seconds are kept."""
         window_s = self.measuring.window_s
         self._leads.update(each._replace(ts=each.ts // window_s * window_s, error=round(each.error)) for each in leads)

@@ -22,7 +22,7 @@ from shoal.records.stamps import TEXT_BITS, Witnesses, old_key
 MOST_MOMENTS = 16  # of one message that are compared, so that one text said again and again stays cheap
 
 
-class Lead(NamedTuple):
+class EarlySighting(NamedTuple):
     """A sighting with no stamp, which is `error` seconds from the `other` relay's later one of the same text."""
 
     mark: int
