@@ -39,8 +39,7 @@ def said(slot, names, each=1, size=100, tag=""):
 def owner(monkeypatch):
     """Saves records on a node with so much memory, and gives how many were new and the limits that were met."""
 
-    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1, batches=(), reserve=tallies.RESERVE_SHARE):
-        monkeypatch.setattr(tallies, "RESERVE_SHARE", reserve)
+    def start(memory, known=(), now=(0,), stored=(0,), nodes_here=1, batches=()):
         monkeypatch.setattr(tallies, "memory_limit", lambda: memory)
         page = Page(settings=SETTINGS, first=0, closed=599, floor=0, clock=None)
         calendar = SimpleNamespace(page=page, settings=SETTINGS, urls={"a": ""}, erased=Erased())
@@ -75,11 +74,13 @@ def owner(monkeypatch):
 
 
 async def test_many_loud_names_leave_half_of_the_lane_to_ordinary_users(owner):
-    save = owner(600 << 20, reserve=0)  # 100 MiB for a slot, and a paste of 100 kB counts four times
+    save = owner(600 << 20)  # 100 MiB for a slot, and a paste of 100 kB counts four times
     pasted = [await save(FIRST, said(600, [f"guest{n}"], 10, 100_000)) for n in range(40)]
     assert pasted == [(10, set())] * 13 + [(0, {"crowded"})] * 27
-    crowds = [await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(1000)], 10)) for turn in range(8)]
-    assert crowds == [(10_000, set())] * 6 + [(0, {"lane"})] * 2
+    crowds = [
+        await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(100)], 10), token="t") for turn in range(80)
+    ]
+    assert crowds == [(1000, set())] * 51 + [(0, {"lane"})] * 29, "a message counts for 1 kB, so that is 50 MiB"
     assert await save(FIRST, said(599, ["guest0"], 10, 100_000)) == (10, set()), "another slot has its own"
 
 
@@ -163,7 +164,7 @@ async def test_a_name_pays_once_for_a_message_however_far_apart_its_copies_are(o
 
 
 async def test_endless_copies_of_one_name_leave_half_of_the_lane_to_others(owner):
-    save = owner(600 << 20, reserve=0)
+    save = owner(600 << 20)
     answers = [await save(FIRST, restamped(["ann"], 100, 90_000 + n / 1000, 100_000)) for n in range(8)]
     assert answers[-1] == (0, {"crowded"})
     assert await save(FIRST, said(600, ["bob"], 10)) == (10, set())
@@ -199,8 +200,10 @@ async def test_a_new_owner_of_a_full_lane_refuses_nothing_that_the_last_one_took
 
 
 async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane(owner):
-    save, names = owner(64 << 20, reserve=0), [f"u{n}" for n in range(100)]
-    assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay)) for relay in range(20)] == [(1000, set())] * 20
+    save, names = owner(64 << 20), [f"u{n}" for n in range(100)]
+    assert [await save(FIRST, restamped(names, 10, 90_000.0 + relay), token="t") for relay in range(20)] == [
+        (1000, set())
+    ] * 20
 
 
 @pytest.mark.parametrize(("nodes_here", "saved_again"), [(1, 0), (24, 20_000)])
