@@ -1,5 +1,6 @@
 """Copies that lie over a horizon apart."""
 
+import os
 from collections import Counter
 from types import SimpleNamespace
 
@@ -78,7 +79,30 @@ def counts(cluster):
     return {start: each["messages"] for start, each in newest(cluster).items() if each["messages"]}
 
 
-def test_a_backlog_that_is_stamped_when_it_is_sent_counts_once_and_a_real_repeat_twice():
+HARDSHIPS = {
+    "none": "",
+    "no memory for keys": "import shoal.refresh.twin_keys as k; k.MOST_IN_MEMORY = 0; s.KEYS_AT_ONCE = 3",
+    "a slow search": """
+import asyncio
+run, s.PATIENCE_S = s._LaneSearch.run, 0.01
+async def slowly(*given):
+    await asyncio.sleep(0.2)
+    return await run(*given)
+s._LaneSearch.run = slowly
+""",
+    "a node that does not search": """
+of_lane = s.TwinSearch._of_lane
+async def unless_n1(self, *given):
+    return [] if self._name == "n1" else await of_lane(self, *given)
+s.TwinSearch._of_lane = unless_n1
+""",
+}
+
+
+@pytest.mark.parametrize("hardship", HARDSHIPS)
+def test_a_backlog_that_is_stamped_when_it_is_sent_counts_once_and_a_real_repeat_twice(hardship, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.twin_search as s\n" + HARDSHIPS[hardship])
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     talk, later = chatter(20, NOON, NOON + 900), NOON + 7200
     repeat = [sighting("again", ts, "bot", relay=relay) for ts in (NOON + 1, later + 1) for relay in "ab"]
     with rig(3, clock=float(NOON)) as cluster:

@@ -25,19 +25,22 @@ from shoal.records.table import Table
 MOST_LINKS = 1024  # in the head. A steady error needs one, however long it lasts
 STRAYS_A_RELAY, MOST_STRAYS = 4, 1024  # in a slot, and in one search
 _SLACK_S = round(4 * AGREE_S)
-_LOW = np.uint32(2**16 - 1)
+_LOW, _NAME_BITS = np.uint32(2**16 - 1), np.uint64(20)
 
 
 class Keys(NamedTuple):
     """For each of an object's messages in each slot, by `key`: some bits of its least and of its greatest mark.
 
-    `bare` is a key without the name.
+    A key's last bits are of the name. Without them it is `bare`.
     """
 
     key: NDArray[np.uint64]
     slot: NDArray[np.uint32]
     marks: NDArray[np.uint32]
-    bare: NDArray[np.uint32]
+
+    @property
+    def bare(self) -> NDArray[np.uint64]:
+        return self.key >> _NAME_BITS
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> "Keys":
@@ -45,11 +48,7 @@ class Keys(NamedTuple):
         return keys.at(np.argsort(keys.key))
 
     def at(self, places: NDArray[np.intp]) -> "Keys":
-        return Keys(self.key[places], self.slot[places], self.marks[places], self.bare[places])
-
-    def thinned(self, most: int) -> "Keys":
-        """The lowest, so that different objects keep the same messages."""
-        return self.at(np.arange(most)) if most < len(self.key) else self
+        return Keys(self.key[places], self.slot[places], self.marks[places])
 
 
 class Stray(NamedTuple):
@@ -65,8 +64,9 @@ def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
     least, greatest = sightings.mark[sightings.starts[:-1]], sightings.mark[sightings.starts[1:] - 1]
     first_word = np.append(table.words, np.uint64(0))[table.word_starts[:-1]] * (np.diff(table.word_starts) > 0)
     bare = mixed(mixed(mixed(table.id) + table.room) + first_word)
-    key, slot = mixed(bare + stable_hashes(table.names)[table.user]), (table.ts // window_s).astype(np.uint32)
-    keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW, bare.astype(np.uint32))
+    of_name = mixed(bare + stable_hashes(table.names)[table.user]) >> np.uint64(64) - _NAME_BITS
+    key, slot = bare << _NAME_BITS | of_name, (table.ts // window_s).astype(np.uint32)
+    keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW)
 
     named = np.flatnonzero(least != NO_RELAY)
     alone = named[~np.isin(least[named], distinct(sightings.mark[(least != greatest)[sightings.owner]]))]
@@ -92,7 +92,7 @@ def _are_twins(slot: Array, marks: Array, other: Keys, least_slots: int) -> NDAr
 def _matches(ordered: Array, others: Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """The places of each pair of equal values."""
     first = np.searchsorted(ordered, others)
-    if not len(found := np.flatnonzero(ordered.take(first, mode="clip") == others)):
+    if not len(found := np.flatnonzero(len(ordered) and ordered.take(first, mode="clip") == others)):
         return found, found
     lengths = np.searchsorted(ordered, others[found], "right") - first[found]
     return ranges(first[found], lengths), np.repeat(found, lengths)
@@ -111,11 +111,10 @@ def twins_between(new: Keys, retained: Iterable[Keys], least_slots: int) -> Coun
 
 def homes_of(strays: Sequence[Stray], retained: Iterable[Keys], least_slots: int) -> set[tuple[Stray, int]]:
     """Each stray with the slot of what would be its twin, but for the name."""
-    strays, found = sorted(strays, key=attrgetter("bare")), set[tuple[Stray, int]]()
-    marks, bare, slot = np.array(strays, np.uint32).reshape(-1, 3).T.copy()
+    found, (marks, bare, slot) = set[tuple[Stray, int]](), np.array(strays, np.uint64).reshape(-1, 3).T.copy()
     for old in retained if strays else ():
-        if len((places := _matches(bare, old.bare))[0]):
-            ours, theirs = places[0], old.at(places[1])
+        if len((places := _matches(old.bare, bare))[0]):
+            ours, theirs = places[1], old.at(places[0])
             are_twins = _are_twins(slot[ours], marks[ours], theirs, least_slots)
             found.update(
                 zip(map(strays.__getitem__, ours[are_twins].tolist()), theirs.slot[are_twins].tolist(), strict=True)

@@ -110,8 +110,9 @@ class Queries:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
-        unreviewed = page.opened_in(max(settings.slot(head.reviewed), page.floor), page.closed + 1)
-        links = (*head.links, *(await self._twins.links(list(unreviewed), must_seal=True)).links)
+        searched_to = head.reviewed if head.unsearched is None else head.unsearched
+        unsearched = page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1)
+        links = (*head.links, *(await self._twins.links(list(unsearched), True, lambda: True)).links)
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)

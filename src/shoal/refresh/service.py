@@ -19,6 +19,7 @@ from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
+from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
 from shoal.refresh.work.precedence import NICENESS, Precedence
@@ -48,7 +49,8 @@ class Results:
         self.filing = Filing(name, calendar, archive, passing)
         self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
         remains = Remains(calendar, network, seals, archive)
-        self.twins = TwinSearch(name, calendar, network, objects, seals, keeper.sealer)
+        twin_keys = TwinKeys(calendar, objects, seals, keeper.derived)
+        self.twins = TwinSearch(name, calendar, network, twin_keys, seals, keeper.sealer)
         self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
@@ -91,14 +93,16 @@ class Refresher(Results):
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around)
         attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
         self.pool = Pool(forker, planner.own_cores)
-        self.twins.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
+        self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
         plans, derived = SegmentPlans(calendar, keeper.seals), keeper.derived
         self.segments = SegmentSearch(calendar, keeper.seals, keeper.sealer, derived, plans)
         stored = name, calendar, keeper.seals, objects, derived, plans
-        self._indexer = Indexer(*stored, lambda: not (keeper.is_refreshing or keeper.is_shedding), self.twins.in_child)
+        self._indexer = Indexer(
+            *stored, lambda: not (keeper.is_refreshing or keeper.is_shedding), self.twins.keys.in_child
+        )
         precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         self.handlers |= Worker(

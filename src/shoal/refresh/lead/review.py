@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.identity.twins import gained, joined
 from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead import retention
+from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.scope import look_back
@@ -152,7 +152,7 @@ class Review:
         slots = {seal.slot for seal in seals}
         if head.unsearched is not None:
             slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
-        found = await self._twins.links(sorted(slots))
+        found = await self._twins.links(sorted(slots), False, lambda: not schedule.due(head.done, self._calendar.page))
         unknown = [each for each in found.links if not any(link.covers(each) for link in head.links)]
         retained = (each for each in head.links if settings.slot(each.until) > page.floor)
         links = joined([*retained, *unknown], settings.window_s)

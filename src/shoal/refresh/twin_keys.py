@@ -1,0 +1,87 @@
+"""Keeps the keys by which a lane's messages are searched for twins: a large object's in a derived file."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Set
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import zstandard
+
+from shoal.identity.twins import Keys, Stray, keys_of
+from shoal.refresh.work.prepared import unmade
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.tasks import in_thread_if_large, or_none
+from shoal.windows.calendar import Calendar
+from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName
+from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.sources import Source
+from shoal.windows.settings import Window
+from shoal.windows.store.objects import Objects
+
+KIND = "twins1"
+KEY_BYTES = 16
+MOST_IN_MEMORY = memory_limit() // 256 // KEY_BYTES  # keys of small objects, for which a file would cost more
+
+
+class ObjectKeys(NamedTuple):
+    keys: Keys
+    strays: list[Stray]
+
+    @classmethod
+    def of_object(cls, stored: bytes, window_s: int) -> "ObjectKeys":
+        return cls(*keys_of(unmade(stored, 1, with_words=True).tables()[0].table, window_s))
+
+    @classmethod
+    def of_sections(cls, key: bytes, rest: bytes, strays: bytes) -> "ObjectKeys":
+        slot, marks = np.frombuffer(zstandard.decompress(rest), np.uint32).reshape(2, -1)
+        return cls(Keys(np.frombuffer(key, np.uint64), slot, marks), msgspec.msgpack.decode(strays, type=list[Stray]))
+
+    def sections(self) -> list[bytes]:
+        key, slot, marks = (column.tobytes() for column in self.keys)
+        return [key, zstandard.compress(slot + marks, 1), msgspec.msgpack.encode(self.strays)]
+
+
+class TwinKeys:
+    """`in_child` makes a large object's keys in another process, if this node has any."""
+
+    def __init__(self, calendar: Calendar, objects: Objects, seals: Seals, derived: DerivedFiles) -> None:
+        self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
+        self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
+        self._small, self._keys_in_memory = dict[DerivedName, ObjectKeys](), 0
+        derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
+
+    async def of(self, source: Source) -> ObjectKeys | None:
+        """Of one window's object, or None if that cannot be read."""
+        name = DerivedName(KIND, source.lane, source.first, source.slot, source.objects[0].digest)
+        if name in self._small:
+            return self._small[name]
+        if sections := await self._derived.read(name):
+            return ObjectKeys.of_sections(*sections)
+        if (stored := await or_none(source.fetch(self._objects))) is None:
+            return None
+        work = partial(ObjectKeys.of_object, stored, self._calendar.settings.window_s)
+        indexed = await (in_thread_if_large(len(stored), work) if source.is_small else self.in_child(work))
+        if source.is_small and self._keys_in_memory < MOST_IN_MEMORY:
+            self._small[name] = indexed
+            self._keys_in_memory += len(indexed.keys.key)
+        else:
+            await self._derived.write(name, await asyncio.to_thread(indexed.sections))
+        return indexed
+
+    async def forget_before(self, slot: int) -> None:
+        self._keep(lambda name: name.last >= slot)
+        if old := [name for name in self._derived.held(KIND) if name.last < slot]:
+            await or_none(self._derived.remove(*old))
+
+    def forget_all_but(self, digests: Set[str]) -> None:
+        self._keep(lambda name: name.key in digests)
+
+    def _keep(self, is_wanted: Callable[[DerivedName], bool]) -> None:
+        self._small = {name: indexed for name, indexed in self._small.items() if is_wanted(name)}
+        self._keys_in_memory = sum(len(each.keys.key) for each in self._small.values())
+
+    async def _is_current(self, name: DerivedName) -> bool:
+        seal = await self._seals.get(Window(name.lane, name.last))
+        return seal is not None and any(copy.digest == name.key for copy in seal.copies)
