@@ -33,9 +33,23 @@ A lone return no longer ends a line in a file whose lines end with line feeds, f
 The second form took any line with as many cells as the header for a row, so it split pasted code such as a tab, `x`, a tab and a comment,
 which pandas had quoted rightly. A line with no time is now a row only if every line between the quotes is whole, as it is in a table with no quoting.
 
-After any stray quote, every later header was at first refused as a possible text, and the next table was read with its user and text swapped.
-A header is now in doubt only if the quote is still open there, and is validly closed further on. Following even that header would let one text
-in a quoted table swap the columns of all later rows, and stopping there would let it end the file.
+### Joined tables
+
+Two ways remained to read a later table by an earlier header, both from rules that looked at too little.
+
+| Old rule | Fault | New rule |
+|---|---|---|
+| A line with anything like a date in the time's cell is a row. | A column called "as of 2026-01-16" hid its header. | The cell must be a time by the readers' own parser. A line that has both a time and names of columns has two truths, and is a row with a warning. |
+| A header inside an open quote is rejected, and the first header stays. | If it was a header, all later rows were misread. | The quote is settled where it opens, by reading on to where it closes. If that makes both a sound row and two sound tables, the file is read no further, and `--quotes` is named. |
+
+Always following such a header would let one text in a quoted table swap the columns of all later rows. Reading on costs a pipe some delay after a stray quote.
+It also means that rows in the middle of a quoted text are no longer forged, unless the text ends in one.
+
+A lone return ends a line only where the line has too many or too few cells for a row, which no text can bring about. Another delimiter is
+tried only on the cells before the text. Writing the test for a stopped file showed that the rows before the stop had been dropped from its last chunk.
+
+A search for a cell that names a time replaced the check for a time in place. It costs a table about 1 microsecond a row.
+On 12,000 generated tables and documents, these changes altered no record and no note.
 
 The property test writes texts of quotes, delimiters, headers and whole rows into five kinds of table. The old reader fails all 20 of its
 runs. The new one passed 300 runs of 150 tables each.
@@ -51,7 +65,9 @@ At first a declared name came before Shoal's own. Comparing with 0.4.0 showed th
 id, and would count twice. Shoal's own names now come first.
 
 A list of exporters is never complete, so a row with an empty text and words elsewhere gets a warning with the `--map` that reads them.
-Opening a shipper's envelope unasked was rejected, because a user can paste a record into a message.
+Opening a shipper's envelope unasked was rejected, because a user can paste a record into a message. A list of loggers' prefixes
+would never be complete, so the record is sought among any words.
+A name such as `user.$` is a value from XML if it has only attributes beside it, and a type tag if it has fields.
 
 ## Same records
 
@@ -79,7 +95,8 @@ finding an object's room once for each array, and from walking decoded values in
 
 ## Length
 
-The readers have 2,268 lines. About 90 of the saving is code that only a followed log needs, which moved to the feeds. The first rewrite came
+The readers have 2,388 lines, and about 90 more moved to the feeds, so they are no shorter than they were. They were down to 2,268
+before the files that this had closed were opened again. The first rewrite came
 out at 2,500, because declared shapes, envelopes and the new refusals cost as much as the dropped guesses had. Passing rooms outwards
 through the traversal, and one function for replies, gave most of the rest.
 
