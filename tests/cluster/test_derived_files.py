@@ -83,6 +83,8 @@ def test_deleting_or_damaging_every_derived_file_changes_no_answer(cluster):
         cluster.close_through(NOW + 150 * (turn + 1))
         until_indexed(cluster)
     assert shoal_json("verify", "--cluster", cluster.directory, "--version", 1)["ok"]
+    cluster.kill("n0")
+    assert_right_answers(cluster, "n1")
 
 
 def test_segments_lose_what_is_erased_and_what_expires(cluster):

@@ -4,7 +4,7 @@ import contextlib
 
 import numpy as np
 
-from shoal.native import blobs, joining, splitting
+from shoal.native import blobs, joining, keywords, splitting
 from shoal.records.columnar import Columnar, split
 from shoal.records.record import Message, decode, fold, stable_hash
 from shoal.records.table import Table
@@ -50,6 +50,10 @@ def check_columnar(rng, others, damaged):
         with contextlib.suppress(ValueError):
             broken = (*plain[:place], damaged(rng, plain[place] + b"\xff"), *plain[place + 1 :])
             joining.records(broken, wanted, rng.choice((size, size, rng.randrange(size))), b"")
+    with contextlib.suppress(ValueError):
+        piece, rows = columns.piece, np.flatnonzero(wanted)
+        codes, out = (damaged(rng, each + b"\xff") for each in piece.codes), np.empty((2, len(rows)), np.int64)
+        keywords.of_pieces(piece.letters, piece.starts, *codes, columns.piece_counts, rows, *out, [])
 
 
 def _check_lossless(found, blob):

@@ -17,7 +17,7 @@ from shoal.native import blobs
 from shoal.records.record import fold, stable_hash
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import or_none, together
+from shoal.runtime.tasks import first_answer, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import CrewMember
@@ -28,7 +28,8 @@ from shoal.windows.settings import Window
 from shoal.windows.store.interface import START
 from shoal.windows.store.objects import Objects
 
-PATIENCE_S = 5.0
+PATIENCE_S, MATE_PATIENCE_S = 5.0, 1.0
+IN_LANE_LEVEL = 5
 
 
 class _Searched(msgspec.Struct, array_like=True):
@@ -44,6 +45,15 @@ class WhoShowed(Call[list[_Searched]]):
 
     traffic = "casework"
     route: Route
+    nick: str
+    closed: int
+
+
+class WhoShowedInLane(Call[_Searched]):
+    """The same for one lane's closed slots. It is sent only from level 5."""
+
+    traffic = "casework"
+    lane: int
     nick: str
     closed: int
 
@@ -76,7 +86,10 @@ class Nicks:
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._segments, self._member = objects, segments, member
-        self.handlers: Handlers = {WhoShowed: self._search_share}
+        self.handlers: Handlers = {
+            WhoShowed: self._search_share,
+            WhoShowedInLane: lambda call: self._search_closed(call.nick, call.lane, call.closed),
+        }
         self._one_at_a_time = asyncio.Lock()
 
     async def names_showing(self, nick: str) -> set[str]:
@@ -88,10 +101,16 @@ class Nicks:
             if votes[lane, slot] < quorum(self._calendar.placement(slot).crews[lane]):
                 raise RetryLater("an open window could not be searched")
         rest = [lane for lane in range(page.settings.lanes) if not votes[lane, None]]
-        found += await _in_time(self._search_closed(nick, lane, page.closed) for lane in rest)
+        found += await _in_time(self._ask_mates(WhoShowedInLane(lane, nick, page.closed)) for lane in rest)
         if len({each.lane for each in found if each.open_slot is None}) < page.settings.lanes:
             raise RetryLater("a lane could not be searched")
         return {name for each in found for name in each.names}
+
+    async def _ask_mates(self, call: WhoShowedInLane) -> _Searched:
+        """They have the lane's segments, where this node might have to fetch all its objects."""
+        crew = self._calendar.placement().crews[call.lane] if self._calendar.page.level >= IN_LANE_LEVEL else ()
+        nodes = dict.fromkeys((*sorted((*crew[1:], *crew[:1]), key=self._network.is_down), self._name))
+        return await first_answer((partial(self._network.call, name, call) for name in nodes), MATE_PATIENCE_S)
 
     def _own_lanes(self) -> list[int]:
         layout, away = self._calendar.placement(), self._calendar.page.away

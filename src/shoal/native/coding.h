@@ -131,6 +131,8 @@ static inline size_t write_lasting_string(StringWriter *writer, Span string) {
 
 /* ---- Reading ---- */
 
+#define NOT_COLUMNS "the bytes are not whole columns"
+
 typedef struct {
     Span symbols, bits;
     size_t count, bit; /* that have been read */
@@ -148,13 +150,14 @@ static inline uint64_t read_bits(NumberReader *reader, int count) {
     return all & ((1ULL << count) - 1);
 }
 
-/* What each symbol stands for. A module that reads must run `fill_symbols` as it starts. */
+/* What each symbol stands for. A module that reads must run `start_reading` as it starts. */
 static uint64_t least[256];
 static uint8_t low_bits[256];
 
-static inline void fill_symbols(void) {
+static inline int start_reading(PyObject *module) {
     for (int symbol = 0; symbol < WIDEST; symbol++) least[symbol] = least_of(symbol), low_bits[symbol] = low_bits_of(symbol);
     low_bits[WIDEST] = 64;
+    return find_hashes(module);
 }
 
 static inline bool has_numbers(NumberReader *reader, size_t count) {

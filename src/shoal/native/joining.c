@@ -1,8 +1,6 @@
 /* Reads the columns of a sealed object, and joins them into the records that they were split from. */
 #include "layout.h"
 
-#define NOT_COLUMNS "the bytes are not whole columns"
-
 /* Entry e is the letters from `starts[e]` to `starts[e + 1]`. PADDING readable bytes follow them. */
 typedef struct {
     EntryReader entries;
@@ -216,6 +214,4 @@ static PyObject *hashes(PyObject *module, PyObject *args) {
     return released(given, BUFFERS, is_whole ? Py_NewRef(Py_None) : NULL, NOT_COLUMNS);
 }
 
-static int start(PyObject *module) { return fill_symbols(), find_hashes(module); }
-
-MODULE(joining, start, FUNCTION(records), FUNCTION(numbers), FUNCTION(hashes))
+MODULE(joining, start_reading, FUNCTION(records), FUNCTION(numbers), FUNCTION(hashes))

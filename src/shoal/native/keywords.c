@@ -1,5 +1,5 @@
 /* The keywords of one text as strings, and those of a blob's or a column's messages as hashes. */
-#include "bytes.h"
+#include "coding.h"
 #include "scanner.h"
 
 #define SKELETON_BYTES (MOST_POINTS * UTF8_BYTES) /* of one character, at most */
@@ -75,7 +75,7 @@ static PyObject *end_hashing(Hashing *hashing, bool fits, bool is_whole) {
     PyObject *words = !fits      ? PyErr_NoMemory()
                       : is_whole ? PyByteArray_FromStringAndSize((char *)hashing->words.at, hashing->words.size)
                                  : NULL;
-    release_scanner(&hashing->scanner), free(hashing->words.at), free(hashing);
+    release_scanner(&hashing->scanner), free(hashing->words.at), free(hashing->addresses.at), free(hashing);
     return words;
 }
 
@@ -135,7 +135,8 @@ typedef struct {
     const uint8_t *letters;
     const int64_t *starts;
     Piece *pieces;
-    Bytes scratch;
+    EntryReader reader;
+    Bytes entries, scratch;
 } Pieces;
 
 static inline Span spelling_of(const Pieces *all, int64_t entry) {
@@ -183,44 +184,53 @@ static bool hash_whole(Hashing *hashing, Pieces *all, const int64_t *entry, cons
     return !text->has_failed && hash_text(hashing, (Span){text->at, text->size - 1}, text_hash);
 }
 
-static bool are_below(Py_buffer numbers, uint64_t limit) {
-    uint64_t most = 0;
-    for (size_t i = 0; i < ITEMS(numbers, uint64_t); i++) most = Py_MAX(most, ((uint64_t *)numbers.buf)[i]);
-    return !numbers.len || most < limit;
+/* Reads a text's entries into `all`, and starts fetching their pieces from memory. NULL if that fails. */
+static inline const int64_t *read_entries(Pieces *all, size_t count) {
+    if (!has_numbers(&all->reader.codes, count) || !has_room(&all->entries, count * sizeof(int64_t))) return NULL;
+    int64_t *entries = (int64_t *)all->entries.at;
+    EntryReader reader = all->reader; /* a copy that stays in registers */
+    for (size_t i = 0; i < count; i++) {
+        const Piece *piece = all->pieces + (entries[i] = read_entry(&reader));
+        __builtin_prefetch(piece), __builtin_prefetch(&piece->reach);
+    }
+    all->reader = reader;
+    return reader.codes.has_failed ? NULL : entries;
 }
 
 static PyObject *of_pieces(PyObject *module, PyObject *args) {
-    enum { LETTERS, STARTS, ENTRIES, FIRSTS, ENDS, WORD_ENDS, TEXTS, BUFFERS };
+    enum { LETTERS, STARTS, SYMBOLS, BITS, COUNTS, ROWS, WORD_ENDS, TEXTS, BUFFERS };
     Py_buffer given[BUFFERS];
     PyObject *addresses;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*w*w*O", given + LETTERS, given + STARTS, given + ENTRIES, given + FIRSTS, given + ENDS,
-                          given + WORD_ENDS, given + TEXTS, &addresses))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*w*w*O", given + LETTERS, given + STARTS, given + SYMBOLS, given + BITS,
+                          given + COUNTS, given + ROWS, given + WORD_ENDS, given + TEXTS, &addresses))
         return NULL;
-    const int64_t *starts = given[STARTS].buf, *entries = given[ENTRIES].buf, *firsts = given[FIRSTS].buf, *ends = given[ENDS].buf;
-    size_t count = ITEMS(given[STARTS], int64_t);
-    bool is_whole = count && are_below(given[STARTS], given[LETTERS].len + 1) && are_below(given[ENTRIES], count - 1);
-    for (size_t entry = 1; entry < count; entry++) is_whole &= starts[entry - 1] <= starts[entry];
-    for (int each = FIRSTS; each < BUFFERS; each++)
-        is_whole &= given[each].len == given[FIRSTS].len && (each > ENDS || are_below(given[each], ITEMS(given[ENTRIES], int64_t) + 1));
-    if (!is_whole) return released(given, BUFFERS, NULL, "the arrays do not fit each other");
     Hashing *hashing = start_hashing(addresses);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
+    const int64_t *starts = given[STARTS].buf, *counts = given[COUNTS].buf, *rows = given[ROWS].buf;
+    size_t edges = ITEMS(given[STARTS], int64_t);
+    bool is_whole = edges && !*starts && starts[edges - 1] <= given[LETTERS].len;
+    for (size_t entry = 1; entry < edges; entry++) is_whole &= starts[entry - 1] <= starts[entry];
+    is_whole &= given[WORD_ENDS].len == given[ROWS].len && given[TEXTS].len == given[ROWS].len;
 
-    Pieces all = {given[LETTERS].buf, starts, calloc(count, sizeof(Piece))};
+    NumberReader codes = {{given[SYMBOLS].buf, given[SYMBOLS].len}, {given[BITS].buf, given[BITS].len}};
+    Pieces all = {given[LETTERS].buf, starts, calloc(edges + 1, sizeof(Piece)), {codes, edges - 1}};
     bool fits = all.pieces;
-    int64_t last = ITEMS(given[ENTRIES], int64_t);
     Py_BEGIN_ALLOW_THREADS
-    for (size_t row = 0; fits && row < ITEMS(given[FIRSTS], int64_t); row++) {
-        const int64_t *first = entries + firsts[row], *end = entries + ends[row];
-        uint64_t *text_hash = (uint64_t *)given[TEXTS].buf + row;
-        for (int64_t ahead = firsts[row] + PIECES_AHEAD; ahead < Py_MIN(ends[row] + PIECES_AHEAD, last); ahead++)
-            __builtin_prefetch(&all.pieces[entries[ahead]].reach), __builtin_prefetch(all.pieces + entries[ahead]);
-        if (first < end) fits = add_up(hashing, &all, first, end, text_hash) || hash_whole(hashing, &all, first, end, text_hash);
-        ((int64_t *)given[WORD_ENDS].buf)[row] = hashing->words.size / sizeof(uint64_t);
+    for (size_t place = 0, next = 0; is_whole && fits && place < ITEMS(given[ROWS], int64_t); place++) {
+        size_t row = rows[place];
+        if (rows[place] >= 0 && (is_whole = next <= row && row < ITEMS(given[COUNTS], int64_t) && counts[row] > 0)) {
+            while (next < row) all.reader.next += skip_numbers(&all.reader.codes, counts[next++]);
+            const int64_t *first = read_entries(&all, counts[next++]);
+            uint64_t *hash = (uint64_t *)given[TEXTS].buf + place;
+            if (!first) is_whole = false, fits = !all.entries.has_failed;
+            else if (!add_up(hashing, &all, first, first + counts[row], hash))
+                fits = hash_whole(hashing, &all, first, first + counts[row], hash);
+        }
+        ((int64_t *)given[WORD_ENDS].buf)[place] = hashing->words.size / sizeof(uint64_t);
     }
     Py_END_ALLOW_THREADS
-    free(all.pieces), free(all.scratch.at);
-    return released(given, BUFFERS, end_hashing(hashing, fits, true), NULL);
+    free(all.pieces), free(all.entries.at), free(all.scratch.at);
+    return released(given, BUFFERS, end_hashing(hashing, fits, is_whole), NOT_COLUMNS);
 }
 
 static PyObject *of_text(PyObject *module, PyObject *text) {
@@ -274,5 +284,5 @@ static PyObject *load(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-MODULE(keywords, find_hashes, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(of_pieces),
+MODULE(keywords, start_reading, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(of_pieces),
        FUNCTION(likeness))

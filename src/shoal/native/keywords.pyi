@@ -24,15 +24,16 @@ def of_messages(
 def of_pieces(
     letters: bytes,
     starts: NDArray[np.int64],
-    entries: NDArray[np.int64],
-    firsts: NDArray[np.int64],
-    ends: NDArray[np.int64],
+    symbols: bytes,
+    bits: bytes,
+    counts: NDArray[np.int64],
+    rows: NDArray[np.int64],
     word_ends: NDArray[np.int64],
     texts: NDArray[np.uint64],
     addresses: list[str] | None,
     /,
 ) -> bytearray:
-    """As `of_messages`.
+    """As `of_messages`, for ascending rows.
 
-    Piece e is `letters[starts[e] : starts[e + 1]]`, and text t has `entries[firsts[t] : ends[t]]`.
+    Piece e is `letters[starts[e] : starts[e + 1]]`, and row r has the next `counts[r]` of the codes.
     """

@@ -15,6 +15,7 @@ from shoal.native import joining, splitting
 from shoal.records.record import fold, stable_hashes
 
 _NUMBERS, _STRINGS = "sb", "lsbsb"  # a column's streams: letters, symbols and bits
+_SIZES, _CODES = 1, 3  # among the streams of a column of strings
 _STREAMS = 5 * _STRINGS + 8 * _NUMBERS + "i"  # the last has the ids' letters
 _USER, _NICK, _ROOM, _PIECE, _RELAY_SET, _PIECE_COUNT = range(0, 6 * len(_STRINGS), len(_STRINGS))
 _COMPRESSION = {
@@ -73,16 +74,21 @@ class StringColumn:
 
     @cached_property
     def sizes(self) -> NDArray[np.int64]:
-        return self._streams.numbers(self._place + 1)
+        return self._streams.numbers(self._place + _SIZES)
 
     @property
     def starts(self) -> NDArray[np.int64]:
         """Of each string among the letters, and then their end."""
         return np.cumulative_sum(self.sizes, include_initial=True)
 
+    @property
+    def codes(self) -> tuple[bytes, bytes]:
+        """The `entries` as they are stored, in symbols and bits."""
+        return self._streams[self._place + _CODES], self._streams[self._place + _CODES + 1]
+
     @cached_property
     def entries(self) -> NDArray[np.int64]:
-        return self._streams.numbers(self._place + 1 + len(_NUMBERS), len(self.sizes))
+        return self._streams.numbers(self._place + _CODES, len(self.sizes))
 
     @cached_property
     def hashes(self) -> NDArray[np.uint64]:

@@ -90,13 +90,10 @@ def keyword_hashes(blob: bytes, starts: NDArray[np.int64], addresses: list[str] 
 
 
 def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
-    """The same, of these rows' texts, with each distinct piece scanned once. A negative row is an empty text."""
+    """The same, of ascending rows, with each distinct piece scanned once. A negative row is an empty text."""
     word_starts, texts = np.zeros(len(rows) + 1, np.int64), np.zeros(len(rows), np.uint64)
-    piece, ends = columns.piece, np.cumsum(columns.piece_counts)[rows]
-    firsts = ends - columns.piece_counts[rows] * (rows >= 0)
-    words = scanner.of_pieces(
-        piece.letters, piece.starts, piece.entries, firsts, ends, word_starts[1:], texts, addresses
-    )
+    pieces = columns.piece.letters, columns.piece.starts, *columns.piece.codes, columns.piece_counts
+    words = scanner.of_pieces(*pieces, rows, word_starts[1:], texts, addresses)
     return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
 
 

@@ -146,6 +146,7 @@ class DerivedFiles:
             self._held = await asyncio.to_thread(self._list)
             await self._remove(self._expired())
             for name in sorted(self._held):
+                await asyncio.sleep(0)  # `is_current` may never wait, and there are thousands of files
                 if not await self.kinds[name.kind].is_current(name):
                     await self._remove([name])
 

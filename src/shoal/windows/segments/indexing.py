@@ -11,6 +11,7 @@ from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.tasks import PASSING, first_done, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName
+from shoal.windows.seal.contents import unpacked_size
 from shoal.windows.seal.seals import Seals
 from shoal.windows.segments.planning import RUN_SLOTS, SEGMENT, Indexed, Segment, SegmentPlans, run_of
 from shoal.windows.segments.postings import digests_in, sections_of, terms_by_object
@@ -22,7 +23,7 @@ REST_S = 2.0  # after a change, in which a refresh that follows it has begun
 LOOK_EVERY_S = 30.0  # with no change, for files that have gone or been found damaged
 PLAN_FOR_S = 10.0
 GIVE_WAY_S = 0.25
-MOST_THREAD_BYTES = 64 << 10  # for less, a child's task would cost more than the work
+MOST_THREAD_BYTES = 128 << 10  # for less, a child's task would cost more than the work
 MOST_UNREAD_BYTES = 4 << 20  # of objects that wait in the node's own memory
 
 log = logging.getLogger(__name__)
@@ -73,14 +74,18 @@ class Indexer:
             await first_done(self._seals.changed.after(sealed), has_risen, timeout_s=LOOK_EVERY_S)
 
     async def _work_a_while(self) -> bool:
-        """Runs with files to remove come first, and then the newest. Returns whether any are left."""
+        """Returns whether any work is left.
+
+        Runs with files to remove come first. Then come the lanes that look-ups ask this node about, newest run first.
+        """
         await self._give_way()
         self._plans.forget_all_but(lanes := self._lanes())
         planned = {name for lane in lanes for name in await self._plans.of_lane(lane)}
         held, now = set(self._derived.held(SEGMENT)), asyncio.get_running_loop().time
         self._failed_at = {run: at for run, at in self._failed_at.items() if now() < at + LOOK_EVERY_S}
-        names, until = [*(held - planned), *sorted(planned - held, key=lambda each: -each.last)], now() + PLAN_FOR_S
-        for lane, run in dict.fromkeys((each.lane, run_of(each.last)) for each in names):
+        crews, until = self._calendar.placement().crews, now() + PLAN_FOR_S
+        lacking = sorted(planned - held, key=lambda each: (crews[each.lane][0] != self._name, -each.last))
+        for lane, run in dict.fromkeys((each.lane, run_of(each.last)) for each in (*(held - planned), *lacking)):
             if now() > until:
                 return True
             await self._tend(lane, run, [each for each in held if each.last in run and each.lane == lane])
@@ -127,7 +132,7 @@ class Indexer:
         self, digests: list[str], buckets: int, parts: list[list[bytes]], stored: dict[str, bytes]
     ) -> list[bytes]:
         await self._give_way()
-        nbytes = sum(len(each) for some in (*parts, stored.values()) for each in some)
+        nbytes = sum(len(each) for part in parts for each in part) + sum(map(unpacked_size, stored.values()))
         work = partial(merged_sections, digests, buckets, parts, stored)
         sections: list[bytes] = await (self._in_child(work) if nbytes > MOST_THREAD_BYTES else asyncio.to_thread(work))
         return sections
