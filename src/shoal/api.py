@@ -24,6 +24,8 @@ from shoal.casework.events.receiver import Format
 from shoal.casework.events.webhooks import Webhook
 from shoal.casework.evidence import Evidence
 from shoal.casework.orders import USUAL_DAYS
+from shoal.casework.queue.bulk import BulkOutcome, VerdictReach
+from shoal.casework.queue.rows import QueuePage, QueueStanding
 from shoal.casework.report import Report
 from shoal.casework.rules.rule import BenignRule
 from shoal.casework.rules.service import RuleRecord
@@ -32,6 +34,7 @@ from shoal.central.factors import Tucker3, factors_behind
 from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
 from shoal.client.cluster import PATIENCE_S, Cluster, Params, Refused, Unavailable
+from shoal.client.queue import reach_of, rule_on
 from shoal.client.results import published, queried, reported
 from shoal.client.salvage import salvage
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
@@ -196,6 +199,37 @@ class Client:
 
     def remove_webhook(self, id: str) -> None:
         self._ask(object, "DELETE", "webhooks", id)
+
+    def queue(
+        self,
+        *,
+        since: Time | None = None,
+        verdict: QueueStanding | None = None,
+        assignee: str | None = None,
+        full: bool = False,
+        **filters: str | int,
+    ) -> QueuePage:
+        """One row for each retained group. The other `filters` are those of `GET /v1/queue`."""
+        given = {"since": None if since is None else _epoch(since), "verdict": verdict, "assignee": assignee, **filters}
+        params = {name: str(value) for name, value in given.items() if value is not None}
+        return self._call(
+            lambda cluster: cluster.get("/v1/queue", QueuePage, params | {"full": str(bool(full)).lower()})
+        )
+
+    def claim(self, *groups: str, take_over: bool = False) -> None:
+        """Says that you are working on these groups. It is refused if a colleague has claimed one."""
+        self.request("POST", "/v1/claims", json={"groups": groups, "take_over": take_over})
+
+    def release(self, *groups: str) -> None:
+        self._call(lambda cluster: cluster.request("DELETE", "/v1/claims", params={"group": list(groups)}))
+
+    def reach(self, *groups: str) -> VerdictReach:
+        """Whom one verdict on these groups would cover."""
+        return self._call(lambda cluster: reach_of(cluster, groups))
+
+    def verdict_on_all(self, reach: VerdictReach, verdict: Finding, reason: str, *, by: str = "") -> BulkOutcome:
+        """Rules on just the people of a reach. The answer says which groups were `refused`, and why."""
+        return self._call(lambda cluster: rule_on(cluster, reach, verdict, reason, by))
 
     def status(self) -> Status:
         return self._call(lambda cluster: cluster.get("/v1/status", Status))

@@ -30,6 +30,7 @@ def examples(cluster):
     result, span = cluster.latest(), f"?from={START}&to={END}"
     group, window = result["groups"][0], result["coverage"]["windows"][0]
     places = {"version": 1, "group": group["id"], "digest": window["digest"], "name": "n3", "file": "main.js"}
+    seen = {"id": group["id"], "version": 1, "seen": 0, "fingerprint": ""}
     places |= {"token": "ana", "webhook": "ab"}
     rule, watch = {"like": group["id"], "reason": "ours"}, {"text": "nine", "reason": "odd"}
     places["rule"] = cluster.call("POST", "/v1/rules", rule).json()["id"]
@@ -47,6 +48,10 @@ def examples(cluster):
         "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
         "runQuery": ("", {"from": START, "to": END, "rooms": ["#room1"]}),
         "readEvidence": (f"?group={group['id']}", None),
+        "claimGroups": ("", {"groups": [group["id"]], "take_over": True}),
+        "releaseGroups": ("?group=g-0", None),
+        "readReach": (f"?group={group['id']}", None),
+        "giveVerdicts": ("", {"verdict": "watch", "reason": "odd", "groups": [seen]}),
         "readCase": (f"?group={group['id']}", None),
         "readMemberLists": (f"?group={group['id']}", None),
         "lookUp": (f"?group={group['id']}", None),

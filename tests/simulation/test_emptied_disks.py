@@ -303,7 +303,7 @@ def test_one_damaged_object_has_all_the_others_read_at_once():
         stage.blame(stage.b, spoiled=True)
         objects = stage.b.platter.objects
         objects.update({digest: (copy, b"rot") for digest, (copy, _) in objects.items()})
-        assert len(objects) == 3
+        assert sorted(copy.kind for copy, _ in objects.values()) == ["aliases", "index", "messages", "result"]
         await stage.on(stage.b, lambda node: node.keeper.objects.read(next(iter(objects))))
         await asyncio.sleep(0.5)
         assert b"rot" not in [blob for _, blob in objects.values()]

@@ -166,7 +166,7 @@ def test_an_object_that_rots_unread_is_found_and_fetched_again():
         await asyncio.sleep(60)
         stage.blame(stage.b, spoiled=True)
         objects = stage.b.platter.objects
-        assert len(objects) == 2
+        assert sorted(copy.kind for copy, _ in objects.values()) == ["index", "messages", "result"]
         objects.update({digest: (copy, b"rot") for digest, (copy, _) in objects.items()})
 
     perform(script)

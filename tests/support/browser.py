@@ -13,7 +13,13 @@ PATIENCE_MS = 120_000
 
 @contextlib.contextmanager
 def browser_page(width=1280):
-    """Fails if the page throws, opens a dialog, breaks its content policy, or asks for anything from another host."""
+    with browser_pages(1, width) as (page,):
+        yield page
+
+
+@contextlib.contextmanager
+def browser_pages(count, width=1280):
+    """Fails if a page throws, opens a dialog, breaks its content policy, or asks for anything from another host."""
     if (program := shutil.which("chromium")) is None:
         (pytest.fail if os.environ.get("CI") else pytest.skip)("chromium is not on PATH")
     faults = []
@@ -22,15 +28,18 @@ def browser_page(width=1280):
         if line.type == "error" and not line.text.startswith("Failed to load resource"):
             faults.append(line.text)
 
-    expect.set_options(timeout=PATIENCE_MS)
-    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=program) as browser:
+    def new_page(browser):
         page = browser.new_page(viewport={"width": width, "height": 900})
         page.set_default_timeout(PATIENCE_MS)
         page.on("pageerror", faults.append)
         page.on("dialog", lambda dialog: (faults.append(dialog.message), dialog.dismiss()))
         page.on("console", note_error)
         page.on("request", lambda request: "://127.0.0.1:" in request.url or faults.append(request.url))
-        yield page
+        return page
+
+    expect.set_options(timeout=PATIENCE_MS)
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=program) as browser:
+        yield [new_page(browser) for _ in range(count)]
     assert not faults, faults
 
 

@@ -6,7 +6,8 @@ copy on a disk whether it is wanted.
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import TypeVar
@@ -16,12 +17,14 @@ import zstandard
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
+from shoal.ledger.calls import ENTRIES_FOR_A_CALL
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import or_none, together
+from shoal.runtime.tasks import in_thread_if_large, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
 from shoal.windows.save.rerouting import writable_layout
@@ -52,7 +55,7 @@ class CasePointer(Stored, frozen=True, kw_only=True):
 
     @property
     def key(self) -> str:
-        return f"{_lane_key(self.lane)}{self.number:012}"
+        return _key(self.lane, self.number)
 
     @property
     def serial(self) -> int:
@@ -63,30 +66,66 @@ class CasePointer(Stored, frozen=True, kw_only=True):
         return [Copy(MEMBER_LIST_KIND if self.member_list else KIND, self.lane, self.number, self.digest)]
 
 
+_decode_pointer = msgspec.json.Decoder(CasePointer).decode
+
+
 def _lane_key(lane: int) -> str:
     return f"{CASES}{lane:05}/"
 
 
+def _key(lane: int, number: int) -> str:
+    return f"{_lane_key(lane)}{number:012}"
+
+
+async def _last_number(ledger: Ledger) -> int:
+    return int(last.value) if (last := await ledger.get(COUNTER)) else 0
+
+
 async def _pointers(ledger: Ledger, prefix: str) -> list[CasePointer]:
     entries = await ledger.scan(prefix, prefix + "~")
-    return [msgspec.json.decode(entry.value, type=CasePointer) for entry in entries.values()]
+    values = [entry.value for entry in entries.values()]
+    return await in_thread_if_large(sum(map(len, values)), lambda: [_decode_pointer(value) for value in values])
 
 
 class CaseStore:
     def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
+        self._numbers, self._numbered_through = defaultdict[str, set[int]](set), 0  # of each group's pointers
 
     @property
     def erasures_ended(self) -> int:
         return self._calendar.page.erasure_step // STEPS
 
-    async def listed(self) -> list[tuple[CasePointer, KeptCase]]:
+    async def listed(self, groups: Collection[str] | None = None) -> list[tuple[CasePointer, KeptCase]]:
         """The cases, with the newest range first."""
-        kept = [pair for pair in await self.with_member_lists() if not pair[0].member_list]
+        kept = [pair for pair in await self.with_member_lists(groups) if not pair[0].member_list]
         return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
 
-    async def with_member_lists(self) -> list[tuple[CasePointer, KeptCase]]:
-        return [(each, each.case) for each in await _pointers(self._ledger, CASES) if each.case and each.holders]
+    async def with_member_lists(self, groups: Collection[str] | None = None) -> list[tuple[CasePointer, KeptCase]]:
+        """Of every group, or of those with these ids."""
+        pointers = await (_pointers(self._ledger, CASES) if groups is None else self._pointers_of(groups))
+        return [(each, each.case) for each in pointers if each.case and each.holders]
+
+    async def _pointers_of(self, groups: Collection[str]) -> list[CasePointer]:
+        """A number never passes to another group, so only new numbers are looked through."""
+        last = await _last_number(self._ledger)
+        for each in await self._numbered(range(self._numbered_through + 1, last + 1), last):
+            if each.case:
+                self._numbers[each.case.group].add(each.number)
+        self._numbered_through = max(self._numbered_through, last)
+        pointers = await self._numbered({number for id in groups for number in self._numbers.get(id, ())}, last)
+        for id in (
+            self._numbers.keys() & groups if (gone := {each.number for each in pointers if not each.case}) else ()
+        ):
+            self._numbers[id] = self._numbers[id] - gone
+        return pointers
+
+    async def _numbered(self, numbers: Collection[int], last: int) -> list[CasePointer]:
+        if numbers and last <= ENTRIES_FOR_A_CALL * len(numbers):
+            return [each for each in await _pointers(self._ledger, CASES) if each.number in numbers]
+        lanes = self._calendar.settings.founding_lanes
+        entries = await together(self._ledger.get(_key(number % lanes, number)) for number in numbers)
+        return [_decode_pointer(entry.value) for entry in entries if entry]
 
     async def read(self, pointer: CasePointer) -> CaseFile:
         return await self._read(pointer, CaseFile)
@@ -98,29 +137,32 @@ class CaseStore:
         blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
         return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=shape))
 
-    async def add(self, case: CaseFile, ended: int, is_alike: Callable[[KeptCase], bool]) -> None:
-        """Unless the last case that `is_alike` has all that this one has. Returns once two nodes have synced it.
+    async def add(self, case: CaseFile, ended: int, ids: Collection[str], basis: Basis) -> None:
+        """Unless the last case of the same result has all that this one has. Returns once two nodes have synced it.
 
         Of the nodes that add one case at once, the last to finish sees every copy, and leaves only the first.
-        The group's oldest cases make way, but for its first.
+        The group's oldest cases make way, but for its first. `ids` are all those that the group has had.
         """
-        before = await self._oldest_first(is_alike)
+        before = await self._oldest_first(ids, basis)
         if before and (last := await or_none(self.read(before[-1]))) and not case.adds_to(last):
             return
         await self._store(await self._reserve(KeptCase.of(case)), partial(case_without, case), ended)
         known = {each.number for each in before}
-        for sooner, later in pairwise(each for each in await self._oldest_first(is_alike) if each.number not in known):
+        for sooner, later in pairwise(
+            each for each in await self._oldest_first(ids, basis) if each.number not in known
+        ):
             if not (await self.read(later)).adds_to(await self.read(sooner)):
                 await self.forget_one(later)
-        own = await self._oldest_first(lambda each: each.group == case.group)
+        own = await self._oldest_first([case.group])
         await together(map(self.forget_one, own[1 : 1 - MOST_FOR_A_GROUP]))
 
     async def add_member_list(self, member_list: MemberList, summary: KeptCase, ended: int) -> None:
         """Returns once two nodes have synced it."""
         await self._store(await self._reserve(summary, member_list.id), member_list.without, ended)
 
-    async def _oldest_first(self, is_wanted: Callable[[KeptCase], bool]) -> list[CasePointer]:
-        return sorted((each for each, kept in await self.listed() if is_wanted(kept)), key=lambda each: each.number)
+    async def _oldest_first(self, ids: Collection[str], basis: Basis | None = None) -> list[CasePointer]:
+        alike = (each for each, kept in await self.listed(ids) if not basis or kept.is_of(basis))
+        return sorted(alike, key=lambda each: each.number)
 
     async def _store(
         self, pointer: CasePointer, without: Callable[[Erased], CaseFile | MemberList | None], ended: int
@@ -170,7 +212,7 @@ class CaseStore:
     async def _change(self, pointer: CasePointer, change: Callable[[CasePointer], CasePointer]) -> bool:
         """False if the case has been forgotten."""
         while entry := await self._ledger.get(pointer.key):
-            if (stored := msgspec.json.decode(entry.value, type=CasePointer)).case is None:
+            if (stored := _decode_pointer(entry.value)).case is None:
                 break
             if await self._ledger.swap(pointer.key, entry.revision, msgspec.json.encode(change(stored))):
                 return True
@@ -192,7 +234,7 @@ class CaseCatalog:
         self._lanes, self._read_at, self._read_through = set[int](), -math.inf, 0
 
     async def last_number(self) -> int:
-        return int(last.value) if (last := await self._ledger.get(COUNTER)) else 0
+        return await _last_number(self._ledger)
 
     def expect(self, last_number: int) -> None:
         """The next entries will have every case that is kept by now, if none has a higher number."""

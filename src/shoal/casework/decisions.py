@@ -1,7 +1,7 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Set
 from functools import partial
 from types import MappingProxyType
 from typing import Annotated, Literal, NamedTuple
@@ -16,14 +16,14 @@ from shoal.casework.events.log import EventLog, Logged, LoggedKind, entries_for
 from shoal.detector.findings import Group
 from shoal.identity.aliases import SAME_EVENT_S
 from shoal.identity.names import SHOWN_S, as_shown, founding_name, held_until
-from shoal.ledger.calls import MOST_KEYS
+from shoal.ledger.calls import ENTRIES_FOR_A_CALL, MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.records.parse import LONGEST_NAME
 from shoal.refresh.archive.restored import RestoredIds, SameGroups
 from shoal.refresh.groups.markers import unfiled_marker
 from shoal.refresh.result import Result
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import in_thread_if_large, together
 from shoal.runtime.terminal import moment
 from shoal.windows.erasures import Erased
 
@@ -255,8 +255,10 @@ class Allowlist(msgspec.Struct):
         return [replace(each, users=[user for user in each.users if applies(each, user)]) for each in self.entries]
 
     def hidden_in(self, result: Result) -> set[str]:
-        entries = self.hiding(result.held_since, result.end)
-        return {each.shown_as(user, result.end) for each in entries for user in each.users}
+        return self.hidden_among(result.held_since, result.end)
+
+    def hidden_among(self, held_since: Mapping[str, float], end: float) -> set[str]:
+        return {each.shown_as(user, end) for each in self.hiding(held_since, end) for user in each.users}
 
 
 class ChangedAllowlist(Allowlist):
@@ -284,6 +286,11 @@ def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdi
     rulings = [replace(r, basis=bases[r.at]) if r.verdict and not r.basis and r.at in bases else r for r in rulings]
     revision = sum(entry.revision for entry in own)
     return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
+
+
+async def _all_merged(groups: Collection[str], same: SameGroups, entries: Mapping[str, Entry]) -> list[Verdicts]:
+    size = sum(len(entry.value) for entry in entries.values())
+    return await in_thread_if_large(size, lambda: [_merged(group, same, entries) for group in groups])
 
 
 def _conflict(verdicts: Verdicts) -> Conflict:
@@ -356,13 +363,25 @@ class Decisions:
         logs_events: Callable[[], Awaitable[bool]],
     ) -> None:
         self._ledger, self._restored, self._wall, self._logs_events = ledger, restored, wall, logs_events
+        self._groups_ruled_on = 0  # when they were last all read
 
     async def verdicts(self) -> list[Verdicts]:
         entries, bases = await together(self._ledger.scan(prefix, prefix + "~") for prefix in (VERDICTS, BASES))
         same = await self._restored.read()
         groups = sorted({id for key in entries for id in same.ids_of(key.removeprefix(VERDICTS))})
+        self._groups_ruled_on = len(groups)
         entries |= bases
-        return [_merged(group, same, entries) for group in groups]
+        return await _all_merged(groups, same, entries)
+
+    async def verdicts_of(self, groups: Collection[str]) -> list[Verdicts]:
+        """Of each of these groups. While few others have any, one scan costs less than a call for each."""
+        same = await self._restored.read()
+        if len(groups) > 1 and self._groups_ruled_on <= ENTRIES_FOR_A_CALL * len(groups):
+            every = {each.group: each for each in await self.verdicts()}
+            return [every.get(group) or _merged(group, same, {}) for group in groups]
+        keys = [prefix + id for group in groups for id in same.ids_of(group) for prefix in (VERDICTS, BASES)]
+        found = zip(keys, await together(map(self._ledger.get, keys)), strict=True)
+        return await _all_merged(groups, same, {key: entry for key, entry in found if entry})
 
     async def verdicts_on(self, group: str) -> Verdicts:
         return _merged(group, *await self._stored(group))

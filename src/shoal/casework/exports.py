@@ -2,7 +2,7 @@
 
 import csv
 import io
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from xml.etree import ElementTree
 
@@ -25,16 +25,25 @@ def as_csv(report: Report) -> bytes:
 
     With no group there is one row, for the version and its coverage.
     """
-    whole, text = _of_report(report), io.StringIO()
+    whole = _of_report(report)
     columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *whole, "ruled"]
-    writer = csv.DictWriter(text, list(dict.fromkeys(columns)), quoting=csv.QUOTE_NONNUMERIC)
+
+    def rows() -> Iterator[Facts]:
+        for group in report.groups:
+            shared, standings = _cells({**_of_group(report, group), **whole}), _standings(report, group)
+            yield from (shared | _cells({**_of_member(report, name), **standings[name]}) for name in group.members)
+
+    return _written(columns, rows() if report.groups else [_cells(whole)])
+
+
+def as_table(columns: Iterable[str], rows: Iterable[Facts]) -> bytes:
+    return _written(columns, map(_cells, rows))
+
+
+def _written(columns: Iterable[str], cells: Iterable[Facts]) -> bytes:
+    writer = csv.DictWriter(text := io.StringIO(), list(dict.fromkeys(columns)), quoting=csv.QUOTE_NONNUMERIC)
     writer.writeheader()
-    for group in report.groups:
-        shared = _cells({**_of_group(report, group), **whole})
-        standings = _standings(report, group)
-        writer.writerows(shared | _cells({**_of_member(report, name), **standings[name]}) for name in group.members)
-    if not report.groups:
-        writer.writerow(_cells(whole))
+    writer.writerows(cells)
     return text.getvalue().encode()
 
 

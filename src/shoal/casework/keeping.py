@@ -60,11 +60,19 @@ class Keeping:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
         self._calendar, self._case_of, self._query = calendar, case_of, query
         self._member_lists, self._wall, self._recall, self._filing = member_lists, wall, recall, filing
-        self._dealt_with = set[Hashable]()
+        self._dealt_with, self._one_case = set[Hashable](), asyncio.Lock()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
     async def rule(
-        self, id: str, verdict: NewVerdict, found: Found | None, by: str, seen: int | None, ended: int
+        self,
+        id: str,
+        verdict: NewVerdict,
+        found: Found | None,
+        by: str,
+        seen: int | None,
+        ended: int,
+        *,
+        waits_for_case: bool = True,
     ) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
@@ -77,8 +85,16 @@ class Keeping:
         deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
         member_list = await self._store_member_list(verdict, *found, ended)
         verdicts = await self._decisions.rule(id, verdict, by, seen, Basis.of(*found), member_list)
-        await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
+        if waits_for_case:
+            await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
+        else:
+            spawn(self._keep_in_turn(*found, ended))
         return verdicts
+
+    async def _keep_in_turn(self, result: Result, group: Group, ended: int) -> None:
+        """Each case recounts its members' messages, so a verdict on many groups must not make them all at once."""
+        async with self._one_case:
+            await self._keep(result, group, ended)
 
     async def _store_member_list(
         self, verdict: NewVerdict, result: Result, group: Group, ended: int
@@ -111,17 +127,17 @@ class Keeping:
         if not matches:
             return None
         match = max(matches, key=lambda each: (each.result.end, each.result.version))
-        return await self._in_version(match.result.version, id)
+        return await self.in_version(match.result.version, id)
 
     async def listed(self, id: str | None = None) -> list[KeptCase]:
-        ids = id and (await self._archive.restored.read()).ids_of(id)
-        return [case for _, case in await self._store.listed() if not ids or case.group in ids]
+        ids = (await self._archive.restored.read()).ids_of(id) if id else None
+        return [case for _, case in await self._store.listed(ids)]
 
     async def read(self, id: str, is_wanted: Callable[[KeptCase], bool]) -> CaseFile | None:
         """The group's newest kept case that is wanted, with the verdicts as they are now."""
         ids = (await self._archive.restored.read()).ids_of(id)
-        for pointer, kept in await self._store.listed():
-            if kept.group in ids and is_wanted(kept):
+        for pointer, kept in await self._store.listed(ids):
+            if is_wanted(kept):
                 case, verdicts = await asyncio.gather(
                     self._store.read(pointer), self._decisions.verdicts_on(kept.group)
                 )
@@ -205,7 +221,7 @@ class Keeping:
 
     async def _seen_in(self, basis: Basis, id: str) -> Found | None:
         if basis.version:
-            return await self._in_version(basis.version, id)
+            return await self.in_version(basis.version, id)
         return await self._among(await self._query(basis.start, basis.end, basis.rooms or None, True), id)
 
     async def _keep(self, result: Result, group: Group, ended: int) -> None:
@@ -220,9 +236,9 @@ class Keeping:
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)
         ids = (await self._archive.restored.read()).ids_of(group.id)
-        await self._store.add(case, ended, lambda each: each.group in ids and each.is_of(basis))
+        await self._store.add(case, ended, ids, basis)
 
-    async def _in_version(self, version: int, id: str) -> Found | None:
+    async def in_version(self, version: int, id: str) -> Found | None:
         if (published := await self._archive.read(version)) is None:
             return None
         return await self._among(await asyncio.to_thread(msgspec.json.decode, published.result, type=Result), id)

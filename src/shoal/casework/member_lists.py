@@ -27,7 +27,7 @@ MEMBER_LIST_LEVEL = (
     5  # a node of release 0.4.0 would take a member list for a case, and would drop a ruling's reference to it
 )
 LANE = 2  # its crew's first member follows renames, as it looks after the cases
-READS_AT_ONCE = 4
+READS_AT_ONCE, MOST_CACHED = 4, 512
 PATIENCE_S = 10.0
 LONGEST_PAUSE_S = 60.0
 CASE_MADE_WITHIN_S = 60
@@ -61,7 +61,7 @@ class MemberLists:
     async def add(self, member_list: MemberList, summary: KeptCase, verdicts: Verdicts, ended: int) -> None:
         """Returns once two nodes have it. One that no ruling refers to is not used again, since it is about to go."""
         is_referred_to = any(each.member_list_id == member_list.id for each in verdicts.rulings)
-        own = (await self._by_group())[verdicts.current_id] if is_referred_to else ()
+        own = (await self._by_group([verdicts.group]))[verdicts.current_id] if is_referred_to else ()
         same = [pointer for pointer, _ in own if pointer.member_list == member_list.id]
         if not same or await or_none(self._store.read_member_list(same[-1])) is None:
             await self._store.add_member_list(member_list, summary, ended)
@@ -70,7 +70,7 @@ class MemberLists:
         """Those of the standing verdicts, but for any that is not known, or cannot be read just now."""
         if not (ruled := [(each, each.standing) for each in verdicts if each.standing]):
             return []
-        find = await self.finder()
+        find = await self.finder([each.group for each, _ in ruled])
 
         async def read(verdicts: Verdicts, ruling: Ruling) -> MemberList | None:
             member_list = await or_none(find(verdicts.current_id, ruling))
@@ -78,12 +78,12 @@ class MemberLists:
 
         return [each for each in await together(read(*each) for each in ruled) if each]
 
-    async def finder(self) -> FindMemberList:
-        """Finds the list of any ruling that has been given by now, from its group's current id.
+    async def finder(self, groups: Iterable[str] | None = None) -> FindMemberList:
+        """Finds the list of any ruling that has been given by now, to these groups or any, by its current id.
 
         It gives None if no list is known, and raises RetryLater if the list cannot be read.
         """
-        stored, slow = await self._by_group(), set[str]()
+        stored, slow = await self._by_group(groups), set[str]()
 
         async def find(group: str, ruling: Ruling) -> MemberList | None:
             if (source := self._source(ruling, stored[group])) is None:
@@ -96,10 +96,11 @@ class MemberLists:
 
         return find
 
-    async def _by_group(self) -> defaultdict[str, list[Pointed]]:
+    async def _by_group(self, groups: Iterable[str] | None = None) -> defaultdict[str, list[Pointed]]:
         """The member lists and cases under each current id, oldest first."""
-        stored, same = await asyncio.gather(self._store.with_member_lists(), self._archive.restored.read())
-        self._cache = {each.digest: self._cache[each.digest] for each, _ in stored if each.digest in self._cache}
+        same = await self._archive.restored.read()
+        ids = None if groups is None else {id for group in groups for id in same.ids_of(group)}
+        stored = await self._store.with_member_lists(ids)
         by_group = defaultdict[str, list[Pointed]](list)
         for pointer, kept in sorted(stored, key=lambda each: each[0].number):
             by_group[same.current(kept.group)].append((pointer, kept))
@@ -137,6 +138,8 @@ class MemberLists:
                     report = (await self._store.read(pointer)).report
                     member_list = await asyncio.to_thread(MemberList.of, report, report.groups[0])
             self._cache[pointer.digest] = member_list
+            if len(self._cache) > MOST_CACHED:
+                del self._cache[next(iter(self._cache))]
             return member_list
 
         return self._cache.get(pointer.digest) or await self._reading.run(pointer.digest, load)

@@ -26,6 +26,10 @@ from shoal.casework.keeping import Keeping
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
+from shoal.casework.queue.bulk import BulkRuling
+from shoal.casework.queue.claims import Claims
+from shoal.casework.queue.listing import GroupQueue
+from shoal.casework.queue.rulings import RecordedRulings
 from shoal.casework.remembered import RememberedNames
 from shoal.casework.report import Report, report_of, with_covers, with_rules
 from shoal.casework.rules.service import BenignRules
@@ -78,6 +82,10 @@ class Casework:
         self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query)
         self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
         self.watches = Watches(keeper, refresher, wall)
+        claims = Claims(keeper.ledger, refresher.archive.restored, wall)
+        self._rulings = RecordedRulings(keeper.ledger, refresher, self.decisions, member_lists, self.keeping)
+        self.queue = GroupQueue(refresher, self._rulings, self.decisions, claims, self.rules)
+        self.bulk = BulkRuling(self.keeping, self.decisions, member_lists, store, claims)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.repair.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
@@ -91,7 +99,13 @@ class Casework:
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
         orders = *self.rules.duties(), *self.watches.duties()
-        return [self.sightings.keep_writing(), self._search.keep_ready(), *orders, *keep_up]
+        return [
+            self.sightings.keep_writing(),
+            self._search.keep_ready(),
+            self._rulings.keep_filing(),
+            *orders,
+            *keep_up,
+        ]
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
@@ -118,7 +132,7 @@ class Casework:
 
     async def report(self, result: Result, only: str | None) -> Report:
         allowlist = await self.decisions.allowlist()
-        verdicts = [await self.decisions.verdicts_on(only)] if only else await self.decisions.verdicts()
+        verdicts = await self.decisions.verdicts_of([only] if only else sorted(group.id for group in result.groups))
         report = report_of(result, allowlist, verdicts, only)
         if result.version:
             report = with_rules(report, (await self.rules.hiding.read(result.version)).rule_for)

@@ -29,6 +29,7 @@ COMMANDS = {
     "etcd": "run one member of the ledger",
     "send": "send records to a cluster",
     "listen": "send what an IRC server carries to a cluster",
+    "queue": "list every retained group, claim some, or rule on many at once",
     "groups": "show a published result",
     "query": "find the groups in any sealed range",
     "group": "show the evidence for one group",

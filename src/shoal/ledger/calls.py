@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 DROP_HISTORY_S = 300.0
 TIMEOUT_S = 3.0
 MOST_KEYS = 128
+ENTRIES_FOR_A_CALL = 16  # a scan reads about this many in the time of one further call
 MOST_BYTES = 1_500_000
 
 

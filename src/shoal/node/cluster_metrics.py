@@ -8,6 +8,7 @@ from typing import get_args
 from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 
+from shoal.casework.queue.rows import Tally
 from shoal.casework.report import Report
 from shoal.node.health import by_sender
 from shoal.node.parts import Parts
@@ -34,8 +35,32 @@ async def cluster_figures(parts: Parts) -> list[Metric]:
     """None on the other nodes, and none that cannot be had just now."""
     if not _is_reporter(parts):
         return []
-    surveyed, report = await asyncio.gather(or_none(survey(parts)), or_none(_latest_report(parts)))
-    return [*(_of_status(surveyed) if surveyed else ()), *(_of_report(report) if report else ())]
+    surveyed, report, queue = await asyncio.gather(
+        or_none(survey(parts)), or_none(_latest_report(parts)), or_none(_of_queue(parts))
+    )
+    return [*(_of_status(surveyed) if surveyed else ()), *(_of_report(report) if report else ()), *(queue or ())]
+
+
+async def _of_queue(parts: Parts) -> list[Metric]:
+    if not await parts.refresher.archive.groups.is_in_use():
+        return []
+    queue, now = await parts.casework.queue.whole(), parts.keeper.liveness.now()
+
+    def figures() -> list[Metric]:
+        tallies = Counter(map(queue.tally_of, queue.groups.values()))
+        waiting = list(filter(queue.is_open, queue.groups.values()))
+        oldest = min((each.first_seen for each in waiting if not each.ruling), default=now)
+        by_verdict = {tally: tallies[tally] for tally in get_args(Tally)}
+        return [
+            labelled("queue_groups", "Groups in all retained results", "verdict", by_verdict),
+            GaugeMetricFamily("shoal_queue_open", "Groups that wait for an analyst", len(waiting)),
+            GaugeMetricFamily("shoal_queue_claimed", "Groups that an analyst has claimed", len(queue.claims)),
+            GaugeMetricFamily(
+                "shoal_queue_oldest_seconds", "The longest wait for a first verdict", max(now - oldest, 0)
+            ),
+        ]
+
+    return await asyncio.to_thread(figures)
 
 
 async def _latest_report(parts: Parts) -> Report | None:

@@ -37,6 +37,7 @@ from shoal.node.http import console as api_console
 from shoal.node.http import erasing as api_erasing
 from shoal.node.http import expiry as api_expiry
 from shoal.node.http import peers as api_peers
+from shoal.node.http import queue as api_queue
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
 from shoal.node.http import rules as api_rules
@@ -118,6 +119,7 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
         api_peers,
         api_access,
         api_casework,
+        api_queue,
         api_webhooks,
         api_rules,
         api_watches,

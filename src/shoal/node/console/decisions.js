@@ -8,19 +8,19 @@ import { count, counted, moment } from "./format.js";
 import { signature, tokenName } from "./identity.js";
 import { successorOf, userLink } from "./report.js";
 
-const VERDICTS = ["coordinated", "watch", "benign"];
+export const VERDICTS = ["coordinated", "watch", "benign"];
 const MOST_REMEMBERED = 200; // of a query's group, this many members are enough to know it again by
 const READING_MS = 1500; // a key pressed sooner after a warning was not an answer to it
 
 /** The author is the token's name. Those who share a token may sign too. */
-function signing() {
+export function signing() {
   const oninput = ({ target }) => signature.set(target.value);
   return field("Signed (optional)", el("input", { name: "by", value: signature.get(), oninput }));
 }
 
-const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, value }));
+export const reason = (value = "") => field("Reason", el("input", { name: "reason", required: true, value }));
 
-function withReason(values) {
+export function withReason(values) {
   if (!values.reason.trim()) throw new Error("Give a reason, so that the next analyst knows why.");
   for (const [name, words, most] of [["reason", "A reason", 1000], ["by", "A signature", 100]]) {
     const length = [...values[name]].length;

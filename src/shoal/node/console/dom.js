@@ -68,7 +68,7 @@ export const address = (page, parameters = {}) => `#/${page}${search(parameters)
 /** The page and the parameters that the address names now. */
 export function place() {
   const [, page, query] = location.hash.match(/^#?(?:\/([a-z]*)\??)?(.*)$/s);
-  return [page || "groups", new URLSearchParams(query)];
+  return [page || "queue", new URLSearchParams(query)];
 }
 
 /** Going to the address that is shown asks for it again. */

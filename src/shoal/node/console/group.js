@@ -10,6 +10,7 @@ import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
 import { keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
+import { placeInQueue } from "./related.js";
 import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
 import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
@@ -69,7 +70,7 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), ruleOn(group, report), allow),
+      el("div", section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), ruleOn(group, report), allow), later(placeInQueue(id))),
     ),
     whenRead((found) => membersAndSamples(found, source, report, cover), () => plainMembers(group, report, cover)),
     hiddenByAllowlist(report),

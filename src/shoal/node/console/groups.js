@@ -86,7 +86,7 @@ function filterable(first, filter, list) {
   return [controls, holder];
 }
 
-function stepThroughRows(event) {
+export function stepThroughRows(event) {
   const row = event.target.closest("tr");
   const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling }[event.key];
   if (!next) return;
@@ -94,21 +94,22 @@ function stepThroughRows(event) {
   next.querySelector("a").focus();
 }
 
-/** A row is one stop for the Tab key. Its keywords and rooms are on the group's page too. */
+/** These are no stops for the Tab key, since they are on the group's page too. */
+export const firstFew = (items, most, show) => [
+  items.slice(0, most).map((item) => [Object.assign(show(item), { tabIndex: -1 }), " "]),
+  items.length > most && el("span.note", `+${items.length - most}`),
+];
+
 function ranking(report, filter) {
   const open = ({ id }) => link("group", { ...report.source, ...filter, group: id }, id);
-  const first = (items, most, show) => [
-    items.slice(0, most).map((item) => [Object.assign(show(item), { tabIndex: -1 }), " "]),
-    items.length > most && el("span.note", `+${items.length - most}`),
-  ];
   const columns = [
     ["Group", (group) => [open(group), kindOf(group)], "id"],
     ["Score", (group) => count(group.score), "number"],
     ["Members", (group) => count(group.members.length), "number"],
     report.version && ["History", (group) => pastOf(report.tracking[group.id]), "tight"],
     ["Timeline", (group) => sparkline(group.timeline, report), "tight"],
-    ["Keywords", (group) => first(group.keywords, 4, keywordLink), "wide"],
-    ["Busiest rooms", (group) => first(group.rooms, 2, named), "half"],
+    ["Keywords", (group) => firstFew(group.keywords, 4, keywordLink), "wide"],
+    ["Busiest rooms", (group) => firstFew(group.rooms, 2, named), "half"],
     ["Verdict", (group) => verdictOf(report, group.id), "tight"],
   ];
   const { left_out: leftOut, busiest_rooms_only: isPartial } = report.filter ?? {};
@@ -125,7 +126,7 @@ function verdictOf({ verdicts, covers, outdated, by_rule: rules = {} }, id) {
   return id in verdicts && [badge(verdicts[id].verdict), el("small", share(covers[id]))];
 }
 
-const kindOf = ({ pattern }) =>
+export const kindOf = ({ pattern }) =>
   el("small", { title: PATTERNS[pattern] ?? "" }, pattern, pattern === "conversation" && ": no accusation");
 
 function pastOf(track) {

@@ -14,9 +14,11 @@ import { signedIn, token, tokenName } from "./identity.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
 import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
+import { queuePage } from "./queue.js";
 import { live, poll, redrawLive } from "./status.js";
 
 const PAGES = new Map([
+  ["queue", queuePage],
   ["groups", groupsPage],
   ["group", groupPage],
   ["coverage", coveragePage],
@@ -26,7 +28,7 @@ const PAGES = new Map([
   ["lookup", lookUpPage],
   ...ALERT_PAGES,
 ]);
-const TABS = ["Groups", "Coverage", "Versions", "Query", "Decisions", "Alerts"];
+const TABS = ["Queue", "Groups", "Coverage", "Versions", "Query", "Decisions", "Alerts"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
 let turn = 0;
@@ -39,7 +41,7 @@ function route() {
     for (const name of ["token", "drafts"]) parameters.delete(name);
     history.replaceState(history.state, "", `#/${page}${parameters.size ? `?${parameters}` : ""}`);
   }
-  return [PAGES.has(page) ? page : "groups", parameters];
+  return [PAGES.has(page) ? page : "queue", parameters];
 }
 
 let shown = {}; // the view of the page on screen

@@ -17,6 +17,8 @@ const TERMS = {
   "new, continuing, returning": "In no earlier result; in the one before; or back after a gap.",
   changed: "The group was ruled benign, but now has mostly other keywords or links to another site. It needs a new verdict.",
   partial: "The group has a verdict, and also members who were not shown when it was given. It does not cover them.",
+  open: "The group waits for an analyst. It has no verdict, or has new members, a new link or a new script since it was ruled on.",
+  Claim: "Says that you are working on a group. It ends with a verdict, when you release it, or after 12 hours.",
   Growth: "Members who joined, less those who left, since the group was last seen. A new group has grown by its size.",
   Version: "One published result. A reissue is a later version of the same range, with records that came late.",
   "Window, lane": "A window is one lane, an even share of the users, for one slot of time. Once sealed, it never changes.",

@@ -48,7 +48,7 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
     request[NOTED] = True
     action, resource = _action(request), request.match_info.route.resource
     route, is_read = resource.canonical if resource else request.path, action in ("read", "export")
-    shows_nothing = is_read and (route in ("/v1/nodes", "/v1/settings") or (status or 0) >= 400)
+    shows_nothing = is_read and (route in ("/v1/nodes", "/v1/settings", "/v1/claims") or (status or 0) >= 400)
     if status not in REFUSED and (route in UNAUDITED or shows_nothing):
         return None
     in_bulk = status in REFUSED or route.startswith(

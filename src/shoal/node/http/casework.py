@@ -17,6 +17,7 @@ from shoal.casework.evidence import Evidence
 from shoal.casework.filters import Filter, Text
 from shoal.casework.history import PAGE_VERSIONS
 from shoal.casework.keeping import Found
+from shoal.casework.queue.bulk import GROUP_ID, GroupId
 from shoal.casework.report import Report, fingerprint
 from shoal.casework.search import Term
 from shoal.identity.names import as_shown
@@ -32,8 +33,6 @@ from shoal.runtime.network import RetryLater
 T = TypeVar("T")
 
 MOST_VERDICT_BYTES = 16 << 20  # it may list all the members that were shown
-GROUP_ID = "g-[0-9a-f]{1,32}"
-GroupId = Annotated[str, msgspec.Meta(pattern=f"^{GROUP_ID}$")]
 Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
 
 FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
@@ -287,7 +286,7 @@ async def list_cases(request: web.Request) -> web.Response:
 @allow("admin")
 async def forget_cases(request: web.Request) -> web.Response:
     keeping = parts_of(request).casework.keeping
-    with _refusing():
+    with refusing():
         await keeping.forget(request.match_info["group"])
     return json(await keeping.listed())
 
@@ -325,7 +324,7 @@ async def read_member_lists(request: web.Request) -> web.Response:
         parts_of(request).casework,
         set(read_parameters(request, MemberListsAsked, repeated="group").group),
     )
-    verdicts = (each for each in await casework.decisions.verdicts() if each.group in groups)
+    verdicts = await casework.decisions.verdicts_of(sorted(groups))
     return json(await casework.member_lists.standing(verdicts))
 
 
@@ -371,8 +370,10 @@ async def give_verdict(request: web.Request) -> web.Response:
         found = await _newest(request, id)
     if isinstance(found, CaseFile):
         found = found.report, found.report.groups[0]
-    with _refusing():
-        return json(await casework.keeping.rule(id, verdict, found, caller(request), asked.seen, ended))
+    with refusing():
+        verdicts = await casework.keeping.rule(id, verdict, found, caller(request), asked.seen, ended)
+    await casework.queue.claims.release([id])
+    return json(verdicts)
 
 
 @routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
@@ -380,14 +381,14 @@ async def give_verdict(request: web.Request) -> web.Response:
 async def undo_verdict(request: web.Request) -> web.Response:
     decisions, id = parts_of(request).casework.decisions, request.match_info["group"]
     asked = read_parameters(request, UndoAsked)
-    with _refusing():
+    with refusing():
         if asked.revert and asked.seen is not None:
             return json(await decisions.revert(id, caller(request), asked.seen))
         return json(await decisions.rule(id, None, caller(request), asked.seen))
 
 
 @contextlib.contextmanager
-def _refusing() -> Iterator[None]:
+def refusing() -> Iterator[None]:
     try:
         yield
     except Conflict as error:
@@ -406,5 +407,5 @@ async def read_allowlist(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def change_allowlist(request: web.Request) -> web.Response:
     asked = await read_json(request, AllowlistChange)
-    with _refusing():
+    with refusing():
         return json(await parts_of(request).casework.change_allowlist(asked, caller(request)))

@@ -13,6 +13,9 @@ from shoal.casework.events.webhooks import NewWebhook, Webhook
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
 from shoal.casework.member_list import MemberList
+from shoal.casework.queue.bulk import BulkOutcome, BulkVerdict, VerdictReach
+from shoal.casework.queue.claims import Claimed
+from shoal.casework.queue.rows import DayCount, QueuePage
 from shoal.casework.report import Report
 from shoal.casework.rules.rule import BenignRule
 from shoal.casework.rules.service import NewRule, RuleRecord
@@ -34,6 +37,7 @@ from shoal.node.http.casework import (
 from shoal.node.http.cluster import Newcomers, Unless
 from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
+from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, Query, Range
 from shoal.node.listeners import ListenerReport
@@ -112,6 +116,20 @@ OPERATIONS = [
               ADMIN, list[KeptCase], errors=(404, 409)),
     Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
               READERS, Matches, query=LookUp),
+    Operation("readQueue", "GET /v1/queue", "List every retained group, with its verdict, claim and related groups",
+              READERS, QueuePage, query=QueueAsked, errors=(409,), also_answers=("text/csv",)),
+    Operation("readDays", "GET /v1/queue/days", "Count the retained groups by their first day and their verdict",
+              READERS, list[DayCount], query=DaysAsked, errors=(409,), also_answers=("text/csv",)),
+    Operation("listClaims", "GET /v1/claims", "List who is working on which group",
+              READERS, Claimed),
+    Operation("claimGroups", "POST /v1/claims", "Say that you are working on these groups",
+              READERS, Claimed, body=NewClaims, errors=(409,)),
+    Operation("releaseGroups", "DELETE /v1/claims", "Give up your claims on these groups",
+              READERS, Claimed, query=GroupsAsked, errors=(409,)),
+    Operation("readReach", "GET /v1/reach", "Read whom one verdict on these groups would cover",
+              READERS, VerdictReach, query=GroupsAsked),
+    Operation("giveVerdicts", "POST /v1/verdicts", "Give one verdict to the groups of a reach",
+              READERS, BulkOutcome, body=BulkVerdict),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",
               READERS, list[Verdicts]),
     Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",

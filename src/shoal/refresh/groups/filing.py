@@ -76,6 +76,10 @@ class Filing:
 
         await first_done(in_the_archive(), self._archive.ruled.until_changed())
 
+    async def has_begun(self) -> bool:
+        """Whether there are records. It makes the first ones, if the upgrade has been finished just now."""
+        return bool(self._storage.files or await self._storage.fresh() or await self._begin())
+
     async def catch_up(self) -> None:
         while await self._change(self._file_some):
             pass

@@ -16,6 +16,7 @@ from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import FEW_VERSIONS, Appearance, Known, as_first_seen, published_meanwhile
+from shoal.refresh.groups.keys import is_reworded
 from shoal.refresh.groups.record import GroupRecord, GroupSummary, names_in, with_founding_names
 from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
@@ -150,9 +151,8 @@ def _ends(known: Known) -> set[int]:
 def _with_changes(old: GroupSummary, new: GroupSummary, end: int) -> GroupSummary:
     if not old.last_seen:
         return new
-    is_reworded = new.script and 2 * len(set(new.script) - set(old.script)) >= len(new.script)
     return replace(
         new,
         linked_at=end if set(new.links) - set(old.links) else old.linked_at,
-        reworded_at=end if is_reworded else old.reworded_at,
+        reworded_at=end if is_reworded(new.script, old.script) else old.reworded_at,
     )

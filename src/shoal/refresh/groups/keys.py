@@ -1,7 +1,7 @@
 """What a group says, sorted into the things that a crew keeps when it changes its accounts."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from shoal.records.hosts import host_in
@@ -27,6 +27,10 @@ class GroupKeys(NamedTuple):
 def is_one_script(shared: int, words: int, other_words: int) -> bool:
     """The detector lists a somewhat different choice of a text's words each time, so most of them are enough."""
     return shared >= LEAST_SCRIPT_WORDS and 2 * shared > min(words, other_words)
+
+
+def is_reworded(script: Collection[int], earlier: Iterable[int]) -> bool:
+    return bool(script) and 2 * len(set(script).difference(earlier)) >= len(script)
 
 
 def keys_of(keywords: Iterable[str]) -> GroupKeys:

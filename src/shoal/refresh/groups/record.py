@@ -19,12 +19,17 @@ COMMON_RATE = 1e-3  # a link that is in this share of everybody else's messages 
 
 
 class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A standing verdict, and how the group in version `as_of` differs from the one that was ruled on."""
+    """A standing verdict, and how the group in version `as_of` differs from the one that was ruled on.
+
+    `end` is that of the range that was ruled on, and `allowlist` a hash of the one by which `unseen` was counted.
+    """
 
     verdict: str
     by: str
     at: int
+    end: int
     as_of: int
+    allowlist: int
     is_outdated: bool = False
     unseen: int = 0
     has_new_link: bool = False
@@ -58,6 +63,13 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     reworded_at: int = 0
     was_ruled_on: bool = False
     ruling: RulingSummary | None = None
+
+    @property
+    def verdict(self) -> str | None:
+        return self.ruling.verdict if self.ruling and not self.ruling.is_outdated else None
+
+    def version_from(self, oldest_version: int) -> int | None:
+        return self.version if self.version >= oldest_version else None
 
     def is_retained(self, oldest_version: int) -> bool:
         return self.was_ruled_on or self.newest_version >= oldest_version

@@ -1,0 +1,122 @@
+"""Puts the queue together from the groups' summaries, the claims, the allowlist and the benign rules."""
+
+import asyncio
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from shoal.casework.decisions import Allowlist, BadDecision, Conflict, Decisions
+from shoal.casework.queue.claims import Claimed, Claims
+from shoal.casework.queue.hiding import Hiding
+from shoal.casework.queue.related import Related, Relations
+from shoal.casework.queue.rows import QueueFilter, QueuePage, WholeQueue
+from shoal.casework.queue.rulings import RecordedRulings
+from shoal.casework.report import FEWEST_SHOWN
+from shoal.casework.rules.service import BenignRules
+from shoal.detector.findings import Group
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.recall import MOST_UNFILED
+from shoal.refresh.groups.record import GroupRecord, GroupSummary, with_founding_names
+from shoal.refresh.result import Result
+from shoal.refresh.service import Results
+
+RECORDS_AT_ONCE = 1000
+
+
+class GroupQueue:
+    def __init__(
+        self, results: Results, rulings: RecordedRulings, decisions: Decisions, claims: Claims, rules: BenignRules
+    ) -> None:
+        self._archive, self._recall, self._filing = results.archive, results.recall, results.filing
+        self._rulings, self._decisions, self.claims, self._rules = rulings, decisions, claims, rules
+
+    async def require(self) -> None:
+        if not await self._filing.has_begun():
+            raise Conflict("there is no queue until the upgrade is finished; see `shoal upgrade`")
+
+    async def whole(self) -> WholeQueue:
+        await self.require()
+        head, allowlist = await asyncio.gather(self._archive.fresh_head(), self._decisions.allowlist())
+        groups, listed, claims, rules = await asyncio.gather(
+            self._rulings.summaries(head),
+            self._listed(head, allowlist),
+            self.claims.read(),
+            self._rules.hiding.read(head.version),
+        )
+        shown = await asyncio.to_thread(_less_allowlist, groups, listed, allowlist)
+        unruled = (each for each in shown.values() if not each.ruling)
+        by_rule = ((each.id, rules.rule_for(each.id, each.version)) for each in unruled)
+        hidden = await asyncio.to_thread(lambda: {id: rule for id, rule in by_rule if rule})
+        return WholeQueue(shown, claims, hidden, head.oldest, len(groups) - len(shown), _unread(self._archive, head))
+
+    async def page(self, asked: QueueFilter) -> QueuePage:
+        whole, same = await asyncio.gather(self.whole(), self._archive.restored.read())
+        page = await asyncio.to_thread(whole.page, replace(asked, group=tuple(map(same.current, asked.group))))
+        if asked.full:
+            members = await self._members([row.id for row in page.groups])
+            for row in page.groups:
+                row.members = members.get(row.id, [])
+        return page
+
+    async def claim(self, groups: Sequence[str], by: str, *, take_over: bool) -> Claimed:
+        await self.require()
+        records = await self._recall.records(await self._archive.fresh_head(), (), groups)
+        ids = list(map((await self._archive.restored.read()).current, groups))
+        if unknown := [id for id in ids if id not in records]:
+            raise BadDecision(f"nothing was changed: the queue has no group {unknown[0]}")
+        return await self.claims.claim(ids, by, take_over=take_over)
+
+    async def related(self, result: Result, groups: Iterable[Group] | None = None) -> dict[str, list[Related]]:
+        """By the ids of a result's groups. Raises RetryLater if the records cannot be read."""
+        if not await self._archive.groups.is_in_use():
+            return {}
+        every = await self._rulings.summaries(await self._archive.fresh_head())
+
+        def summary_of(group: Group) -> GroupSummary:
+            first_seen = every[group.id].first_seen if group.id in every else result.end
+            return GroupSummary(group.id, first_seen).showing(group, result)
+
+        def related() -> dict[str, list[Related]]:
+            wanted = list(map(summary_of, result.groups if groups is None else groups))
+            relations = Relations(every.values(), wanted, self._archive.head.oldest)
+            return {each.id: relations.of(each) for each in wanted}
+
+        return await asyncio.to_thread(related)
+
+    async def _listed(self, head: Head, allowlist: Allowlist) -> Iterable[GroupRecord]:
+        """The records that may have an allowlisted member."""
+        names = await asyncio.to_thread(lambda: with_founding_names(allowlist.users))
+        return (await self._recall.records(head, names, ())).values() if names else ()
+
+    async def _members(self, ids: Sequence[str]) -> dict[str, list[str]]:
+        hides = Hiding(await self._decisions.allowlist())
+
+        def shown(records: Iterable[GroupRecord]) -> dict[str, list[str]]:
+            knowns = (each.known for each in records)
+            return {each.id: sorted(each.roster(max(each.appearances)) - hides.among(each)) for each in knowns}
+
+        members = dict[str, list[str]]()
+        for first in range(0, len(ids), RECORDS_AT_ONCE):
+            records = await self._recall.records(self._archive.head, (), ids[first : first + RECORDS_AT_ONCE])
+            members |= await asyncio.to_thread(shown, records.values())
+        return members
+
+
+def _less_allowlist(
+    groups: Mapping[str, GroupSummary], listed: Iterable[GroupRecord], allowlist: Allowlist
+) -> dict[str, GroupSummary]:
+    shown, hides = dict(groups), Hiding(allowlist)
+    for record in listed:
+        if record.id in shown and (hidden := hides.among(record.known)):
+            shown[record.id] = replace(shown[record.id], size=record.summary.size - len(hidden))
+            if shown[record.id].size < FEWEST_SHOWN:
+                del shown[record.id]
+    return shown
+
+
+def _unread(archive: Archive, head: Head) -> list[int]:
+    if (files := archive.groups.storage.files) is None:
+        return []
+    lacking = files.filed.lacking(head)
+    return sorted({*lacking[:-MOST_UNFILED], *(each for each in lacking if each <= files.filed.through)})

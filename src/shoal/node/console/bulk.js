@@ -1,0 +1,77 @@
+// Claims and verdicts on the groups that are chosen in the queue.
+
+import { get, send } from "./api.js";
+import { reason, signing, VERDICTS, withReason } from "./decisions.js";
+import { action, badge, choice, el, field, fill, form, named, said, some, table } from "./dom.js";
+import { count, counted } from "./format.js";
+
+const GROUPS_A_CALL = 25;
+
+const people = (number) => (number === 1 ? "1 person" : `${count(number)} people`);
+
+async function inCalls(items, call) {
+  const answers = [];
+  for (let first = 0; first < items.length; first += GROUPS_A_CALL) answers.push(await call(items.slice(first, first + GROUPS_A_CALL)));
+  return answers;
+}
+
+/** A verdict takes two steps. The first shows whom it would cover, and the second gives it to just those. */
+export function bulkPanel(chosen, claims, onRuled) {
+  const [label, review, outcome] = [el("strong"), el("div"), el("div")];
+  const verdict = Object.assign(choice("verdict", VERDICTS, "", "choose"), { required: true });
+  const state = () => JSON.stringify([[...chosen].sort(), ...new FormData(entry)]);
+  let reviewed;
+  const entry = form("Review", [field("Verdict", verdict), reason(), signing()], async (values) => {
+    const [asked, mine] = [withReason(values), state()];
+    const groups = (await inCalls([...chosen], (group) => get("reach", { group }))).flatMap((each) => each.groups);
+    if (mine !== state()) return;
+    reviewed = mine;
+    fill(outcome);
+    fill(review, confirmation(groups, asked, claims, give, () => fill(review))).querySelector(".cancel").focus();
+  });
+  async function give(groups, values) {
+    const seen = groups.map(({ id, version, seen, fingerprint }) => ({ id, version, seen, fingerprint }));
+    const answers = await inCalls(seen, (some) => send("POST", "verdicts", { ...values, groups: some }));
+    const [ruled, refused] = [answers.flatMap((each) => each.ruled), answers.flatMap((each) => Object.entries(each.refused))];
+    for (const id of ruled) chosen.delete(id);
+    fill(review);
+    fill(outcome, [
+      ruled.length > 0 && el("p.callout.good", { role: "status" }, `Ruled ${counted(ruled.length, "group")} ${values.verdict}.`),
+      refused.map(([id, why]) => el("p.callout.bad", { role: "alert" }, `${id} was not ruled on: `, said(why), ".")),
+    ]);
+    if (outcome.isConnected) await onRuled();
+  }
+  const claiming = el("p", label, " ", action("Claim these", () => claims.claim([...chosen])), " ", action("Release these", () => claims.release([...chosen])));
+  const panel = el("div.bulk", claiming, entry, review);
+  function redraw() {
+    [panel.hidden, label.textContent] = [!chosen.size, `${counted(chosen.size, "group")} chosen`];
+    if (reviewed !== state()) fill(review);
+  }
+  entry.addEventListener("input", redraw);
+  return { node: [outcome, panel], redraw };
+}
+
+function confirmation(reached, values, claims, give, cancel) {
+  claims.learn(reached);
+  const groups = reached.filter(({ id }) => !claims.isColleagues(id));
+  const [covered, overruled] = [new Set(groups.flatMap((each) => each.members)).size, groups.filter((each) => each.verdict).length];
+  const columns = [
+    ["Group", (each) => each.id, "id"],
+    ["Covers", (each) => count(each.members.length), "number"],
+    ["Members", (each) => [some(each.members, 6), each.excepted.length > 0 && el("small", "Still left out: ", some(each.excepted, 6))], "wide"],
+    ["Keywords", (each) => some(each.keywords, 4, said)],
+    ["Verdict now", (each) => each.verdict && badge(each.verdict), "tight"],
+  ];
+  return el(
+    "div.review",
+    { role: "alertdialog", ariaLabel: "Whom the verdict covers" },
+    el(
+      "p",
+      ["The verdict ", badge(values.verdict), " covers ", el("strong", people(covered)), ` in ${counted(groups.length, "group")}.`],
+      overruled > 0 && ` It overrules ${counted(overruled, "verdict")}.`,
+      reached.filter((each) => !groups.includes(each)).map((each) => [` ${each.id} is left out, since `, named(each.assignee), " has claimed it."]),
+    ),
+    groups.length > 0 && table(columns, groups, 100),
+    el("p", groups.length > 0 && action(`Rule on ${people(covered)}`, () => give(groups, values), "button.primary"), " ", action("Cancel", cancel, "button.cancel")),
+  );
+}

@@ -1,0 +1,145 @@
+// The first page: one row for each group, across all retained results.
+
+import { download, get } from "./api.js";
+import { bulkPanel } from "./bulk.js";
+import { claimControl, followedClaims } from "./claims.js";
+import { daysPlot } from "./days.js";
+import { action, address, badge, choice, clickDone, el, field, fill, link, named, problem, spelledName, table, unspelled } from "./dom.js";
+import { count, counted, iso, moment } from "./format.js";
+import { firstFew, groupsPage, kindOf, stepThroughRows } from "./groups.js";
+import { relation, rowLink } from "./related.js";
+import { keywordLink } from "./report.js";
+import { terms } from "./terms.js";
+
+const FILTERS = ["verdict", "since", "assignee", "keyword", "room", "min_size", "sort", "rule"];
+const PAGE = 100;
+const CHANGES = { new: "new", returned: "returned", grown: "grew", new_link: "new link", new_script: "new script", outdated: "was benign" };
+
+export async function queuePage(parameters, view) {
+  const filter = { ...Object.fromEntries(FILTERS.map((name) => [name, parameters.get(name)])), offset: parameters.get("offset") };
+  const first = await read(filter).catch((error) => (error.status === 409 ? null : Promise.reject(error)));
+  if (!first) return [await groupsPage(new URLSearchParams(), view), el("p.note", "The queue appears once the cluster's upgrade is finished.")];
+  const exports = el("div.exports", el("span.note", "Export"), [
+    action("Groups", () => download("queue", { ...asked(filter), offset: null, format: "csv" })),
+    action("Counts by day", () => download("queue/days", { format: "csv" })),
+  ]);
+  const title = el("div.title", el("h1", "Queue"), exports);
+  if (first.days.length) return [title, workbench(first, filter)];
+  if (!(await get("results", { limit: 1 })).versions.length) return groupsPage(new URLSearchParams(), view);
+  const why = first.allowlisted ? "The allowlist hides every retained group." : "No retained result has a group.";
+  return [title, el("div.empty", el("h2", "Nothing is waiting"), el("p", why), link("groups", {}, "See the latest result"))];
+}
+
+/** With no verdict in the address, the page shows the open groups. Its times are UTC. */
+function asked({ verdict, since, ...rest }) {
+  const epoch = since && Math.max(Date.parse(`${since}Z`) / 1000, 0);
+  return { ...rest, verdict: verdict === "any" ? null : verdict || "open", since: Number.isNaN(epoch) ? since : epoch };
+}
+
+const read = (filter) => get("queue", { ...asked(filter), limit: PAGE });
+
+/** The figures, the filter and the list. The address holds the filter, so that going back finds the same list. */
+function workbench(first, filter) {
+  const [figures, holder, chosen] = [el("div"), el("div.ranking", { onkeydown: stepThroughRows }), new Set()];
+  const claims = followedClaims(holder);
+  const bulk = bulkPanel(chosen, claims, () => change({}));
+  let turn = 0;
+  function draw(page) {
+    claims.learn(page.groups);
+    for (const id of chosen) if (!page.groups.some((row) => row.id === id)) chosen.delete(id);
+    fill(figures, summary(page), daysPlot(page.days));
+    fill(holder, list(page, chosen, claims, bulk.redraw), pager(page, Number(filter.offset), (offset) => change({ offset })));
+    bulk.redraw();
+  }
+  async function change(values) {
+    const mine = ++turn;
+    history.replaceState(history.state, "", address("queue", Object.assign(filter, values)));
+    holder.ariaBusy = "true";
+    const page = await read(filter).catch((error) => error);
+    await clickDone();
+    if (mine !== turn) return;
+    if (page instanceof Error) fill(holder, problem(page));
+    else draw(page);
+    holder.ariaBusy = "false";
+  }
+  draw(first);
+  return [figures, terms(), controls(filter, change), bulk.node, holder];
+}
+
+function summary({ days, open, allowlisted, unread }) {
+  const all = days.reduce((total, { day, ...counts }) => Object.values(counts).reduce((a, b) => a + b, total), 0);
+  return [
+    el("p.note", el("strong", `${count(open)} open`), ` of ${counted(all, "group")} in the retained results.`, allowlisted > 0 && ` The allowlist hides ${count(allowlisted)} more.`),
+    unread.length > 0 && el("p.callout.warn", `${counted(unread.length, "version")} could not be read, so some groups may be lacking.`),
+  ];
+}
+
+function controls(filter, change) {
+  const apply = () => change({ ...Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, unspelled(value.trim())])), offset: null });
+  function clearOnEscape({ key, target }) {
+    if (key !== "Escape" || !target.matches("input")) return;
+    target.value = "";
+    apply();
+  }
+  const applyIfCleared = ({ target }) => target.type === "search" && !target.value && apply();
+  const input = (name, type = "search", more = {}) => el("input", { name, type, value: filter[name] && spelledName(filter[name]), ...more });
+  const since = Number(filter.since) ? { value: iso(Math.min(filter.since, 1e11)) } : {};
+  const form = el(
+    "form.filters",
+    { onchange: apply, oninput: applyIfCleared, onkeydown: clearOnEscape, onsubmit: (event) => event.preventDefault() },
+    field("Show", choice("verdict", ["open", "any", "none", "coordinated", "watch", "benign", "hidden"], filter.verdict)),
+    field("New or changed since (UTC)", input("since", "datetime-local", since)),
+    field("Claimed by", input("assignee", "search", { placeholder: "a name, or - for nobody" })),
+    field("Keyword or site", input("keyword")),
+    field("Room", input("room")),
+    filter.rule && field("Rule", input("rule")),
+    field("Least size", input("min_size", "number", { min: 0 })),
+    field("Sort by", choice("sort", ["last_seen", "first_seen", "size", "score"], filter.sort)),
+  );
+  for (const option of form.elements.sort.options) Object.assign(option, { value: option.value, text: option.text.replace("_", " ") });
+  return form;
+}
+
+function list({ groups }, chosen, claims, onChoice) {
+  if (!groups.length) return el("div.empty", el("p", "Nothing matches."));
+  const boxes = new Map();
+  function choose(ids, isChosen) {
+    for (const id of ids) chosen[isChosen ? "add" : "delete"](id);
+    boxes.forEach((box, id) => (box.checked = chosen.has(id)));
+    onChoice();
+  }
+  const box = (ariaLabel, ids, checked) => el("input", { type: "checkbox", ariaLabel, checked, onchange: ({ target }) => choose(ids(target.checked), target.checked) });
+  const every = (isChosen) => groups.map(({ id }) => id).filter((id) => !isChosen || !claims.isColleagues(id));
+  const columns = [
+    [box("Choose all", every, false), ({ id }) => boxes.set(id, box(`Choose ${id}`, () => [id], chosen.has(id))).get(id), "tight"],
+    ["Group", (row) => [rowLink(row), kindOf(row)], "id"],
+    ["Members", (row) => count(row.size), "number"],
+    ["Last seen", seen, "tight"],
+    ["Keywords and rooms", (row) => [firstFew(row.keywords, 4, keywordLink), el("small", firstFew(row.rooms, 3, named))], "wide"],
+    ["Like earlier groups", ({ related }) => related.length > 0 && relation(related[0], related.length - 1), "half"],
+    ["Verdict", verdictOf, "tight"],
+    ["Claim", ({ id }) => claimControl(id, claims), "tight"],
+  ];
+  return el("div.undrafted", table(columns, groups, PAGE));
+}
+
+function seen({ first_seen: first, last_seen: last, changes }) {
+  const news = changes.map((change) => [el(`span.badge.${change === "new" ? "new" : "warn"}`, CHANGES[change]), " "]);
+  return [moment(last).slice(0, 16), first < last && el("small", `since ${moment(first).slice(0, 16)}`), el("div", news)];
+}
+
+function verdictOf({ verdict, rule, ruled_by: by, since_verdict: changes, unseen }) {
+  if (rule) return [badge("hidden"), el("small", "by ", link("rules", { rule }, "a benign rule"))];
+  const words = changes.map((change) => (change === "grown" ? `${count(unseen)} not shown` : CHANGES[change]));
+  const mark = verdict ? badge(verdict) : changes.length > 0 && el("span.badge.bad", "changed");
+  return [mark, verdict && by && el("small", "by ", named(by)), words.map((each) => el("small.since", each))];
+}
+
+function pager({ groups, total }, offset, go) {
+  return (total > groups.length) && el(
+    "p.pager",
+    groups.length > 0 && el("span.note", `${count(offset + 1)} to ${count(offset + groups.length)} of ${count(total)}`),
+    offset > 0 && action("Previous", () => go(Math.max(Math.min(offset, total) - PAGE, 0) || null), "button.more"),
+    offset + PAGE < total && action("Next", () => go(offset + PAGE).then(() => scrollTo(0, 0)), "button.more"),
+  );
+}

@@ -1,0 +1,110 @@
+"""The calls of the analysts' queue: reading it, claiming groups, and ruling on many at once."""
+
+import asyncio
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+
+from shoal.casework.queue.bulk import BulkVerdict, GroupId
+from shoal.casework.queue.exports import days_as_csv, rows_as_csv
+from shoal.casework.queue.rows import QueueFilter
+from shoal.node.http.auditing import BODY
+from shoal.node.http.casework import MOST_VERDICT_BYTES, refusing
+from shoal.node.http.web import allow, caller, json, read_json, read_parameters
+from shoal.node.parts import parts_of
+
+MOST_GROUPS = 200
+GroupIds = Annotated[list[GroupId], msgspec.Meta(min_length=1, max_length=MOST_GROUPS)]
+
+routes = web.RouteTableDef()
+
+
+class QueueAsked(QueueFilter, kw_only=True):
+    __doc__ = QueueFilter.__doc__
+
+    format: Literal["json", "csv"] = "json"
+
+
+class DaysAsked(msgspec.Struct, forbid_unknown_fields=True):
+    format: Literal["json", "csv"] = "json"
+
+
+class GroupsAsked(msgspec.Struct, forbid_unknown_fields=True):
+    group: GroupIds
+
+
+class NewClaims(msgspec.Struct, forbid_unknown_fields=True):
+    """If a colleague has claimed one of the groups, nothing is changed, unless you `take_over`."""
+
+    groups: GroupIds
+    take_over: bool = False
+
+
+def _csv(body: bytes, name: str) -> web.Response:
+    headers = {"Content-Type": "text/csv; charset=utf-8", "Content-Disposition": f'attachment; filename="{name}"'}
+    return web.Response(body=body, headers=headers)
+
+
+@routes.get("/v1/queue")
+@allow("analyst", "admin")
+async def read_queue(request: web.Request) -> web.Response:
+    asked = read_parameters(request, QueueAsked, repeated="group")
+    with refusing():
+        page = await parts_of(request).casework.queue.page(asked)
+    if asked.format == "csv":
+        return _csv(await asyncio.to_thread(rows_as_csv, page.groups), "shoal-queue.csv")
+    return json(page)
+
+
+@routes.get("/v1/queue/days")
+@allow("analyst", "admin")
+async def read_days(request: web.Request) -> web.Response:
+    asked = read_parameters(request, DaysAsked)
+    with refusing():
+        days = await asyncio.to_thread((await parts_of(request).casework.queue.whole()).days)
+    return _csv(days_as_csv(days), "shoal-queue-days.csv") if asked.format == "csv" else json(days)
+
+
+@routes.post("/v1/claims")
+@allow("analyst", "admin")
+async def claim_groups(request: web.Request) -> web.Response:
+    queue, asked = parts_of(request).casework.queue, await read_json(request, NewClaims)
+    with refusing():
+        return json(await queue.claim(asked.groups, caller(request), take_over=asked.take_over))
+
+
+@routes.get("/v1/claims")
+@allow("analyst", "admin")
+async def list_claims(request: web.Request) -> web.Response:
+    return json(await parts_of(request).casework.queue.claims.read())
+
+
+@routes.delete("/v1/claims")
+@allow("analyst", "admin")
+async def release_groups(request: web.Request) -> web.Response:
+    asked = read_parameters(request, GroupsAsked, repeated="group")
+    with refusing():
+        return json(await parts_of(request).casework.queue.claims.release(asked.group, caller(request)))
+
+
+@routes.get("/v1/reach")
+@allow("analyst", "admin")
+async def read_reach(request: web.Request) -> web.Response:
+    asked = read_parameters(request, GroupsAsked, repeated="group")
+    with refusing():
+        return json(await parts_of(request).casework.bulk.reach(asked.group))
+
+
+@routes.post("/v1/verdicts")
+@allow("analyst", "admin")
+async def give_verdicts(request: web.Request) -> web.Response:
+    """A client may send the reach back whole. The audit log gets it without the members' names."""
+    try:
+        asked = await read_json(request, BulkVerdict, MOST_VERDICT_BYTES)
+    finally:
+        request[BODY] = b""
+    request[BODY] = msgspec.json.encode(
+        {"groups": [each.id for each in asked.groups], "verdict": asked.verdict, "reason": asked.reason, "by": asked.by}
+    )
+    return json(await parts_of(request).casework.bulk.rule(asked, caller(request)))
