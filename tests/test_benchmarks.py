@@ -26,6 +26,7 @@ TINY = {
     "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",
     "erasing": "--nodes 3 --users 2000 --periods 1",
     "faults": "--nodes 5 --rate 100 --window 6 --periods 1 --faults split siege --bots 100 --siege-periods 2",
+    "groups": "--nodes 3 --versions 70 --groups 20 --members 8 --verdicts 5 --refreshes 1",
     "growth": "--seats 2 --cores 1 --repeats 1",
     "ingest": "--nodes 3 --rate 200 --seconds 2 --warm-up 1 --feeders 1 --relays 20",
     "joining": "--nodes 3 --to 4 --users 2000 --relays 20 --window 5 --horizon 15 --feeders 1",

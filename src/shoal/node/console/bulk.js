@@ -17,8 +17,8 @@ async function inCalls(items, call) {
 
 /** A verdict takes two steps. The first shows whom it would cover, and the second gives it to just those. */
 export function bulkPanel(chosen, claims, onRuled) {
-  const [label, review, outcome] = [el("strong"), el("div"), el("div")];
-  const verdict = Object.assign(choice("verdict", VERDICTS, "", "choose"), { required: true });
+  const [label, review, outcome] = [el("strong"), el("div"), el("div.outcome")];
+  const verdict = Object.assign(choice("verdict", VERDICTS, "", "Choose…"), { required: true });
   const state = () => JSON.stringify([[...chosen].sort(), ...new FormData(entry)]);
   let reviewed;
   const entry = form("Review", [field("Verdict", verdict), reason(), signing()], async (values) => {
@@ -48,7 +48,7 @@ export function bulkPanel(chosen, claims, onRuled) {
     if (reviewed !== state()) fill(review);
   }
   entry.addEventListener("input", redraw);
-  return { node: [outcome, panel], redraw };
+  return { node: el("div.at-foot", outcome, panel), redraw };
 }
 
 function confirmation(reached, values, claims, give, cancel) {

@@ -1,7 +1,7 @@
 // What every page must say at once: that its node is not answering, or that there is a newer result.
 
 import { get } from "./api.js";
-import { action, address, el, joined, link, place, spelled } from "./dom.js";
+import { action, address, el, joined, link, place, spelled, visit } from "./dom.js";
 import { packedDrafts } from "./drafts.js";
 import { moment, span } from "./format.js";
 import { token } from "./identity.js";
@@ -43,7 +43,8 @@ function news({ newest, latest_version: latest }) {
   if (!newest) return null;
   if (viewed.version && viewed.askedAt !== newest.version) askIfReissued(viewed, newest.version);
   const [[page, parameters], { version, reissue }] = [place(), viewed];
-  const show = (version) => link("groups", { version, ...(page !== "lookup" && filterOf(parameters)) }, "Show it");
+  const show = (version) =>
+    page === "queue" ? action("Update the queue", () => ((announced = version), visit(location.hash)), "button.plain") : link("groups", { version, ...(page !== "lookup" && filterOf(parameters)) }, "Show it");
   const again = address(page, { ...Object.fromEntries(parameters), version: reissue });
   const later = version && latest !== version && latest !== reissue && latest;
   const dismiss = action("Dismiss", () => ((announced = newest.version), redrawLive()), "button.plain");

@@ -63,7 +63,7 @@ function workbench(first, filter) {
     holder.ariaBusy = "false";
   }
   draw(first);
-  return [figures, terms(), controls(filter, change), bulk.node, holder];
+  return [figures, terms(), controls(filter, change), holder, bulk.node];
 }
 
 function summary({ days, open, allowlisted, unread }) {
@@ -115,13 +115,15 @@ function list({ groups }, chosen, claims, onChoice) {
     ["Group", (row) => [rowLink(row), kindOf(row)], "id"],
     ["Members", (row) => count(row.size), "number"],
     ["Last seen", seen, "tight"],
-    ["Keywords and rooms", (row) => [firstFew(row.keywords, 4, keywordLink), el("small", firstFew(row.rooms, 3, named))], "wide"],
+    ["Keywords and rooms", (row) => [firstFew(linksFirst(row.keywords), 4, keywordLink), el("small", firstFew(row.rooms, 3, named))], "wide"],
     ["Like earlier groups", ({ related }) => related.length > 0 && relation(related[0], related.length - 1), "half"],
     ["Verdict", verdictOf, "tight"],
     ["Claim", ({ id }) => claimControl(id, claims), "tight"],
   ];
   return el("div.undrafted", table(columns, groups, PAGE));
 }
+
+const linksFirst = (keywords) => keywords.toSorted((one, other) => other.includes(".") - one.includes("."));
 
 function seen({ first_seen: first, last_seen: last, changes }) {
   const news = changes.map((change) => [el(`span.badge.${change === "new" ? "new" : "warn"}`, CHANGES[change]), " "]);
