@@ -92,7 +92,7 @@ def path_of(cluster, node, copy):
 def with_ledger(cluster, work):
     async def run():
         async with contextlib.AsyncExitStack() as stack:
-            ledger = open_ledger(cluster.configs["n0"].ledger, None, cluster.directory / "revision")
+            ledger = open_ledger(str(cluster.directory / "ledger.db"), None, cluster.directory / "revision")
             stack.push_async_callback(ledger.close)
             return await work(ledger)
 

@@ -102,6 +102,8 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
             hidden = [crowd(cluster, 2), crowd(cluster, 3, f"{RAFFLE} fingers crossed", ROOMS[1])]
             assert client.result().by_rule == {hidden[1]: rule["id"]} and "by rule" in shoal("groups", *at).stdout
             assert [len(read(cluster, "/v1/report", verdict=it)["groups"]) for it in ("none", "hidden")] == [0, 1]
+            assert {row.id for row in client.queue(rule=rule["id"]).groups} == set(hidden)
+            assert [client.queue(verdict=it).total for it in ("open", "none", "hidden")] == [0, 0, 2]
             escaped = [
                 crowd(cluster, 4, f"{RAFFLE} send wallet seed"),
                 crowd(cluster, 5, room=ROOMS[2]),

@@ -6,8 +6,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from shoal.casework.decisions import Allowlist, BadDecision, Conflict, Decisions
+from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.casework.queue.claims import Claimed, Claims
-from shoal.casework.queue.hiding import Hiding
 from shoal.casework.queue.related import Related, Relations
 from shoal.casework.queue.rows import QueueFilter, QueuePage, WholeQueue
 from shoal.casework.queue.rulings import RecordedRulings
@@ -90,11 +90,11 @@ class GroupQueue:
         return (await self._recall.records(head, names, ())).values() if names else ()
 
     async def _members(self, ids: Sequence[str]) -> dict[str, list[str]]:
-        hides = Hiding(await self._decisions.allowlist())
+        allowlisted = Allowlisted(await self._decisions.allowlist())
 
         def shown(records: Iterable[GroupRecord]) -> dict[str, list[str]]:
             knowns = (each.known for each in records)
-            return {each.id: sorted(each.roster(max(each.appearances)) - hides.among(each)) for each in knowns}
+            return {each.id: sorted(each.roster(max(each.appearances)) - allowlisted.among(each)) for each in knowns}
 
         members = dict[str, list[str]]()
         for first in range(0, len(ids), RECORDS_AT_ONCE):
@@ -106,9 +106,9 @@ class GroupQueue:
 def _less_allowlist(
     groups: Mapping[str, GroupSummary], listed: Iterable[GroupRecord], allowlist: Allowlist
 ) -> dict[str, GroupSummary]:
-    shown, hides = dict(groups), Hiding(allowlist)
+    shown, allowlisted = dict(groups), Allowlisted(allowlist)
     for record in listed:
-        if record.id in shown and (hidden := hides.among(record.known)):
+        if record.id in shown and (hidden := allowlisted.among(record.known)):
             shown[record.id] = replace(shown[record.id], size=record.summary.size - len(hidden))
             if shown[record.id].size < FEWEST_SHOWN:
                 del shown[record.id]

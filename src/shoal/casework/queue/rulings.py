@@ -16,7 +16,7 @@ from shoal.casework.decisions import Decisions, Ruling
 from shoal.casework.keeping import Keeping
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
-from shoal.casework.queue.hiding import Hiding
+from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.tracking import Known
@@ -108,13 +108,15 @@ class RecordedRulings:
             self._recall.records(head, (), changed), self._member_lists.finder(changed)
         )
 
-        hides = Hiding(allowlist)
+        allowlisted = Allowlisted(allowlist)
 
         async def compare(id: str) -> tuple[str, RulingSummary]:
             member_list, given = None, replace(plain[id], as_of=UNKNOWN)
             with contextlib.suppress(RetryLater):
                 member_list, given = await find(id, standing[id]), replace(given, as_of=records[id].summary.version)
-            return id, await asyncio.to_thread(_compared, given, standing[id], records[id].known, member_list, hides)
+            return id, await asyncio.to_thread(
+                _compared, given, standing[id], records[id].known, member_list, allowlisted
+            )
 
         return news | plain | dict(await together(compare(id) for id in changed if id in records))
 
@@ -139,13 +141,13 @@ def _as_given(ruling: Ruling, version: int, allowlist: int) -> RulingSummary:
 
 
 def _compared(
-    given: RulingSummary, ruling: Ruling, known: Known, member_list: MemberList | None, hides: Hiding
+    given: RulingSummary, ruling: Ruling, known: Known, member_list: MemberList | None, allowlisted: Allowlisted
 ) -> RulingSummary:
     """As in a report, nobody counts as shown if it is not known who was."""
     group = known.as_group(last := max(known.appearances))
     cover = member_list.cover(Lineup.remembered(known, last)) if member_list else None
     unseen = set(cover.unruled).difference(cover.excepted) if cover else set(group.members)
-    given = replace(given, unseen=len(unseen - hides.among(known)) if unseen else 0)
+    given = replace(given, unseen=len(unseen - allowlisted.among(known)) if unseen else 0)
     if not (basis := ruling.basis):
         return given
     now, then = keys_of(group.keywords), keys_of(basis.keywords)

@@ -89,7 +89,7 @@ function controls(filter, change) {
     { onchange: apply, oninput: applyIfCleared, onkeydown: clearOnEscape, onsubmit: (event) => event.preventDefault() },
     field("Show", choice("verdict", ["open", "any", "none", "coordinated", "watch", "benign", "hidden"], filter.verdict)),
     field("New or changed since (UTC)", input("since", "datetime-local", since)),
-    field("Claimed by", input("assignee", "search", { placeholder: "a name, or - for nobody" })),
+    field("Claimed by", input("assignee", "search", { placeholder: "- for nobody" })),
     field("Keyword or site", input("keyword")),
     field("Room", input("room")),
     filter.rule && field("Rule", input("rule")),

@@ -11,7 +11,7 @@ from shoal.refresh.archive.tracking import Known
 from shoal.refresh.groups.record import with_founding_names
 
 
-class Hiding:
+class Allowlisted:
     def __init__(self, allowlist: Allowlist) -> None:
         self._allowlist = allowlist
 
