@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from benchmarks.refresh import relays_feeding, reports
 from shoal.client.cluster import Cluster
-from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
+from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, write_private
 from shoal.deploy.certificates import FILES, Authority, located
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.layout import LocalFolder
@@ -72,7 +72,9 @@ def cluster_with_tls(nodes, **fields):
             write_private(layout.config_file(config.name), secure)
             children.start(layout.argv(config.name), layout.log(config.name))
         listed = [ListedNode(member.name, member.url) for member in founders]
-        write_private(layout.directory / FILE_NAME, Manifest(token=layout.tokens()["admin"], ca=FILES.ca, nodes=listed))
+        write_private(
+            layout.directory / FILE_NAME, ClientManifest(token=layout.tokens()["admin"], ca=FILES.ca, nodes=listed)
+        )
         asyncio.run(until_all_up(layout.directory))
         yield layout
 

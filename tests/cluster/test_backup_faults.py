@@ -66,14 +66,14 @@ def test_it_waits_for_a_later_window_that_has_acknowledged_records(tmp_path):
 
 
 def test_one_that_an_erasure_falls_into_is_of_one_moment(tmp_path, monkeypatch):
-    read_lanes, erased = taking._a_few_at_once, []
+    read_lanes, erased = taking.few_at_a_time, []
 
-    async def after_an_erasure(work, jobs):
+    async def after_an_erasure(*work):
         if not erased:
             erased.append(await asyncio.to_thread(shoal_json, "erase", "bot0x3", "--cluster", old.directory))
-        await read_lanes(work, jobs)
+        await read_lanes(*work)
 
-    monkeypatch.setattr(taking, "_a_few_at_once", after_an_erasure)
+    monkeypatch.setattr(taking, "few_at_a_time", after_an_erasure)
     with rig(3, clock=START) as old, (folder := BackupFolder(tmp_path / "backup")).writing(False):
         publish(old, START)
         for path in old.directory.glob("n0/objects/result-*"):  # as an earlier try would have left it
@@ -158,7 +158,7 @@ def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
 
 
 def test_a_cluster_that_is_too_new_for_the_command_is_said_to_be(tmp_path, monkeypatch):
-    monkeypatch.setattr(calendar, "NEWEST_LEVEL", calendar.NEWEST_LEVEL - 1)
+    monkeypatch.setattr(calendar.stored, "NEWEST_LEVEL", calendar.stored.NEWEST_LEVEL - 1)
     with (
         rig(1, clock=START) as cluster,
         pytest.raises(CommandError, match="install the release that the other nodes run"),

@@ -14,13 +14,15 @@ from shoal.node import snapshot
 from shoal.node.config import read_node_config
 from shoal.node.tls import client_context
 from shoal.refresh.groups.storage import GroupStorage
-from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.manifests import MANIFEST, MANIFESTS, ManifestList
 from shoal.windows.seal.seals import SEALS, Seal
 from tests.support.cluster import rig, wait_for
 from tests.support.etcd import closing, patiently, require_etcd
 from tests.support.scripted import START, chatter
+from tests.support.traces import sound_objects
 
 PERIOD_S = 900
+REPLACED = (*GroupStorage.kinds, MANIFEST)
 
 
 async def listed(cluster, scratch):
@@ -30,21 +32,17 @@ async def listed(cluster, scratch):
     async with closing(open_ledger(config.ledger, context, scratch / "revision")) as ledger:
         others = (await patiently(snapshot.of_ledger, ledger, 0)).holdings
         seals = (await patiently(ledger.scan, SEALS, SEALS + "~")).values()
+        lists = (await patiently(ledger.scan, MANIFESTS, MANIFESTS + "~")).values()
+    manifests = (each for entry in lists for each in msgspec.json.decode(entry.value, type=ManifestList).manifests)
     items = [*others, *(msgspec.json.decode(entry.value, type=Seal) for entry in seals)]
-    return {copy for item in items for copy in item.copies}
+    return {copy for item in items for copy in item.copies} | {each.copy for each in manifests}
 
 
 def fewest_copies(cluster, names, copies, scratch):
-    """The objects of the group records are replaced as those change. One that has been is no longer needed."""
-    found = Counter()
-    for name in names:
-        for path in Path(cluster.local.configs[name].dir, "objects").iterdir():
-            try:
-                found[digest_of(path.read_bytes())] += 1
-            except FileNotFoundError:  # it has been handed over
-                continue
+    """Manifests and the objects of the group records are replaced in time. One that has been is no longer needed."""
+    found = Counter(digest for name in names for digest in sound_objects(Path(cluster.local.configs[name].dir)))
     current = asyncio.run(listed(cluster, scratch))
-    return min(found[copy.digest] for copy in copies if copy in current or copy.kind not in GroupStorage.kinds)
+    return min(found[copy.digest] for copy in copies if copy in current or copy.kind not in REPLACED)
 
 
 @pytest.mark.parametrize("etcd", [False, True])
@@ -81,10 +79,11 @@ def test_the_disks_have_three_copies_of_everything_whenever_status_passes(etcd, 
                 wait_for(lambda gone=cluster.local.processes[victim]: gone.poll() is not None, "the drain")
                 names.remove(victim)
 
-            everything = asyncio.run(listed(cluster, tmp_path))
+            everything = older | asyncio.run(listed(cluster, tmp_path))  # a folded window has no entry
             wait_for(lambda: cluster.status()["healthy"], f"a healthy cluster after the {fault}")
             assert not older or fewest_copies(cluster, names, older, tmp_path) >= 3, fault
-            assert fewest_copies(cluster, names, older := everything, tmp_path) >= 2, fault
+            assert fewest_copies(cluster, names, everything, tmp_path) >= 2, fault
+            older = everything
             wait_for(lambda wanted=everything: fewest_copies(cluster, names, wanted, tmp_path) >= 3, "the third copies")
         assert len(older) > 300
         assert len(cluster.messages(START, start + PERIOD_S)) == sent

@@ -4,7 +4,7 @@ import contextlib
 import json
 import subprocess
 
-from shoal.client.manifest import ListedNode, Manifest, write_private
+from shoal.client.manifest import ClientManifest, ListedNode, write_private
 from shoal.client.roster import KnownNodes
 from tests.support.cluster import SHOAL, json_lines, rig, shoal_json, wait_for
 from tests.support.scripted import START, sighting
@@ -12,7 +12,7 @@ from tests.support.scripted import START, sighting
 
 def known(folder, listed, learnt_from, learnt):
     write_private(folder / "roster.json", {"listed": learnt_from, "nodes": learnt})
-    return KnownNodes(folder, Manifest(nodes=[ListedNode(*each) for each in listed.items()])).routes
+    return KnownNodes(folder, ClientManifest(nodes=[ListedNode(*each) for each in listed.items()])).routes
 
 
 def test_listed_nodes_come_first_while_any_is_left(tmp_path):

@@ -4,6 +4,8 @@ import asyncio
 import math
 
 from shoal.windows.placement import Placement
+from shoal.windows.settings import Window
+from shoal.windows.store.packs import PACKED_KINDS
 from tests.simulation.history import counted_in
 from tests.simulation.promises import UNCOUNTED
 
@@ -43,7 +45,7 @@ def _weaknesses(world):
     for machine in world.listed():
         if machine.node not in world.ready() or not machine.node.keeper.caught_up.is_set():
             yield f"{machine} has not caught up"
-        if machine.node.calendar.roster != history.roster or not machine.node.keeper.is_listed:
+        if machine.node.calendar.roster != history.roster or not machine.node.keeper.tenure.is_listed:
             yield f"{machine} is about to stop, since its name has been elsewhere"
         if down := [name for name in machine.node.calendar.urls if machine.node.keeper.network.is_down(name)]:
             yield f"{machine} has no link to {down}"
@@ -106,8 +108,13 @@ def _about_disks(world, history):
     for machine in world.listed():
         if machine.platter.batches:
             yield f"{machine} still has the appends of {list(machine.platter.batches)}"
-        if rivals := [copy for digest, (copy, _) in machine.platter.objects.items() if digest not in wanted]:
+        if rivals := [copy for copy in machine.platter.held() if copy.digest not in wanted]:
             yield f"{machine} still has {rivals}"
+        if len(held := machine.platter.held()) > len(set(held)):
+            yield f"{machine} has some objects twice"
+        for copy, _ in machine.platter.objects.values():
+            if copy.kind in PACKED_KINDS and history.manifest_of(Window(copy.lane, copy.serial)):
+                yield f"{machine} has not packed {copy}"
     for key in world.book.scan("seal/", "seal0"):
         if int(key.rpartition("/")[2]) < history.page.alias_floor:
             yield f"the ledger still has {key}"

@@ -2,12 +2,23 @@
 
 import io
 from collections import Counter, deque
+from functools import lru_cache
 
 from shoal.runtime.network import RetryLater
-from shoal.windows.store.interface import START, Batches, Bookmark
+from shoal.windows.store.interface import START, Batches, Bookmark, FileListing
+from shoal.windows.store.packs import PACK, PackIndex, PackTable
 from tests.simulation.loop import settle
 
 PAGE_BATCHES = 6
+MANY_BYTES = 2_000
+
+
+@lru_cache(maxsize=4096)
+def objects_in(file, blob):
+    """A pack's members, or else the file itself: (copy, blob) by digest."""
+    if file.kind != PACK:
+        return {file.digest: (file, blob)}
+    return {copy.digest: (copy, blob[start:stop]) for copy, start, stop in PackTable.in_blob(file, blob).members()}
 
 
 class Platter:
@@ -23,6 +34,18 @@ class Platter:
         copy.last_run_on = self.last_run_on
         return copy
 
+    def blobs_of(self, digest):
+        """What it has under that digest, in a file of its own or in packs."""
+        if digest in self.objects:
+            yield self.objects[digest][1]
+        for file, blob in self.objects.values():
+            if file.kind == PACK and (found := objects_in(file, blob).get(digest)):
+                yield found[1]
+
+    def held(self):
+        """Each object's copy, as often as it is stored."""
+        return [copy for stored in self.objects.values() for copy, _ in objects_in(*stored).values()]
+
     def rot(self, random):
         if random.random() < 0.3:
             self.batches.clear()  # the file is too damaged to open, and is set aside
@@ -31,7 +54,11 @@ class Platter:
             some[:] = [None if random.random() < 0.5 else batch for batch in some]
         for digest, (copy, blob) in self.objects.items():
             if random.random() < 0.5:
-                self.objects[digest] = copy, blob[:-1]
+                at = random.randrange(len(blob)) if copy.kind == PACK else None
+                self.objects[digest] = (
+                    copy,
+                    blob[:-1] if at is None else bytes([*blob[:at], blob[at] ^ 1, *blob[at + 1 :]]),
+                )
 
 
 class Disk:
@@ -39,7 +66,10 @@ class Disk:
 
     def __init__(self, world, node):
         self._world, self._node, self._machine, self._platter = world, node, node.machine, node.machine.platter
-        self._copies = {digest: copy for digest, (copy, _) in self._platter.objects.items()}
+        self._copies = FileListing(copy for copy, _ in self._platter.objects.values())
+        self._packed = PackIndex()
+        for copy, blob in self._platter.objects.values():
+            self._index(copy, blob)
         self._queue, self._appended = deque(), Counter({key: len(some) for key, some in self._platter.batches.items()})
 
     def append(self, window, batch):
@@ -90,37 +120,89 @@ class Disk:
     async def set_life(self, number):
         await self._request(lambda: setattr(self._platter, "life", number))
 
-    async def look_again(self):
+    async def look_again(self, at_times=True):
         pass
 
     def share_among(self, nodes):
         pass
 
-    def unreadable(self):
-        return set()
+    def _index(self, copy, blob):
+        if copy.kind == PACK:
+            self._packed.add({copy: PackTable.in_blob(copy, blob).keys()})
 
     async def put(self, copy, blob):
         def write():
-            self._platter.objects[copy.digest], self._copies[copy.digest] = (copy, blob), copy
-            self._world.promises.object_synced(self._machine, copy, blob)
+            self._platter.objects[copy.digest] = copy, blob
+            self._copies.add(copy)
+            self._index(copy, blob)
+            for each in objects_in(copy, blob).values():
+                self._world.promises.object_synced(self._machine, *each)
 
         self._need_room()
         await self._request(write)
 
+    def _read(self, digest):
+        if (file := self.file_with(digest)) is None:
+            return None
+        stored = self._platter.objects[file.digest]
+        if file.digest == digest:
+            self._copies.unreadable.discard(digest)
+            return stored[1]
+        return objects_in(*stored).get(digest, (None, b"rot"))[1]
+
     async def get(self, digest):
-        return await self._request(lambda: self._platter.objects[digest][1] if digest in self._copies else None)
+        return await self._request(lambda: self._read(digest))
+
+    async def get_many(self, digests):
+        def read():
+            blobs = []
+            while len(blobs) < len(digests) and sum(len(blob or b"") for blob in blobs) < MANY_BYTES:
+                blobs.append(self._read(digests[len(blobs)]))
+            return blobs
+
+        return await self._request(read)
+
+    async def members(self, pack):
+        return await self._request(lambda: PackTable.in_blob(pack, self._read(pack.digest) or b"").members())
+
+    async def truncate(self, pack, size):
+        def truncate():
+            if held := self._platter.objects.get(pack.digest):
+                self._platter.objects[pack.digest] = pack, held[1][:size]
+                self._index(pack, held[1][:size])
+                self._note_gone(*held)
+
+        await self._request(truncate)
 
     async def remove(self, digest):
-        def remove():
-            self._copies.pop(digest, None)
-            if held := self._platter.objects.pop(digest, None):
-                self._world.promises.object_removed(*held)
+        def unlist():
+            if copy := self._copies.discard(digest):
+                self._packed.discard(copy)
 
-        self._copies.pop(digest, None)
+        def remove():
+            unlist()
+            if held := self._platter.objects.pop(digest, None):
+                self._note_gone(*held)
+
+        unlist()
         await self._request(remove)
+
+    def _note_gone(self, file, blob):
+        for digest, each in objects_in(file, blob).items():
+            if each[1] not in self._platter.blobs_of(digest):
+                self._world.promises.object_removed(*each)
 
     def copies(self):
         return self._copies
+
+    def file_with(self, digest):
+        return self._packed.file_with(digest, self._copies)
+
+    def has(self, digest):
+        return (file := self.file_with(digest)) is not None and file.digest not in self._copies.unreadable
+
+    def count_in(self, pack):
+        return self._packed.count(pack)
 
     def is_full(self):
         return self._machine.full > 0

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 
 import msgspec
 import zstandard
@@ -19,6 +19,8 @@ from shoal.windows.seal.contents import unpack
 from tests.simulation.timetable import Timetable
 
 _NOBODY = 0  # is no relay's mark
+
+Listed = namedtuple("Listed", "lane holders copies")
 
 
 def as_parsed(blob):
@@ -60,6 +62,7 @@ class History:
         self.blocks = {}  # of the calendar's past, by key
         self.seals, self.pointers = {}, {}  # by window, and by version
         self.group_files = None
+        self.lists, self.folded_runs, self.void_seals = {}, set(), 0  # the manifests by lane, and what there has been
         self.blobs = {}  # by digest
         self.results, self.newest = {}, {}  # by version, and by the range's end
         self.synced = defaultdict(set)  # the names of those who ever synced a (window, record), or a digest
@@ -78,6 +81,15 @@ class History:
                 record for part in parts for record in (*as_parsed(part.blob), *as_sent(part.aliases))
             }
         return self._contents[window]
+
+    def manifest_of(self, window):
+        manifests = self.lists[window.lane].manifests if window.lane in self.lists else ()
+        return next((each for each in manifests if each.first <= window.slot < each.stop), None)
+
+    def manifests(self):
+        """The retained ones, each as an entry that points at its own object."""
+        listed = (each for some in self.lists.values() for each in some.manifests)
+        return [Listed(each.lane, each.holders, [each.copy]) for each in listed if each.stop > self.page.alias_floor]
 
     def was_up_between(self, start, end):
         """For how many seconds in a row."""
@@ -112,13 +124,15 @@ class History:
     @property
     def entries(self):
         """All that point at objects."""
-        return [*self.seals.values(), *self.pointers.values(), *filter(None, [self.group_files])]
+        return [*self.seals.values(), *self.pointers.values(), *filter(None, [self.group_files]), *self.manifests()]
 
     def is_retained(self, copy):
         if copy.kind in GroupStorage.kinds:
             return bool(self.group_files) and copy in self.group_files.copies
         if copy.kind == "result":
             return copy.serial >= self.head.oldest
+        if copy.kind == "manifest":
+            return True
         if copy.kind == "late":
             return any(
                 part.digest == copy.digest and part.last >= self.page.floor for part in self.seals[copy[1:3]].parts

@@ -70,7 +70,7 @@ class Node(Process):
         self.calls = tuple(self.handlers)
         world.joined(self)
         duties = [*keeper.duties(), *results.duties(), self._stand_still_when_given_up()]
-        await first_done(keeper.until_retired(), together(duties))
+        await first_done(keeper.tenure.until_retired(), together(duties))
 
     async def _stand_still_when_given_up(self):
         def wake():

@@ -15,7 +15,8 @@ from shoal.refresh.work.scope import listed_in_full
 from shoal.windows.calendar import decode_page
 from shoal.windows.placement import Roster
 from shoal.windows.save.owner import Save
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.manifests import ManifestList
+from shoal.windows.seal.seals import Seal, seals_in
 from shoal.windows.settings import Window
 from tests.simulation.history import Batches, History, as_parsed, counted_in
 from tests.simulation.timetable import Terms
@@ -117,14 +118,15 @@ class Promises:
         item = history.pointers.get(copy.serial) if copy.kind == "result" else history.seals.get(copy[1:3])
         if copy.kind in GroupStorage.kinds:
             item = history.is_retained(copy) and history.group_files
+        if copy.kind == "manifest":
+            item = next((each for each in history.manifests() if each.copies == [copy]), None)
         if item and blob == history.blobs[copy.digest]:
             self._check_copies(item)
 
     def keepers(self, digest):
         """The listed nodes that have a sound copy."""
         blob = self.history.blobs.get(digest)
-        held = ((machine.name, machine.platter.objects.get(digest)) for machine in self._world.listed())
-        return {name for name, stored in held if stored and stored[1] == blob}
+        return {machine.name for machine in self._world.listed() if blob in machine.platter.blobs_of(digest)}
 
     def _check_copies(self, item):
         """A disk that has gone bad may have taken one of the two."""
@@ -138,13 +140,17 @@ class Promises:
         kinds = {
             "roster": (Roster, self._roster_written),
             "seal": (Seal, self._seal_written),
+            "manifests": (ManifestList, lambda listed: self._list_written(int(numbers[0]), listed)),
             "result": (Pointer, self._pointer_written),
             "head": (Head, self._head_written),
             "groups": (GroupFiles, self._group_files_written),
         }
         kind, *numbers = key.split("/")
-        if kind in ("life", "roll"):
+        if kind in ("life", "roll", "folded"):
             return
+        if kind == "seal" and self.history.manifest_of(Window(*map(int, numbers))):
+            self.history.void_seals += value is not None
+            return  # whoever believed it would be caught by what it then counted
         if kind == "past":
             was = self.history.blocks.setdefault(key, value)
             self._check(value in (None, was), WENT_BACK, key, "was changed")
@@ -223,7 +229,7 @@ class Promises:
 
     def _roster_written(self, roster):
         self.history.roster = roster
-        for item in (*self.history.seals.values(), *self.history.pointers.values()):
+        for item in (*self.history.seals.values(), *self.history.pointers.values(), *self.history.manifests()):
             self._check_copies(item)
 
     def _seal_written(self, seal):
@@ -236,6 +242,25 @@ class Promises:
         history.seals[window] = seal
         self._check_copies(seal)
         self._check_seal_is_whole(window)
+
+    def _list_written(self, lane, listed):
+        """Each retained window of a manifest has there the one seal that it has always had."""
+        history, before = self.history, self.history.lists.get(lane, ManifestList())
+        history.lists[lane], page = listed, history.page
+        self._check(listed.generation >= before.generation, WENT_BACK, before, listed)
+        for slot in (slot for each in before.manifests for slot in each.slots if slot >= page.alias_floor):
+            self._check(history.manifest_of(Window(lane, slot)), WENT_BACK, "slot", slot, "is no longer folded")
+        for manifest in listed.manifests:
+            history.folded_runs.add((lane, manifest.first, manifest.stop))
+            self._check(manifest.stop <= page.closed + 1, UNSEALED, manifest, "has an open slot")
+            folded = {seal.slot: seal for seal in seals_in(history.blobs[manifest.digest], manifest.holders)}
+            opened = page.opened_in(max(manifest.first, page.alias_floor), manifest.stop)
+            for slot in page.settings.slots_with(lane, opened):
+                self._check(slot in folded and (lane, slot) in history.seals, SEAL_CHANGED, slot, "in", manifest)
+                if slot in folded and history.seals.get((lane, slot)) != folded[slot]:
+                    self._seal_written(folded[slot])
+        for each in history.manifests():
+            self._check_copies(each)
 
     def _pointer_written(self, pointer):
         history = self.history

@@ -346,7 +346,7 @@ def test_a_status_notices_an_object_that_has_just_rotted():
 def test_rot_that_no_read_has_met_yet_is_newer_than_the_oldest_read():
     async def script(stage):
         def oldest_read_s():
-            return stage.a.node.keeper.objects.oldest_read_s
+            return stage.a.node.keeper.storage.scrubber.oldest_read_s
 
         assert await stage.save(stage.record())
         await stage.close()

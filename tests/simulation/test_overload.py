@@ -19,7 +19,7 @@ from tests.simulation.convergence import converge
 from tests.simulation.history import counted_in
 from tests.simulation.ledger import LedgerLink
 from tests.simulation.weather import Storm, in_force
-from tests.simulation.world import World
+from tests.simulation.world import NO_FOLDING, World
 
 SETTINGS = Settings(lanes=3, window_s=2, every_s=6, horizon_s=6, grace_s=0.5)
 SLOW_ANALYSIS_S = 60.0
@@ -31,7 +31,7 @@ def perform(script):
         await script(world, Clients(world))
         await converge(world)
 
-    World(0, SETTINGS, 3).run(play)
+    World(0, SETTINGS, 3, folded_slots=NO_FOLDING).run(play)  # these count seals in the ledger
 
 
 @contextlib.contextmanager
@@ -105,7 +105,7 @@ def test_a_late_refresh_or_a_shortage_of_cpu_alone_sheds_nothing(is_late, is_sta
             await send_for(world, clients, 30)
             assert (clients.now() - world.promises.history.head.done > 12) == is_late
             assert await takes_a_query(world, clients)
-            assert not any(node.keeper.is_shedding for node in world.ready())
+            assert not any(node.keeper.load.is_shedding for node in world.ready())
         world.analysis_s = 0.1
 
     perform(script)
@@ -131,7 +131,7 @@ def test_a_starved_node_refuses_queries_only_while_the_refresh_is_late_and_batch
             assert await takes_a_query(world, clients)
             assert await appends_in_a_burst(world, clients) < 0.7 * usual
         await asyncio.sleep(15)
-        assert not any(node.keeper.is_shedding for node in world.ready())
+        assert not any(node.keeper.load.is_shedding for node in world.ready())
 
     perform(script)
 
@@ -141,10 +141,10 @@ def test_a_node_that_stays_short_of_cpu_stops_shedding_once_the_refresh_has_long
         world.analysis_s = SLOW_ANALYSIS_S
         with starved(world):
             await send_for(world, clients, 30)
-            assert all(node.keeper.is_shedding for node in world.ready())
+            assert all(node.keeper.load.is_shedding for node in world.ready())
             world.analysis_s = 0.1
             await asyncio.sleep(2 * SLOW_ANALYSIS_S + LONGEST_AFTERMATH_S)
-            assert not any(node.keeper.is_shedding for node in world.ready())
+            assert not any(node.keeper.load.is_shedding for node in world.ready())
 
     perform(script)
 
@@ -194,11 +194,11 @@ def test_repair_catches_up_when_every_call_is_slow():
     async def script(world, clients):
         machine = await full_for_a_minute(world, clients)
         await asyncio.sleep(10)
-        assert machine.node.keeper.repair.copies_short > 80
+        assert machine.node.keeper.storage.repair.copies_short > 80
         with in_force(world.weather.requests, Storm(None, ("Get",), shortest_s=0.4, longest_s=0.4)):
             machine.full = 0
             await asyncio.sleep(20)
-            assert machine.node.keeper.repair.copies_short == 0
+            assert machine.node.keeper.storage.repair.copies_short == 0
 
     perform(script)
 
@@ -228,7 +228,7 @@ def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
         await asyncio.sleep(20)
         before = world.answers["Get"]
         await asyncio.sleep(20)
-        assert world.answers["Get"] - before < 20 < machine.node.keeper.repair.copies_short
+        assert world.answers["Get"] - before < 20 < machine.node.keeper.storage.repair.copies_short
         machine.full = 0
 
     perform(script)
@@ -250,7 +250,7 @@ async def shedding(world, clients, analysis_s):
     world.poison = lambda *_: asyncio.sleep(analysis_s)
     with starved(world):
         await send_for(world, clients, 30)
-        assert all(node.keeper.is_shedding for node in world.ready())
+        assert all(node.keeper.load.is_shedding for node in world.ready())
         yield
     del world.poison
 

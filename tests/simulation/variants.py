@@ -15,6 +15,7 @@ from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
+from shoal.windows.store.packs import PACKED_KINDS
 from tests.simulation.history import as_sent
 
 _append, _put = CrewMember.append, Objects._put
@@ -32,7 +33,7 @@ async def _put_in_place(self, call):
     has_all = await _put(self, call)
     places = {copy[:3]: copy for copy, _ in call.objects}
     for held in list(self._disk.copies().values()):
-        if held.kind not in ("result", "groups", "index") and places.get(held[:3], held) != held:
+        if held.kind in PACKED_KINDS and places.get(held[:3], held) != held:
             await self._disk.remove(held.digest)
     return has_all
 
@@ -44,7 +45,7 @@ async def _confirm_what_is_held(self, call):
     held = {record for batch in (await self._disk.read(call.window))[0] for record in split(unlisted(batch))}
     for copy, blob in list(self._disk._platter.objects.values()):
         if (
-            copy.kind not in ("result", "groups", "index")
+            copy.kind in PACKED_KINDS
             and copy[1:3] == call.window
             and blob == self._disk._world.promises.history.blobs[copy.digest]
         ):

@@ -12,7 +12,7 @@ from unittest.mock import patch
 from shoal.refresh.archive.versions import Replaced
 from shoal.refresh.work import scope
 from shoal.runtime.tasks import PASSING
-from shoal.windows.seal import sealer, sealing
+from shoal.windows.seal import folding, sealer, sealing
 from tests.simulation.ledger import Database
 from tests.simulation.loop import CURRENT, VirtualLoop, settle
 from tests.simulation.node import Machine, Node
@@ -20,6 +20,8 @@ from tests.simulation.promises import Promises
 from tests.simulation.weather import Weather
 
 EPOCH = 1_767_225_600
+FOLDED_SLOTS = 6, 2  # so that short runs fold, and merge manifests
+NO_FOLDING = (1 << 40,)
 LISTED_FOR_S = 10  # so that short runs reach the windows that a result lists only if it needs them
 
 
@@ -30,7 +32,8 @@ class Violation(AssertionError):
 class World:
     """All chance comes from `random`, so a seed replays exactly. `story` is what happened, for people to read."""
 
-    def __init__(self, seed, settings, nodes, analysis_s=0.1, zones=0):
+    def __init__(self, seed, settings, nodes, analysis_s=0.1, zones=0, folded_slots=FOLDED_SLOTS):
+        self.folded_slots = folded_slots
         self.random, self.settings, self.analysis_s = Random(seed), settings, analysis_s
         self.loop, self.book, self.weather = VirtualLoop(self._loop_error), Database(), Weather(self.random)
         self.promises = Promises(self)
@@ -56,6 +59,7 @@ class World:
             warnings.catch_warnings(),
             patch.object(scope, "LISTED_FOR_S", LISTED_FOR_S),
             patch.object(sealer, "AHEAD_BYTES", 200),  # so that a few records are worth working ahead on
+            patch.object(folding, "FOLDED_SLOTS", self.folded_slots),
             patch.multiple(sealing, LEAST_STORED_AHEAD_BYTES=1, STORED_BYTES_A_SECOND=20),
         ):
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # what killed processes leave

@@ -241,9 +241,9 @@ async def test_an_object_whose_file_is_gone_is_unknown_until_it_is_written_again
     next((tmp_path / "objects").iterdir()).unlink()
     with pytest.raises(RetryLater):
         await store.get(COPY.digest)
-    assert store.unreadable() == {COPY.digest}
+    assert store.copies().unreadable == {COPY.digest}
     await store.put(COPY, b"sealed")
-    assert not store.unreadable()
+    assert not store.copies().unreadable
 
 
 async def test_a_folder_that_is_away_for_a_while_loses_no_object_and_keeps_no_removed_one(tmp_path, restart):
@@ -256,7 +256,7 @@ async def test_a_folder_that_is_away_for_a_while_loses_no_object_and_keeps_no_re
     (tmp_path / "away").rename(tmp_path / "objects")
     assert await store.get(COPY.digest) == b"kept"
     await store.remove(other.digest)
-    assert (store.copies(), store.unreadable()) == ({COPY.digest: COPY}, set())
+    assert (store.copies(), store.copies().unreadable) == ({COPY.digest: COPY}, set())
     assert len(list((tmp_path / "objects").iterdir())) == 1
 
 
@@ -350,8 +350,8 @@ async def test_an_object_that_is_written_over_in_place_counts_for_nothing_until_
     path.write_bytes(b"rot!")
     os.utime(path, (0, 0))  # the write may have come within the same tick
     await store.look_again()
-    assert store.unreadable() == {COPY.digest}
-    assert await store.get(COPY.digest) == b"rot!" and not store.unreadable()
+    assert store.copies().unreadable == {COPY.digest}
+    assert await store.get(COPY.digest) == b"rot!" and not store.copies().unreadable
 
 
 async def test_looking_at_the_times_of_many_objects_makes_no_path_for_each(tmp_path, restart, monkeypatch):
@@ -361,5 +361,5 @@ async def test_looking_at_the_times_of_many_objects_makes_no_path_for_each(tmp_p
     os.utime(tmp_path / "objects" / "messages-1-31-001f", (0, 0))
     monkeypatch.setattr(Path, "__truediv__", lambda path, name: joined.append(name) or join(path, name))
     await store.look_again()
-    assert store.unreadable() == {"001f"}
+    assert store.copies().unreadable == {"001f"}
     assert len(joined) < 10

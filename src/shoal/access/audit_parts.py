@@ -15,6 +15,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
+from shoal.windows.store.catalog import FoundEntries
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects
 
@@ -51,6 +52,7 @@ class AuditLog:
     """Also implements `Catalog`."""
 
     kinds: Sequence[str] = ("audit",)
+    at_once = 256
 
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, objects: Objects) -> None:
         self._name, self._calendar, self._ledger, self._objects = name, calendar, ledger, objects
@@ -111,11 +113,16 @@ class AuditLog:
         self._oldest = max(self._oldest, parts[-1].number if parts else 0)
         return parts
 
-    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
-        return await self._parts() if LANE in lanes else []
+    async def serials(self, lanes: Sequence[int]) -> Sequence[range]:
+        return (
+            [range(parts[-1].number, parts[0].number + 1)] if LANE in lanes and (parts := await self._parts()) else []
+        )
+
+    async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
+        return FoundEntries([part for part in await self._parts() if part.number in serials])
 
     async def scan(self, lane: int) -> Sequence[Stored]:
-        return await self.entries([lane], afresh=True)
+        return await self._parts() if lane == LANE else []
 
     def has_expired(self, copy: Copy) -> bool:
         return copy.serial < self._oldest

@@ -16,7 +16,7 @@ class Access:
         gate.after_lapse = keeper.calendar.refresh  # a node that was paused or cut off may have missed an erasure
         audit.erased = lambda: keeper.calendar.erased
         self.log = AuditLog(keeper.name, keeper.calendar, keeper.ledger, keeper.objects)
-        keeper.repair.catalogs.append(self.log)
+        keeper.storage.catalogs.append(self.log)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keeper = self._keeper

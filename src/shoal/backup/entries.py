@@ -19,6 +19,7 @@ from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
+from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
 from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
@@ -45,7 +46,11 @@ def restored_entries(
     of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL, BLOCKS
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
-    for holding in backup.snapshot.holdings:
+    for key in (key for key in old if key.startswith(MANIFESTS)):
+        listed = msgspec.json.decode(old[key], type=ManifestList)
+        manifests = tuple(replace(each, holders=tuple(placement.crews[each.lane])) for each in listed.manifests)
+        entries[key] = msgspec.json.encode(replace(listed, manifests=manifests))
+    for holding in (each for each in backup.snapshot.holdings if not each.key.startswith(MANIFESTS)):
         value = old[holding.key]
         for digest in lacking.intersection(copy.digest for copy in holding.copies):
             value = value.replace(digest.encode(), LOST.encode())

@@ -11,7 +11,7 @@ import zstandard
 
 from shoal.access.table import Role
 from shoal.node.locks import sole_use
-from shoal.node.seed import OBJECTS, file_name
+from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
@@ -20,8 +20,11 @@ from shoal.windows.calendar import Page, page_in, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
 from shoal.windows.seal.contents import digest_of
-from shoal.windows.store.interface import Copy
+from shoal.windows.store.files import copy_named, file_name
+from shoal.windows.store.interface import Copy, FileListing
 from shoal.windows.store.lost import LOST
+from shoal.windows.store.packing import sound_members
+from shoal.windows.store.packs import PACK, packed
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
@@ -101,9 +104,22 @@ class BackupFolder:
     def has(self, copy: Copy) -> bool:
         """It reads the file, since a backup's disk can damage one like any other."""
         try:
+            if copy.kind == PACK:
+                return bool(sound := self.sound_in(copy)) and packed(sound)[0] == copy
             return digest_of(self.path_of(copy).read_bytes()) == copy.digest
         except OSError:
             return False
+
+    def packs(self) -> FileListing:
+        return FileListing(filter(None, (copy_named(path.name) for path in self._objects.glob(f"{PACK}-*"))))
+
+    def sound_in(self, pack: Copy) -> list[tuple[Copy, bytes]]:
+        """The pack's objects that are not damaged."""
+        try:
+            blob = self.path_of(pack).read_bytes()
+        except OSError:
+            return []
+        return [(each.copy, blob[each.start : each.stop]) for each in sound_members(pack, blob)]
 
     def path_of(self, copy: Copy) -> Path:
         if not (copy.kind.isalpha() and copy.digest.isalnum()):

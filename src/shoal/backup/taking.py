@@ -2,15 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import TypeVar, get_args
+from typing import get_args
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal import __version__
 from shoal.access.table import Role
+from shoal.backup.folded import OBJECT_PATIENCE_S, FoldedCopier, only_aliases
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.withdrawals import Withdrawals
 from shoal.client.cluster import Cluster, Unavailable
@@ -20,7 +20,7 @@ from shoal.deploy.deployment import DEPLOYMENT_FILE
 from shoal.node.snapshot import Holding, Snapshot
 from shoal.node.status import Status
 from shoal.runtime.errors import CommandError
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import few_at_a_time
 from shoal.runtime.terminal import counted, moment, note, progress
 from shoal.windows.calendar import Page, page_in
 from shoal.windows.levels import ReleaseTooOld
@@ -29,13 +29,10 @@ from shoal.windows.seal.seals import Seal
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 
-T = TypeVar("T")
-
 ALIASES_LEVEL = 5  # release 0.4.0 would restore such windows without opening their slots
 CALLS_AT_ONCE = 8
 MOST_SNAPSHOTS = 3
 MOST_STEPS = 30  # ten erasures in a row
-OBJECT_PATIENCE_S = 3.0
 POLL_S = 2.0
 OPERATOR_FILES = (FILES.ca, AUTHORITY_KEY, DEPLOYMENT_FILE)
 
@@ -52,7 +49,10 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
             await _wait_for_close(cluster, status.now, page)
         for _ in range(MOST_SNAPSHOTS):
             snapshot = await _between_steps(cluster, with_messages)
-            if not (lacking := await _copy_objects(cluster, snapshot, folder, copied)):
+            lacking = await _copy_objects(cluster, snapshot, folder, copied)
+            page = page_in(snapshot.entries).forgetting_below(snapshot.floor)
+            lacking += await FoldedCopier(cluster, folder, page, with_messages).copy(snapshot)
+            if not lacking:
                 break
     backup = Backup(
         release=__version__,
@@ -125,25 +125,18 @@ async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
         part = part if with_messages else _only_aliases(part)
         whole.entries |= part.entries
         whole.holdings += part.holdings
+        whole.manifests += part.manifests
         whole.floor = max(whole.floor, part.floor)
 
-    await _a_few_at_once(add, range(page.settings.lanes if with_messages or page.level >= ALIASES_LEVEL else 0))
+    lanes = range(page.settings.lanes if with_messages or page.level >= ALIASES_LEVEL else 0)
+    await few_at_a_time(add, lanes, CALLS_AT_ONCE)
     return whole
 
 
 def _only_aliases(lane: Snapshot) -> Snapshot:
-    """A lane's windows as if they had no message. Without their aliases, a restore would split whoever was renamed."""
-
-    def emptied(value: bytes) -> bytes:
-        seal = msgspec.json.decode(value, type=Seal)
-        aliases = seal.aliases if seal.holders or seal.digest != LOST else LOST  # it could not be sealed
-        return msgspec.json.encode(replace(seal, records=0, aliases=aliases, late=(), late_alias=None, parts=()))
-
-    entries = {key: emptied(value) for key, value in lane.entries.items()}
-    holdings = [
-        replace(each, copies=msgspec.json.decode(entries[each.key], type=Seal).copies) for each in lane.holdings
-    ]
-    return replace(lane, entries=entries, holdings=holdings)
+    seals = {key: only_aliases(msgspec.json.decode(value, type=Seal)) for key, value in lane.entries.items()}
+    holdings = [replace(each, copies=seals[each.key].copies) for each in lane.holdings]
+    return replace(lane, entries={key: msgspec.json.encode(seal) for key, seal in seals.items()}, holdings=holdings)
 
 
 async def _copy_objects(cluster: Cluster, snapshot: Snapshot, folder: BackupFolder, copied: set[Copy]) -> list[str]:
@@ -167,17 +160,8 @@ async def _copy_objects(cluster: Cluster, snapshot: Snapshot, folder: BackupFold
         bar.update()
 
     with progress("copying", len(wanted), " objects") as bar:
-        await _a_few_at_once(fetch, sorted(wanted, key=lambda job: job[0].serial))
+        await few_at_a_time(fetch, sorted(wanted, key=lambda job: job[0].serial), CALLS_AT_ONCE)
     return [copy.digest for copy, _ in wanted if copy not in copied]
-
-
-async def _a_few_at_once(work: Callable[[T], Awaitable[None]], jobs: Sequence[T]) -> None:
-    async def keep_working() -> None:
-        for job in waiting:
-            await work(job)
-
-    waiting = iter(jobs)
-    await together(keep_working() for _ in range(CALLS_AT_ONCE))
 
 
 def _files(directory: Path, earlier: Backup | None) -> dict[str, bytes]:

@@ -25,11 +25,12 @@ from shoal.ledger.calls import ENTRIES_FOR_A_CALL
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none, together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import STEPS, Erased
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
+from shoal.windows.store.catalog import FoundEntries
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects
 
@@ -64,6 +65,9 @@ class CasePointer(Stored, frozen=True, kw_only=True):
     @property
     def copies(self) -> list[Copy]:
         return [Copy(MEMBER_LIST_KIND if self.member_list else KIND, self.lane, self.number, self.digest)]
+
+    def retained(self, page: Page) -> list[Copy]:
+        return self.copies if self.case else []
 
 
 _decode_pointer = msgspec.json.Decoder(CasePointer).decode
@@ -225,40 +229,38 @@ def packed_case(case: CaseFile | MemberList, number: int) -> bytes:
 
 
 class CaseCatalog:
-    """Implements `Catalog`, so that repair keeps cases as it keeps windows. Few change, so it reads them seldom."""
+    """Implements `Catalog`, so that repair keeps cases as it keeps windows. Few come, so it seldom looks for more."""
 
     kinds: Sequence[str] = (KIND, MEMBER_LIST_KIND)
+    at_once = 512
 
     def __init__(self, ledger: Ledger) -> None:
-        self._ledger, self._known = ledger, dict[int, CasePointer]()
-        self._lanes, self._read_at, self._read_through = set[int](), -math.inf, 0
+        self._ledger, self._read_at, self._last = ledger, -math.inf, 0
 
     async def last_number(self) -> int:
         return await _last_number(self._ledger)
 
     def expect(self, last_number: int) -> None:
-        """The next entries will have every case that is kept by now, if none has a higher number."""
-        if last_number > self._read_through or any(each.case and not each.holders for each in self._known.values()):
-            self._read_at = -math.inf
+        """Has the next `serials` reach this number."""
+        self._last = max(self._last, last_number)
 
-    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
-        now = asyncio.get_running_loop().time()
-        if afresh or now - self._read_at > REREAD_S or not self._lanes.issuperset(lanes):
-            last_number = await self.last_number()
-            found = await together(map(self._of_lane, lanes)) if last_number else []
-            self._known = {each.number: each for some in found for each in some}
-            self._lanes, self._read_at, self._read_through = set(lanes), now, last_number
-        return [each for _, each in sorted(self._known.items(), reverse=True) if each.holders and each.lane in lanes]
+    async def serials(self, lanes: Sequence[int]) -> Sequence[range]:
+        if (now := asyncio.get_running_loop().time()) - self._read_at > REREAD_S:
+            self.expect(await self.last_number())
+            self._read_at = now
+        return [range(1, self._last + 1)]
+
+    async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
+        scans = await together(self._ledger.scan(_key(lane, serials.start), _key(lane, serials.stop)) for lane in lanes)
+        found = [_decode_pointer(entry.value) for scan in scans for entry in scan.values()]
+        unfinished = {each.number for each in found if each.case and not each.holders}
+        return FoundEntries([each for each in found if each.number not in unfinished], unfinished)
 
     async def scan(self, lane: int) -> Sequence[Stored]:
-        return [each for each in await self._of_lane(lane) if each.case]
+        return [each for each in await _pointers(self._ledger, _lane_key(lane)) if each.case]
 
     def has_expired(self, copy: Copy) -> bool:
-        return copy.serial in self._known and self._known[copy.serial].case is None
+        return False
 
     def learn(self, item: Stored) -> None:
-        assert isinstance(item, CasePointer)
-        self._known[item.number] = item
-
-    async def _of_lane(self, lane: int) -> list[CasePointer]:
-        return await _pointers(self._ledger, _lane_key(lane))
+        """Nothing is remembered."""

@@ -87,7 +87,7 @@ class Casework:
         self.queue = GroupQueue(refresher, self._rulings, self.decisions, claims, self.rules)
         self.bulk = BulkRuling(self.keeping, self.decisions, member_lists, store, claims)
         self.catalog = CaseCatalog(keeper.ledger)
-        keeper.repair.catalogs.append(self.catalog)
+        keeper.storage.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers

@@ -23,7 +23,7 @@ class ListedNode(msgspec.Struct, frozen=True, omit_defaults=True):
     argv: list[str] | None = None
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class ClientManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`token` is the one that commands use. `ca` is a PEM file's path, from the manifest's folder.
 
     `revoked` has the serial numbers of hosts' certificates that no longer count.
@@ -37,10 +37,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     revoked: list[str] = []
 
 
-def read_manifest(directory: Path) -> Manifest:
+def read_manifest(directory: Path) -> ClientManifest:
     path = directory / FILE_NAME
     try:
-        manifest = read_config(path, Manifest, "a cluster file")
+        manifest = read_config(path, ClientManifest, "a cluster file")
     except FileNotFoundError:
         raise CommandError(f"{path} does not exist; is `shoal up --dir {directory}` running?") from None
     except NotADirectoryError:
@@ -50,7 +50,7 @@ def read_manifest(directory: Path) -> Manifest:
     return manifest
 
 
-def token_in_use(manifest: Manifest) -> str:
+def token_in_use(manifest: ClientManifest) -> str:
     return os.environ.get("SHOAL_TOKEN", "").strip() or manifest.token
 
 

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from shoal.client.manifest import Manifest, write_private
+from shoal.client.manifest import ClientManifest, write_private
 from shoal.node.addresses import Addresses
 from shoal.runtime.errors import CommandError
 
@@ -39,7 +39,7 @@ class _Learnt(msgspec.Struct):
 
 
 class KnownNodes:
-    def __init__(self, directory: Path, manifest: Manifest) -> None:
+    def __init__(self, directory: Path, manifest: ClientManifest) -> None:
         self._path, self._listed = directory / FILE_NAME, {node.name: node.url for node in manifest.nodes}
         self._urls = [node.url for node in manifest.nodes]
         learnt = _unsaved.get(self._path) or _read(self._path)

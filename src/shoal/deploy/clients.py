@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from shoal.access.table import Role
-from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, read_manifest, write_private
+from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, read_manifest, write_private
 from shoal.deploy.certificates import FILES
 from shoal.deploy.local.layout import LocalFolder
 from shoal.runtime.errors import CommandError
@@ -19,7 +19,9 @@ CLIENTS = "clients"
 def write_clients(directory: Path, secrets: Mapping[Role, str], nodes: Sequence[ListedNode]) -> None:
     """The operator's own cluster.json, with every first token, and a folder for each lesser role."""
     tokens = {str(role): secret for role, secret in secrets.items()}
-    write_private(directory / FILE_NAME, Manifest(token=tokens["admin"], tokens=tokens, ca=FILES.ca, nodes=[*nodes]))
+    write_private(
+        directory / FILE_NAME, ClientManifest(token=tokens["admin"], tokens=tokens, ca=FILES.ca, nodes=[*nodes])
+    )
     for role in tokens.keys() - {"admin"}:
         _write_folder(directory, directory / CLIENTS / role, tokens[role])
 
@@ -65,4 +67,4 @@ def _write_folder(cluster: Path, folder: Path, secret: str) -> None:
         sync(folder / FILES.ca)
     nodes = [ListedNode(node.name, node.url) for node in manifest.nodes]
     ca = manifest.ca and FILES.ca
-    write_private(folder / FILE_NAME, Manifest(token=secret, ca=ca, nodes=nodes, revoked=manifest.revoked))
+    write_private(folder / FILE_NAME, ClientManifest(token=secret, ca=ca, nodes=nodes, revoked=manifest.revoked))

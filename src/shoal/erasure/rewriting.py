@@ -5,9 +5,9 @@ nothing, so it may be cut short, or be done by two nodes at once.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -25,11 +25,16 @@ from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
+from shoal.windows.placement import quorum
+from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.manifests import MANIFESTS_LEVEL, Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seal, Seals, Stored
+from shoal.windows.seal.seals import Seal, Seals, Stored, fold
 from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
+from shoal.windows.store.folded import retained_objects
+from shoal.windows.store.holders import changing
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 from shoal.windows.store.objects import Objects
@@ -59,6 +64,18 @@ class RewriteRest(Call[list[WindowNow]]):
     resealed: list[WindowNow]
 
 
+class _Left(NamedTuple):
+    """What a seal needs to know of a thinned object."""
+
+    digest: str
+    lost: int
+    is_empty: bool
+
+    @classmethod
+    def of(cls, thinned: contents.Thinned) -> "_Left":
+        return cls(digest_of(thinned.blob), thinned.lost, thinned.is_empty)
+
+
 class Rewriter:
     def __init__(
         self,
@@ -85,30 +102,71 @@ class Rewriter:
     async def _rewrite_windows(self, call: RewriteWindows) -> list[WindowNow]:
         """A slot that closes later is sealed by a node that knows of the erasure."""
         (erasure,) = (erased := await self._erased_at(call.step)).each
-        page, names = self._calendar.page, np.array(erasure.names, np.uint64)
-        settings, retained = page.settings, range(page.alias_floor, page.closed + 1)
+        page, seals = self._calendar.page, self._seals
+        retained = range(page.alias_floor, page.closed + 1)
         if call.step % STEPS == 1:
-            sealed = {seal.slot: seal for seal in await self._seals.scan(call.lane, retained)}
-            is_theirs = {cut: call.lane in cut.of(names) for cut in settings.lanes_between(retained.start)}
-            for slot in settings.slots_with(call.lane, page.opened_in(retained.start, retained.stop)):
-                seal = sealed.get(slot) or await self._sealer.settled(Window(call.lane, slot))
-                await self._rewrite_seal(seal, erased, with_messages=is_theirs[settings.lanes_in(slot)])
+            if page.level >= MANIFESTS_LEVEL:  # so that no manifest is listed whose seals were read before this
+                await seals.change_list(call.lane, lambda now: now.with_manifests([], now.generation + 1))
+            history = await seals.history(call.lane, retained, afresh=True)
+            just_sealed = [await self._sealer.settled(Window(call.lane, slot)) for slot in history.unsealed]
+            may_have_them = await self._suspects(call.lane, erased)
+            for seal in (*history.seals, *just_sealed):
+                await self._rewrite_seal(seal, erased, may_have_them)
+            for manifest in history.manifests:
+                await self._rewrite_manifest(manifest, erased, may_have_them)
+        manifests, found = await seals.entries(call.lane, retained)
+        for manifest in (each for each in manifests if each.erasure == erasure.number):
+            found += (seal for seal in await seals.unfold(manifest) if seal.erasure)
         return [
-            (seal.lane, seal.slot * settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
-            for seal in await self._seals.scan(call.lane, retained)
+            (seal.lane, seal.slot * page.settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
+            for seal in found
             if seal.erasure == erasure.number and seal.slot >= page.lost_before  # a restore has emptied earlier ones
         ]
 
-    async def _rewrite_seal(self, seal: Seal, erased: Erased, with_messages: bool) -> None:
-        changed = dict[str, contents.Thinned]()
-        for copy in seal.retained(self._calendar.page):
-            if with_messages or copy.kind == "aliases":
-                work = partial(contents.of_window, window=seal.window, erased=erased)
-                if thinned := await self._changed(seal, copy, work):
-                    changed[copy.digest] = thinned
+    async def _suspects(self, lane: int, erased: Erased) -> Callable[[Copy], bool]:
+        """Tells which of the lane's objects may have a record of theirs."""
+        page, names = self._calendar.page, np.array(erased.each[0].names, np.uint64)
+        is_theirs = {cut: lane in cut.of(names) for cut in page.settings.lanes_between(page.alias_floor)}
+        return lambda copy: copy.kind == "aliases" or is_theirs[page.settings.lanes_in(copy.serial)]
+
+    async def _rewrite_seal(self, seal: Seal, erased: Erased, may_have_them: Callable[[Copy], bool]) -> None:
+        changed = dict[Copy, contents.Thinned]()
+        async for some in self._thinned([seal], erased, may_have_them):
+            changed |= some
         if changed:
-            new = replace(_resealed(seal, changed), erasure=erased.each[0].number)
+            new = _resealed(seal, {copy.digest: _Left.of(each) for copy, each in changed.items()}, erased)
             await self._replace(seal, new, [each.blob for each in changed.values()])
+
+    async def _rewrite_manifest(self, old: Manifest, erased: Erased, may_have_them: Callable[[Copy], bool]) -> None:
+        """The objects that do not change stay where they are, so their holders remain the manifest's."""
+        seals, left = await self._seals.unfold(old), dict[str, _Left]()
+        crews = self._calendar.placement().crews[old.lane], writable_layout(self._calendar).crews[old.lane]
+        nodes = tuple(dict.fromkeys(name for crew in crews for name in crew))
+        async for changed in self._thinned(seals, erased, may_have_them):
+            left |= {copy.digest: _Left.of(each) for copy, each in changed.items()}
+            made = [(copy._replace(digest=left[copy.digest].digest), each.blob) for copy, each in changed.items()]
+            nodes = await self._objects.store(made, nodes) if made else nodes
+        while left and (now := (listed := await self._seals.follow(old.lane)).covering(old.first)):
+            if now.digest != old.digest:  # another node has done it
+                return
+            new, blob = fold([_resealed(seal, left, erased) for seal in seals], old.slots, listed.generation + 1)
+            stored = await self._objects.store([(new.copy, blob)], nodes)
+            whole = tuple(name for name in stored if name in now.holders)
+            new = replace(new, holders=whole if len(whole) >= quorum(stored) else changing(add=stored)(now.holders))
+            await self._seals.change_list(
+                old.lane, partial(ManifestList.with_manifests, new=[new], generation=new.generation)
+            )
+
+    async def _thinned(
+        self, seals: list[Seal], erased: Erased, may_have_them: Callable[[Copy], bool]
+    ) -> AsyncIterator[dict[Copy, contents.Thinned]]:
+        """What is left of those objects of these windows that had their records, a few megabytes at a time."""
+        unread = {copy.digest: copy for copy in retained_objects(seals, self._calendar.page) if may_have_them(copy)}
+        async for blobs in self._objects.fetch_many(list(unread), seals[0].holders, seals[0].lane):
+            yield await self._in_child(partial(_of_windows, {unread.pop(each): blobs[each] for each in blobs}, erased))
+        if unread and (lacked := set(unread.values()) & set(retained_objects(seals, await self._calendar.refresh()))):
+            copy = min(lacked)  # it may be on a disk that comes back
+            raise RetryLater(f"no node can give object {copy.digest}, of lane {copy.lane} and slot {copy.serial}")
 
     async def _rewrite_rest(self, call: RewriteRest) -> list[WindowNow]:
         erased, resealed = await self._erased_at(call.step), {(lane, start): now for lane, start, now in call.resealed}
@@ -139,15 +197,18 @@ class Rewriter:
             await self._replace(item, replace(item, digest=digest_of(blob)), [blob])
 
     async def _changed(self, item: Stored, copy: Copy, work: Callable[[bytes], T | None]) -> T | None:
-        """One object at a time, at low priority, and not while this node works on a period's first result."""
+        blob = await self._fetch(item, copy)
+        return None if blob is None else await self._in_child(partial(work, blob))
+
+    async def _in_child(self, work: Callable[[], T]) -> T:
+        """One at a time, at low priority, and not while this node works on a period's first result."""
         async with self._one_at_a_time:
             while self._is_refreshing():
                 await asyncio.sleep(GIVE_WAY_S)
-            blob = await self._fetch(item, copy)
             try:
-                return None if blob is None else await self._pool.run(partial(work, blob), NICENESS)
+                return await self._pool.run(work, NICENESS)
             except TaskFailed as error:
-                raise RetryLater(f"object {copy.digest} could not be rewritten: {error}") from error
+                raise RetryLater(f"an object could not be rewritten: {error}") from error
 
     async def _fetch(self, item: Stored, copy: Copy) -> bytes | None:
         """None only if it can never be read again. One that no node has just now may be on a disk that comes back."""
@@ -176,15 +237,21 @@ class Rewriter:
                 return
 
 
-def _resealed(seal: Seal, changed: dict[str, contents.Thinned]) -> Seal:
+def _of_windows(blobs: dict[Copy, bytes], erased: Erased) -> dict[Copy, contents.Thinned]:
+    thinned = {copy: contents.of_window(blob, Window(copy.lane, copy.serial), erased) for copy, blob in blobs.items()}
+    return {copy: each for copy, each in thinned.items() if each}
+
+
+def _resealed(seal: Seal, left: Mapping[str, _Left], erased: Erased) -> Seal:
     """An object that is left empty is no longer listed. The main one keeps a digest, as an empty window's does."""
 
     def digest_now(digest: str) -> str | None:
-        if (thinned := changed.get(digest)) is None:
+        if digest not in left:
             return digest
-        return None if thinned.is_empty else digest_of(thinned.blob)
+        return None if left[digest].is_empty else left[digest].digest
 
-    lost = {digest: thinned.lost for digest, thinned in changed.items()}
+    if not (lost := {copy.digest: left[copy.digest].lost for copy in seal.copies if copy.digest in left}):
+        return seal
     parts = tuple(
         replace(part, records=part.records - lost.get(part.digest, 0), digest=digest)
         for part in seal.parts
@@ -194,10 +261,11 @@ def _resealed(seal: Seal, changed: dict[str, contents.Thinned]) -> Seal:
     return replace(
         seal,
         records=max(seal.records - sum(lost.values()), 0),  # a restore without messages counts no alias
-        digest=digest_of(changed[seal.digest].blob) if seal.digest in changed else seal.digest,
+        digest=left[seal.digest].digest if seal.digest in lost else seal.digest,
         aliases=aliases,
         late=() if seal.parts and not parts else seal.late,
         late_alias=seal.late_alias if aliases else None,
         parts=parts,
         alias_bytes=seal.alias_bytes if aliases else 0,
+        erasure=erased.each[0].number,
     )

@@ -80,8 +80,8 @@ class Eraser:
         self.follower = ErasureFollower(
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
-        stored = keeper.objects, keeper.seals, keeper.sealer, keeper.repair.catalogs
-        rewriter = Rewriter(calendar, ledger, *stored, refresher.pool, lambda: keeper.is_refreshing)
+        stored = keeper.objects, keeper.seals, keeper.sealer, keeper.storage.catalogs
+        rewriter = Rewriter(calendar, ledger, *stored, refresher.pool, lambda: keeper.load.is_refreshing)
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers | keyring.handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -192,7 +192,7 @@ class Eraser:
         # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
-        await self._keeper.repair.drop_replaced()
+        await self._keeper.storage.drop_replaced()
         await self._keeper.derived.drop_stale()
         self._casework.forget(self._store.copies())
         for erasure in erased.each:

@@ -185,7 +185,7 @@ async def _live(
         calendar,
         links,
         keeper.liveness,
-        lambda: keeper.is_shedding or keeper.backlog_queue.is_in_use,
+        lambda: keeper.load.is_shedding or keeper.backlog_queue.is_in_use,
         disk_watch.sync_s,
     )
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
@@ -216,8 +216,10 @@ async def _live(
         *eraser.duties(),
     )
     duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
-    await first_done(keeper.until_retired(), together(duties))
-    if keeper.is_superseded:  # an error, so that it is started again, and its peers say which machine is the node
+    await first_done(keeper.tenure.until_retired(), together(duties))
+    if (
+        keeper.tenure.is_superseded
+    ):  # an error, so that it is started again, and its peers say which machine is the node
         last_holder.give_way()
         raise OSError(f"another machine has started as {me.name} at {me.url}")
 

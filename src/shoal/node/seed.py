@@ -27,10 +27,6 @@ OBJECTS = "objects"
 POLL_S = 0.5
 
 
-def file_name(copy: Copy) -> str:
-    return "-".join(map(str, copy))
-
-
 def write_entries(folder: Path, entries: dict[str, bytes]) -> None:
     (folder / ENTRIES_FILE).write_bytes(zstandard.compress(msgspec.msgpack.encode(entries)))
 

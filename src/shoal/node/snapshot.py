@@ -17,11 +17,12 @@ from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page, page_in
 from shoal.windows.erasures import ERASURES
 from shoal.windows.save.lineage import LIVES
+from shoal.windows.seal.manifests import FOLDED, MANIFESTS, Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import SEALS, Seal, Seals, Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
-from shoal.windows.store.lost import LOST
+from shoal.windows.store.lost import lost_seal
 
 SEAL_PATIENCE_S = 20.0
 WITHDRAWN_KEYS = TABLE, leavers.PREFIX, ERASURES
@@ -38,12 +39,16 @@ class Holding(msgspec.Struct):
 
 
 class Snapshot(msgspec.Struct):
-    """Entries, by key. Messages from before the slot `floor` had expired when they were read."""
+    """Entries, by key. Messages from before the slot `floor` had expired when they were read.
+
+    The `manifests` stand for the windows that have been folded.
+    """
 
     entries: dict[str, bytes]
     holdings: list[Holding]
     floor: int
     now: float
+    manifests: list[Manifest] = []
 
 
 async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
@@ -52,7 +57,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
-    entries = {key: entry.value for key, entry in found.items() if not key.startswith(LIVES)}
+    entries = {key: entry.value for key, entry in found.items() if not key.startswith((LIVES, MANIFESTS, FOLDED))}
     page, head = page_in(entries), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     items = list[Stored]()
     for key, value in entries.items():
@@ -74,22 +79,25 @@ async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:
 
 
 async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, closed: int, now: float) -> Snapshot:
-    """The seal of every retained window up to that slot. A restored cluster would take one without for empty.
+    """The seal or the manifest of every retained window up to that slot.
 
-    So a window that cannot be sealed just now gets a seal whose object is lost.
+    A window that cannot be sealed just now gets a seal whose object is lost.
     """
 
-    async def seal_of(slot: int) -> Seal:
+    async def seal_of(window: Window) -> Seal:
         with contextlib.suppress(RetryLater, TimeoutError):
-            return sealed.get(slot) or await asyncio.wait_for(sealer.settled(Window(lane, slot)), SEAL_PATIENCE_S)
-        return Seal(lane=lane, slot=slot, owner="", holders=(), records=1, digest=LOST)
+            return await asyncio.wait_for(sealer.settled(window), SEAL_PATIENCE_S)
+        return lost_seal(window)
 
     await calendar.require(lambda page: page.closed >= closed, "the slot is not closed")
-    sealed = {seal.slot: seal for seal in await seals.scan(lane, range(calendar.page.alias_floor, closed + 1))}
-    page = await calendar.refresh()
-    found = await together(map(seal_of, page.settings.slots_with(lane, page.opened_in(page.alias_floor, closed + 1))))
+    manifests, found = await seals.entries(lane, range(calendar.page.alias_floor, closed + 1))
+    page, listed = await calendar.refresh(), ManifestList(manifests=tuple(manifests))
+    retained, sealed = range(page.alias_floor, closed + 1), {seal.slot for seal in found}
+    opened = (slot for gap in listed.gaps(retained) for slot in page.opened_in(gap.start, gap.stop))
+    unsealed = [Window(lane, slot) for slot in page.settings.slots_with(lane, opened) if slot not in sealed]
+    found = [seal for seal in found if seal.slot in retained] + await together(map(seal_of, unsealed))
     entries = {seal.key: msgspec.json.encode(seal) for seal in found}
-    return Snapshot(entries, [_holding(seal, page) for seal in found], page.floor, now)
+    return Snapshot(entries, [_holding(seal, page) for seal in found], page.floor, now, listed.overlapping(retained))
 
 
 def _holding(item: Stored, page: Page) -> Holding:

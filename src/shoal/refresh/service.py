@@ -66,16 +66,16 @@ class Results:
             self.publisher,
             ranges,
             self.churn,
-            lambda: keeper.is_shedding,
+            lambda: keeper.load.is_shedding,
         )
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
         self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, with_delivery)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
-        keeper.repair.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
-        keeper.repair.catalogs.append(archive.groups.storage)
+        keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
+        keeper.storage.catalogs.append(archive.groups.storage)
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
-        keeper.is_shedding = is_shedding
+        keeper.load.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [self.archive.follow(), self.lead.run(), self.filing.run(), self._overload.watch()]
@@ -101,9 +101,9 @@ class Refresher(Results):
         self.segments = SegmentSearch(calendar, keeper.seals, keeper.sealer, derived, plans)
         stored = name, calendar, keeper.seals, objects, derived, plans
         self._indexer = Indexer(
-            *stored, lambda: not (keeper.is_refreshing or keeper.is_shedding), self.twins.keys.in_child
+            *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        precedence = self._precedence = Precedence(partial(setattr, keeper, "is_refreshing"))
+        precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         self.handlers |= Worker(
             name,

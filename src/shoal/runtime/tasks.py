@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
 from functools import partial
 from typing import Any, Generic, TypeVar
 
@@ -11,9 +11,11 @@ from shoal.runtime.errors import LedgerUnavailable
 from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
+R = TypeVar("R")
 K = TypeVar("K", bound=Hashable)
 PASSING = (RetryLater, LedgerUnavailable)
 MOST_INLINE_BYTES = 32 << 10  # under a millisecond of sorting or hashing
+PACE = 128  # items that are gone through before other work gets a turn
 
 log = logging.getLogger(__name__)
 _running: set[asyncio.Task[Any]] = set()
@@ -53,6 +55,24 @@ async def together(works: Iterable[Awaitable[T]]) -> list[T]:
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def few_at_a_time(work: Callable[[T], Awaitable[R]], items: Iterable[T], at_once: int) -> list[R]:
+    """The answers are in no order."""
+    rest = iter(items)
+
+    async def work_on() -> list[R]:
+        return [await work(item) for item in rest]
+
+    return [answer for some in await together(work_on() for _ in range(at_once)) for answer in some]
+
+
+async def paced(items: Iterable[T]) -> AsyncIterator[T]:
+    """For a long loop whose steps seldom wait, so that it does not hold up the event loop."""
+    for count, item in enumerate(items, 1):
+        yield item
+        if not count % PACE:
+            await asyncio.sleep(0)
 
 
 async def first_done(*works: Awaitable[object], timeout_s: float | None = None) -> None:

@@ -1,7 +1,6 @@
 """One node's part in keeping windows: the roles, wired together over a ledger, a network and a disk."""
 
 import asyncio
-import logging
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -9,11 +8,12 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from shoal.ledger.interface import Ledger
-from shoal.runtime.network import Handlers, Messenger, RetryLater
+from shoal.runtime.network import Handlers, Messenger
 from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedFiles
 from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
+from shoal.windows.load import NodeLoad
 from shoal.windows.outages import OutageWatch
 from shoal.windows.save.backlog import BacklogQueue
 from shoal.windows.save.crew import CrewMember
@@ -26,21 +26,16 @@ from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.seal.open_windows import OpenWindows
 from shoal.windows.seal.sealed_slots import SealedSlots
 from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.second_opinion import SecondOpinion
 from shoal.windows.settings import Member
 from shoal.windows.store.interface import Disk
-from shoal.windows.store.inventory import Inventory
-from shoal.windows.store.objects import Objects
-from shoal.windows.store.repair import Repair
-from shoal.windows.store.rereading import Rereading
+from shoal.windows.store.storage import Storage
+from shoal.windows.tenure import Tenure
 from shoal.windows.view import View
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
 SHEDDING_GAP_S = 0.75
-
-log = logging.getLogger(__name__)
 
 
 class Lack(NamedTuple):
@@ -65,16 +60,14 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
-        self._arrivals, self._rebuilds = calendar.roster.arrivals.count(me.name), calendar.page.rebuilds.get(me.name, 0)
-        self.objects = Objects(me.name, calendar, network, disk)
-        self.seals = Seals(ledger, calendar, self.objects)
+        self.load: NodeLoad = NodeLoad(lambda: self.backlog_queue.is_slowing)
+        self.storage = Storage(me.name, calendar, ledger, network, disk, self.load)
+        self.objects, self.seals = self.storage.objects, self.storage.seals
         self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
         self.caught_up = asyncio.Event()
         self.nodes_here = 1  # on this node's host
-        self.is_refreshing = False  # while this node works on a period's first result, which other work gives way to
-        self.is_shedding = False  # while that result is late, and this node is short of CPU
         self.derived = DerivedFiles(derived_folder, calendar, lambda: not disk.is_full())
-        self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.is_shedding)
+        self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.load.is_shedding)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
         self.member.on_append = self._outage_watch.note_saving
         self.live_relays = LiveRelays(self.liveness.now)
@@ -86,25 +79,21 @@ class Keeper:
             disk,
             self.liveness.now,
             self.sealer.late_bytes_stored,
-            lambda: self.is_shedding,
+            lambda: self.load.is_shedding,
             lambda: self.nodes_here,
         )
         self.owner = Owner(calendar, network, tallies, self._own_gap_s)
         self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
         self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
-        self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.is_shedding)
+        self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.load.is_shedding)
         self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)
-        self.backlog_queue = BacklogQueue(lambda: self.is_refreshing or self.intake.is_full_of_backlog)
+        self.backlog_queue = BacklogQueue(lambda: self.load.is_refreshing or self.intake.is_full_of_backlog)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
         )
-        self.repair = Repair(
-            me.name, calendar, ledger, network, disk, self.objects, self.seals, self._is_busy, lambda: self.is_shedding
-        )
-        self._inventory = Inventory(me.name, calendar, disk, self.seals, self.repair.catalogs)
-        self._rereading = Rereading(disk, self.objects)
-        self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.repair.catalogs)
+        self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.storage.catalogs)
+        self.tenure = Tenure(me, calendar, self._leaving)
         roles = (
             self.member,
             self.objects,
@@ -117,12 +106,10 @@ class Keeper:
             self.open_windows,
         )
         self.handlers: Handlers = {
-            call: partial(self._while_listed, handler) for role in roles for call, handler in role.handlers.items()
+            call: partial(self.tenure.while_listed, handler)
+            for role in roles
+            for call, handler in role.handlers.items()
         }
-
-    def _is_busy(self) -> bool:
-        """Live records and the newest result come first, then backlog, then repair."""
-        return self.is_refreshing or self.is_shedding or self.backlog_queue.is_slowing
 
     def _gap_s(self) -> float:
         """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
@@ -131,29 +118,13 @@ class Keeper:
 
     def _own_gap_s(self) -> float:
         """For the batches that need not keep step with other nodes', as the hubs' must."""
-        if self.is_shedding:
+        if self.load.is_shedding:
             return SHEDDING_GAP_S
         return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()
 
     @property
-    def is_listed(self) -> bool:
-        moved = self.calendar.roster.arrivals.count(self.name) != self._arrivals
-        return not moved and not self.is_superseded and self.calendar.urls.get(self.name) == self.me.url
-
-    @property
-    def is_superseded(self) -> bool:
-        return self.calendar.page.rebuilds.get(self.name, 0) > self._rebuilds
-
-    @property
     def backlog(self) -> int:
         return self.router.backlog + self.owner.batcher.backlog
-
-    async def _while_listed(self, handler: Callable[[Any], Any], call: object) -> object:
-        """A replaced node must not answer for its successor. It learns of the move with any later slot's fate."""
-        reply = await handler(call)
-        if self._leaving.has_begun or not self.is_listed:
-            raise RetryLater(f"{self.name} has left the cluster")
-        return reply
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         """What the node runs from its start. A duty may finish, but one that fails stops the node."""
@@ -174,8 +145,7 @@ class Keeper:
             SealedSlots(self.name, self.calendar, self.seals).run(),
             self.sealer.work_ahead(liveness.now),
             self._share_disk(),
-            self.repair.read_all(),
-            self.repair.run(),
+            *self.storage.duties(),
             self.derived.run(),
             self._leaving.see_off_the_dead(),
         ]
@@ -195,20 +165,10 @@ class Keeper:
 
     async def lack(self) -> Lack:
         """By this node's page and catalogs, which the caller has brought up to date."""
-        if not self._is_busy():
-            await self._rereading.read_on()
         windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
-        copies = await self._inventory.lacking()
+        copies = await self.storage.lacking()
         if self.name in self.calendar.page.away:
             return Lack(copies, self.view.why_away)
         if windows != 0:
             return Lack(copies, "catching up on unsealed windows")
-        return Lack(copies, None if self.repair.has_read_all.is_set() else "checking stored objects")
-
-    async def until_retired(self) -> None:
-        """Ends when this node has been replaced, or has been drained and holds nothing that the cluster needs."""
-        while self.is_listed:
-            await self._leaving.go_if_drained()
-            await asyncio.sleep(1)
-        if not self.is_superseded:
-            log.info("The roster no longer lists %s at %s, so it stops.", self.name, self.me.url)
+        return Lack(copies, None if self.storage.scrubber.has_read_all.is_set() else "checking stored objects")

@@ -12,9 +12,8 @@ from shoal.runtime.tasks import PASSING, keep_trying, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.save.lineage import forget_lives
 from shoal.windows.seal.seals import Seals
-from shoal.windows.store.catalog import Catalog
+from shoal.windows.store.catalog import Catalog, wanted_copies
 from shoal.windows.store.interface import Disk
-from shoal.windows.store.inventory import wanted_copies
 
 LOOK_EVERY_S = 2.0
 LANES_READ_TOGETHER = 64  # all that is retained of each is in memory meanwhile
@@ -95,7 +94,9 @@ class Leaving:
                 retained = wanted_copies(item, catalog, self._calendar.page)
                 if retained and name in item.holders and not crew <= set(item.holders):
                     return True
-        return False
+        page = self._calendar.page
+        manifests, _ = await self._seals.entries(lane, range(page.alias_floor, page.closed + 1))
+        return any(name in each.holders and not crew <= set(each.holders) for each in manifests)
 
     async def _strike_off(self, name: str, since: Page) -> None:
         """Only under the roster that was judged: under a later one, the node may have been given new work."""

@@ -91,7 +91,7 @@ class WindowScanner:
 
     async def _give_way(self) -> None:
         for _ in range(int(LONGEST_WAIT_S / GIVE_WAY_S)):
-            if not self._keeper.is_refreshing:
+            if not self._keeper.load.is_refreshing:
                 return
             await asyncio.sleep(GIVE_WAY_S)
 

@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from shoal.client.manifest import FILE_NAME, ListedNode, Manifest, write_private
+from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, write_private
 from shoal.deploy.local.etcd import PORTS_NEEDED, LocalMember, local_members, local_ports
 from shoal.deploy.local.layout import LocalFolder, url_of
 from shoal.deploy.local.ports import HOST, Ports
@@ -120,7 +120,7 @@ class LocalCluster:
         ended = self._children.reap()
         return {name: process.returncode for name, process in self.processes.items() if process in ended}
 
-    def _manifest(self) -> Manifest:
+    def _manifest(self) -> ClientManifest:
         nodes = [
             ListedNode(name, url_of(config), self.processes[name].pid, config.dir, self.layout.argv(name))
             for name, config in self.configs.items()
@@ -130,7 +130,7 @@ class LocalCluster:
             for name, url, folder, argv in self.etcd.values()
         ]
         tokens = {str(role): token for role, token in self.layout.tokens().items()}
-        return Manifest(token=tokens["admin"], tokens=tokens, nodes=nodes, etcd=etcd)
+        return ClientManifest(token=tokens["admin"], tokens=tokens, nodes=nodes, etcd=etcd)
 
     def _last_words(self, name: str) -> str:
         lines = self.layout.log(name).read_text(errors="replace").splitlines()

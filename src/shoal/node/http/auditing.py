@@ -70,7 +70,7 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
 
 
 def _action(request: web.Request) -> Action:
-    if request.method in ("GET", "HEAD") or request.path == "/v1/queries":
+    if request.method in ("GET", "HEAD") or request.path in ("/v1/queries", "/v1/objects"):
         is_export = request.path.startswith(EXPORTS) and request.path != "/v1/cases"
         return "export" if is_export or "format" in request.query else "read"
     return "ruling" if request.path.startswith("/v1/verdicts") else "change"

@@ -39,7 +39,7 @@ from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
 from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked
 from shoal.node.http.records import Clock
-from shoal.node.http.results import Export, Query, Range
+from shoal.node.http.results import Export, ObjectsAsked, Query, Range
 from shoal.node.listeners import ListenerReport
 from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
@@ -170,6 +170,8 @@ OPERATIONS = [
               ADMIN, list[SealedWindow], query=Range),
     Operation("readObject", "GET /v1/objects/{digest}", "Fetch a sealed object from its holders, named with commas",
               ADMIN, "application/octet-stream", query=Holders, errors=(404,)),
+    Operation("readObjects", "POST /v1/objects", "Fetch many of a lane's sealed objects",
+              ADMIN, "application/vnd.msgpack", body=ObjectsAsked),
     Operation("moveClock", "POST /v1/clock", "Move a replay clock forward",
               ADMIN, Clock, body=Clock),
     Operation("listNodes", "GET /v1/nodes", "List the nodes' addresses, unless they still have this digest",

@@ -3,6 +3,8 @@
 import logging
 import math
 from collections.abc import AsyncIterator
+from contextlib import aclosing
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -17,6 +19,7 @@ from shoal.refresh.listing_memory import ListingMemory
 from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
 from shoal.windows.seal.listing import SealedWindow
+from shoal.windows.store.objects import MOST_ASKED
 
 routes = web.RouteTableDef()
 log = logging.getLogger(__name__)
@@ -36,6 +39,16 @@ class Range(msgspec.Struct, forbid_unknown_fields=True):
     @property
     def seconds(self) -> tuple[int, int]:
         return math.floor(self.start), math.ceil(self.end)
+
+
+class ObjectsAsked(msgspec.Struct, forbid_unknown_fields=True):
+    """The answer maps digests to bytes. It has the first few megabytes of those that any node can give."""
+
+    digests: Annotated[
+        list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]], msgspec.Meta(max_length=MOST_ASKED)
+    ]
+    lane: Annotated[int, msgspec.Meta(ge=0)]
+    holders: tuple[str, ...] = ()
 
 
 class Query(Range):
@@ -127,3 +140,12 @@ async def read_object(request: web.Request) -> web.Response:
     mates = [name for crew in keeper.calendar.placement().crews if set(crew) & set(holders) for name in crew]
     blob = await keeper.objects.fetch(request.match_info["digest"], holders + mates)
     return web.Response(body=blob, content_type="application/octet-stream")
+
+
+@routes.post("/v1/objects")
+@allow("admin")
+async def read_objects(request: web.Request) -> web.Response:
+    asked, objects = await read_json(request, ObjectsAsked), parts_of(request).keeper.objects
+    async with aclosing(objects.fetch_many(asked.digests, asked.holders, asked.lane)) as answers:
+        found = await anext(answers, dict[str, bytes]())
+    return web.Response(body=msgspec.msgpack.encode(found), content_type="application/vnd.msgpack")

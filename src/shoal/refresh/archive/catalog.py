@@ -5,7 +5,11 @@ from collections.abc import Sequence
 from shoal.refresh.archive.versions import Archive
 from shoal.runtime.tasks import together
 from shoal.windows.seal.seals import Stored
+from shoal.windows.store.catalog import FoundEntries
 from shoal.windows.store.interface import Copy
+
+VERSIONS_OF_A_LANE = 32  # that are read together
+MOST_SCANNED = 8  # pointers, for each that is wanted
 
 
 class ResultCatalog:
@@ -15,24 +19,30 @@ class ResultCatalog:
 
     def __init__(self, archive: Archive, lanes: int) -> None:
         self._archive, self._lanes = archive, lanes
-        self._known: dict[int, Stored] = {}
+        self.at_once = VERSIONS_OF_A_LANE * lanes
 
-    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
-        head, wanted = self._archive.head, set(lanes)
-        versions = [version for version in reversed(head.versions) if version % self._lanes in wanted]
-        self._known = {version: self._known[version] for version in versions if version in self._known}
-        unknown = (version for version in versions if afresh or version not in self._known)
-        for pointer in filter(None, await together(map(self._archive.pointer, unknown))):
-            self.learn(pointer)
-        return [self._known[version] for version in versions if version in self._known]
+    async def serials(self, lanes: Sequence[int]) -> Sequence[range]:
+        return self._archive.head.runs
+
+    async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
+        """In a large cluster few versions are this node's, so it asks for each. Otherwise one scan costs less."""
+        if MOST_SCANNED * len(lanes) >= self._lanes:
+            return FoundEntries(
+                [each for each in reversed(await self._archive.pointers(serials)) if each.lane in lanes]
+            )
+        versions = [version for version in reversed(serials) if version % self._lanes in lanes]
+        return FoundEntries(list(filter(None, await together(map(self._archive.pointer, versions)))))
 
     async def scan(self, lane: int) -> Sequence[Stored]:
-        head = await self._archive.fresh_head()
-        versions = [version for version in head.versions if version % self._lanes == lane]
-        return list(filter(None, await together(map(self._archive.pointer, versions))))
+        found = list[Stored]()
+        for run in (await self._archive.fresh_head()).runs:
+            for first in run[:: self.at_once]:
+                some = await self.entries([lane], range(first, min(first + self.at_once, run.stop)), afresh=True)
+                found += reversed(some.entries)
+        return found
 
     def has_expired(self, copy: Copy) -> bool:
         return copy.serial < self._archive.head.oldest
 
     def learn(self, item: Stored) -> None:
-        self._known[item.serial] = item
+        """Nothing is remembered."""

@@ -91,16 +91,19 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1
 
     @property
+    def runs(self) -> list[range]:
+        """The retained versions, as runs of consecutive numbers."""
+        edges = [self.oldest - 1, *(edge for skip in self.skipped for edge in skip), self.version + 1]
+        runs = zip(edges[::2], edges[1::2], strict=True)
+        return [range(max(after + 1, self.oldest), min(stop, edges[-1])) for after, stop in runs]
+
+    @property
     def versions(self) -> list[int]:
         """The retained ones, in order."""
         return self.versions_from(self.oldest)
 
     def versions_from(self, first: int) -> list[int]:
-        edges = [self.oldest - 1, *(edge for skip in self.skipped for edge in skip), self.version + 1]
-        runs = zip(edges[::2], edges[1::2], strict=True)
-        return [
-            each for after, stop in runs for each in range(max(after + 1, self.oldest, first), min(stop, edges[-1]))
-        ]
+        return [each for run in self.runs for each in range(max(run.start, first), run.stop)]
 
     def skipping_to(self, last: int) -> "Head":
         """The next version is numbered above `last`."""

@@ -18,6 +18,7 @@ from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.seals import Stored
+from shoal.windows.store.catalog import FoundEntries
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Holds, Objects
 
@@ -37,6 +38,7 @@ class GroupStorage:
     """Also implements `Catalog`. `files` is the newest entry that this node has read, or None before there is one."""
 
     kinds: Sequence[str] = (VOLUME, INDEX)
+    at_once = 4_096  # more than it has objects, since any of them may be the next to expire
 
     def __init__(self, name: str, calendar: Calendar, ledger: Ledger, network: Messenger, objects: Objects) -> None:
         self._name, self._calendar, self._ledger = name, calendar, ledger
@@ -124,11 +126,16 @@ class GroupStorage:
                 raise
         return await send(new.copies)
 
-    async def entries(self, lanes: Sequence[int], afresh: bool) -> Sequence[Stored]:
-        return [files] if self.lane in lanes and (files := await self.fresh()) else []
+    async def serials(self, lanes: Sequence[int]) -> Sequence[range]:
+        files = await self.fresh() if self.lane in lanes else None
+        return [range(files.generation, files.generation + 1)] if files else []
+
+    async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
+        """Most of its objects have earlier serials, so a change to their files would not have it looked at again."""
+        return FoundEntries([self.files] if self.files else [], awaited=serials)
 
     async def scan(self, lane: int) -> Sequence[Stored]:
-        return await self.entries([lane], afresh=True)
+        return [files] if lane == self.lane and (files := await self.fresh()) else []
 
     def has_expired(self, copy: Copy) -> bool:
         """No generation lists an object again that an earlier one has left out."""

@@ -139,7 +139,7 @@ class PackedLate(NamedTuple):
     aliases: bytes
 
 
-def digest_of(blob: bytes) -> str:
+def digest_of(blob: bytes | memoryview) -> str:
     return hashlib.sha256(blob).hexdigest()[:32]
 
 

@@ -95,11 +95,13 @@ class ManifestList(msgspec.Struct, frozen=True):
         if start < slots.stop:
             yield range(start, slots.stop)
 
-    def with_manifests(self, new: list[Manifest]) -> "ManifestList":
-        """The next generation, in which these take the place of those within their slots."""
+    def with_manifests(self, new: list[Manifest], generation: int) -> "ManifestList":
+        """These take the place of those within their slots, but only if theirs is the next generation."""
+        if generation != self.generation + 1:
+            return self
         replaced = {old for each in new for old in self.overlapping(each.slots)}
         kept = (each for each in self.manifests if each not in replaced)
-        return ManifestList(self.generation + 1, tuple(sorted((*kept, *new), key=lambda each: each.first)))
+        return ManifestList(generation, tuple(sorted((*kept, *new), key=lambda each: each.first)))
 
     def without_expired(self, alias_floor: int) -> "ManifestList":
         return replace(self, manifests=tuple(each for each in self.manifests if each.stop > alias_floor))
@@ -108,20 +110,28 @@ class ManifestList(msgspec.Struct, frozen=True):
 NOTHING_FOLDED = ManifestList()
 
 
+def list_key(lane: int) -> str:
+    return f"{MANIFESTS}{lane:05}"
+
+
+def stop_key(lane: int) -> str:
+    return f"{FOLDED}{lane:05}"
+
+
 def entries_of(lane: int, listed: ManifestList) -> dict[str, bytes]:
     """The list, and the small entry that is written with it and says where it stops. Most readers need only that."""
-    return {f"{MANIFESTS}{lane:05}": msgspec.json.encode(listed), f"{FOLDED}{lane:05}": b"%d" % listed.stop}
+    return {list_key(lane): msgspec.json.encode(listed), stop_key(lane): b"%d" % listed.stop}
 
 
 async def read_stop(ledger: Ledger, lane: int) -> tuple[int, int]:
     """The slot from which nothing is folded, and the revision of the lane's list."""
-    entry = await ledger.get(f"{FOLDED}{lane:05}")
+    entry = await ledger.get(stop_key(lane))
     return (int(entry.value), entry.revision) if entry else (0, 0)
 
 
 async def read_list(ledger: Ledger, lane: int) -> tuple[ManifestList, int]:
     """With its revision."""
-    entry = await ledger.get(f"{MANIFESTS}{lane:05}")
+    entry = await ledger.get(list_key(lane))
     return (msgspec.json.decode(entry.value, type=ManifestList), entry.revision) if entry else (NOTHING_FOLDED, 0)
 
 
@@ -133,6 +143,6 @@ async def change_list(
         listed, revision = await read_list(ledger, lane)
         if (changed := change(listed)) == listed:
             return listed, revision
-        entries, key = entries_of(lane, changed), f"{MANIFESTS}{lane:05}"
+        entries, key = entries_of(lane, changed), list_key(lane)
         if written := await ledger.swap(key, revision, entries.pop(key), entries):
             return changed, written

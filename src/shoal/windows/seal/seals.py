@@ -211,7 +211,7 @@ def seals_in(blob: bytes, holders: tuple[str, ...]) -> list[Seal]:
     return [replace(seal, holders=holders) for seal in folded.seals]
 
 
-class History(NamedTuple):
+class LaneHistory(NamedTuple):
     """A lane's opened and closed windows in some slots, oldest first: the folded, the other sealed, and the rest."""
 
     manifests: list[Manifest]
@@ -273,7 +273,7 @@ class Seals:
         await self.catch_up(window.lane, [window.slot], afresh=True)
         return await self.at_hand(window)
 
-    async def history(self, lane: int, slots: range, afresh: bool = False) -> History:
+    async def history(self, lane: int, slots: range, afresh: bool = False) -> LaneHistory:
         """It opens no manifest. Unless `afresh`, it asks the ledger only about windows not known to be sealed."""
         page = self._calendar.page
         slots = range(max(slots.start, page.alias_floor), min(slots.stop, page.closed + 1))
@@ -287,7 +287,7 @@ class Seals:
         await self.catch_up(lane, unfolded(), afresh)
         found = {slot: self.known.get(Window(lane, slot)) for slot in unfolded()}
         unsealed = [slot for slot, seal in found.items() if seal is None]
-        return History(self.listed(lane).overlapping(slots), list(filter(None, found.values())), unsealed)
+        return LaneHistory(self.listed(lane).overlapping(slots), list(filter(None, found.values())), unsealed)
 
     async def unfold(self, manifest: Manifest) -> list[Seal]:
         """Its seals, oldest first. If it has been merged or rewritten and is gone, its successor gives them."""
@@ -376,6 +376,13 @@ class Seals:
         await self.catch_up_on(list(self.known), afresh=True)
         await together(map(self.follow, list(self._lists)))
         self._unfolded.clear()
+
+    async def forget_the_old(self) -> None:
+        """Forgets the seals that have expired or been folded, also in lanes that this node only once read."""
+        floor = self._calendar.page.alias_floor
+        for window in [window for window in self.known if window.slot < floor]:
+            del self.known[window]
+        await together(map(self.follow, sorted({window.lane for window in self.known})))
 
     async def follow(self, lane: int) -> ManifestList:
         """The lane's list as the ledger has it now, which is then remembered."""

@@ -1,9 +1,13 @@
 """What the protocol needs of a disk. A node supplies a real one, and the simulator its own."""
 
-from collections.abc import Awaitable
+import bisect
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, ValuesView
 from typing import IO, NamedTuple, Protocol
 
 from shoal.windows.settings import Window
+
+MANY_BYTES = 8 << 20  # of objects that are read, sent or packed together
 
 
 class Copy(NamedTuple):
@@ -13,6 +17,84 @@ class Copy(NamedTuple):
     lane: int
     serial: int
     digest: str
+
+
+class PackMember(NamedTuple):
+    """An object in a pack, with where its bytes start and stop."""
+
+    copy: Copy
+    start: int
+    stop: int
+
+
+class FileListing(Mapping[str, Copy]):
+    """A disk's files by digest. They are also kept in order, so that a few can be found without walking all.
+
+    Each of the `observers` is told of a file that comes, goes, or becomes `unreadable`. An unreadable one stays
+    listed, since it may well be there.
+    """
+
+    def __init__(self, copies: Iterable[Copy] = ()) -> None:
+        self.observers, self.unreadable = list[Callable[[Copy], None]](), set[str]()
+        self._by_digest = {copy.digest: copy for copy in copies}
+        self._in_order = sorted(self._by_digest.values())
+
+    def __getitem__(self, digest: str) -> Copy:
+        return self._by_digest[digest]
+
+    def __contains__(self, digest: object) -> bool:
+        return digest in self._by_digest
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._by_digest)
+
+    def __len__(self) -> int:
+        return len(self._by_digest)
+
+    def values(self) -> ValuesView[Copy]:
+        return self._by_digest.values()
+
+    def add(self, copy: Copy) -> None:
+        self.discard(copy.digest)
+        self._by_digest[copy.digest] = copy
+        bisect.insort(self._in_order, copy)
+        self._tell(copy)
+
+    def discard(self, digest: str) -> Copy | None:
+        if copy := self._by_digest.pop(digest, None):
+            del self._in_order[bisect.bisect_left(self._in_order, copy)]
+            self.unreadable.discard(digest)
+            self._tell(copy)
+        return copy
+
+    def doubt(self, digest: str) -> None:
+        """The file counts for nothing until it has been read or written again."""
+        if digest in self._by_digest and digest not in self.unreadable:
+            self.unreadable.add(digest)
+            self._tell(self._by_digest[digest])
+
+    def between(self, kind: str, lane: int, serials: range, most: int = sys.maxsize) -> list[Copy]:
+        """In order of serial."""
+        first, stop = (bisect.bisect_left(self._in_order, (kind, lane, each)) for each in (serials.start, serials.stop))
+        return self._in_order[first : min(stop, first + most)]
+
+    def lanes(self, kinds: Iterable[str]) -> set[int]:
+        """Those that have a file of any of these kinds."""
+        found, files = set[int](), self._in_order
+        for kind in kinds:
+            lane = -1
+            while (place := bisect.bisect_left(files, (kind, lane + 1))) < len(files) and files[place].kind == kind:
+                found.add(lane := files[place].lane)
+        return found
+
+    def after(self, copy: Copy | None, most: int) -> list[Copy]:
+        """The next files in order, or the first."""
+        first = bisect.bisect_right(self._in_order, copy) if copy else 0
+        return self._in_order[first : first + most]
+
+    def _tell(self, copy: Copy) -> None:
+        for observe in self.observers:
+            observe(copy)
 
 
 class Bookmark(NamedTuple):
@@ -75,18 +157,34 @@ class Disk(Protocol):
     async def put(self, copy: Copy, blob: bytes) -> None:
         """Ends when the object is synced."""
 
-    async def get(self, digest: str) -> bytes | None: ...
+    async def get(self, digest: str) -> bytes | None:
+        """A file's bytes, or those of a pack's member."""
 
-    async def remove(self, digest: str) -> None: ...
+    async def get_many(self, digests: Sequence[str]) -> list[bytes | None]:
+        """The same for the first few, until they pass MANY_BYTES. One that cannot be read is None."""
 
-    def copies(self) -> dict[str, Copy]:
-        """By digest. An object that cannot be read stays listed, since it may well be there."""
+    async def remove(self, digest: str) -> None:
+        """Removes a file, and never a member."""
 
-    def unreadable(self) -> set[str]:
-        """The listed objects that were not found or could not be read, and have not been read or written since."""
+    def copies(self) -> FileListing:
+        """The files. The members of packs are not among them."""
 
-    async def look_again(self) -> None:
-        """Notices objects that have gone from the disk, or come back to it, while the node ran."""
+    def file_with(self, digest: str) -> Copy | None:
+        """The object's own file, or a pack that has it. It is a readable one if there is any."""
+
+    def has(self, digest: str) -> bool:
+        """Whether the object is in a file that is taken to be readable."""
+
+    async def members(self, pack: Copy) -> list[PackMember]: ...
+
+    def count_in(self, pack: Copy) -> int | None:
+        """How many members the pack is taken to have. None if it has never been read."""
+
+    async def truncate(self, pack: Copy, size: int) -> None:
+        """Cuts off the members that end after so many bytes."""
+
+    async def look_again(self, at_times: bool = True) -> None:
+        """Notices files that have gone or come back while the node ran, and `at_times` those that were written to."""
 
     def share_among(self, nodes: int) -> None:
         """So many nodes, with this one, may keep their folders on the same disk."""

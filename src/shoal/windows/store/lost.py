@@ -1,10 +1,28 @@
 """An object that no node can give may yet come back. One that a backup lacked never can, in the restored cluster."""
 
+from collections.abc import Container
+
 from msgspec.structs import replace
 
 from shoal.windows.seal.seals import Seal
+from shoal.windows.settings import Window
 
 LOST = "0" * 32  # the digest that its entry then has
+
+
+def lost_seal(window: Window) -> Seal:
+    """Stands for a seal that could not be had. A restored cluster would take a window without one for empty."""
+    return Seal(lane=window.lane, slot=window.slot, owner="", holders=(), records=1, digest=LOST)
+
+
+def with_lost(seal: Seal, digests: Container[str]) -> Seal:
+    """The seal once these objects have been given up."""
+
+    def now(digest: str) -> str:
+        return LOST if digest in digests else digest
+
+    parts = tuple(replace(part, digest=now(part.digest)) for part in seal.parts)
+    return replace(seal, digest=now(seal.digest), aliases=seal.aliases and now(seal.aliases), parts=parts)
 
 
 def without_lost(seal: Seal) -> Seal:

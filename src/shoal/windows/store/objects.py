@@ -1,8 +1,9 @@
 """Immutable objects, named by digest: storing them on several nodes, and fetching them from any."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -11,10 +12,14 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy, Disk
+from shoal.windows.store.packing import Packer, sound_among
+from shoal.windows.store.packs import PACK
 
 LAST_COPY_WAIT_S = 0.5
 FETCH_PATIENCE_S = 0.5
-PUTS_AT_ONCE = 4
+PUTS_AT_ONCE, GETS_AT_ONCE = 4, 16
+MOST_ASKED = 2_048  # objects in one read
+GET_MANY_LEVEL = 5
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +42,13 @@ class Get(Call[bytes]):
     digest: str
 
 
+class GetMany(Call[list[bytes | None]]):
+    """Answered for the first few megabytes of them. It is for the caller to check their digests."""
+
+    traffic = "sealing"
+    digests: list[str]
+
+
 class Holds(Call[list[str]]):
     """Which of these digests the node has. It fails if the node cannot tell."""
 
@@ -46,9 +58,14 @@ class Holds(Call[list[str]]):
 class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
-        self.found_damage = Signal()
-        self._all_read_since: float | None = None  # the loop's time
-        self.handlers: Handlers = {Put: self._put, Get: lambda call: self.read(call.digest), Holds: self._holds}
+        self.found_damage, self.packer = Signal(), Packer(disk)
+        self._letting_go = list[set[str]]()
+        self.handlers: Handlers = {
+            Put: self._put,
+            Get: lambda call: self.read(call.digest),
+            GetMany: lambda call: disk.get_many(call.digests),
+            Holds: self._holds,
+        }
 
     async def _put(self, call: Put) -> bool:
         await self._calendar.require(lambda page: page.erasure_step >= call.erasure_step, "the erasure is not known")
@@ -60,36 +77,46 @@ class Objects:
             raise RetryLater("the parts were made before an erasure")
         for first in range(0, len(call.objects), PUTS_AT_ONCE):
             await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
-        return all(map(self.has, call.having))
+        return all(map(self.has, call.having)) and all(some.isdisjoint(call.having) for some in self._letting_go)
 
     async def _holds(self, call: Holds) -> list[str]:
-        if not self._disk.unreadable().isdisjoint(call.digests):
+        disk, held = self._disk, list(filter(self.has, call.digests))
+        unreadable = (disk.copies()[digest] for digest in disk.copies().unreadable)
+        may_hide_any = any(file.kind == PACK and disk.count_in(file) is None for file in unreadable)
+        if any(may_hide_any or disk.file_with(digest) for digest in set(call.digests).difference(held)):
             raise RetryLater(f"{self._name} cannot read its copy")
-        return list(filter(self.has, call.digests))
+        if not all(some.isdisjoint(held) for some in self._letting_go):
+            raise RetryLater(f"{self._name} is handing its copy over")
+        return held
+
+    @contextlib.contextmanager
+    def letting_go(self, digests: Iterable[str]) -> Iterator[None]:
+        """Meanwhile this node tells nobody that it holds these objects, though it still gives them."""
+        self._letting_go.append(some := set(digests))
+        try:
+            yield
+        finally:
+            self._letting_go.remove(some)
 
     def has(self, digest: str) -> bool:
-        return digest in self._disk.copies() and digest not in self._disk.unreadable()
-
-    def note_all_read(self, since: float) -> None:
-        """Every object has been read or written since that time of the loop."""
-        self._all_read_since = max(self._all_read_since or since, since)
-
-    @property
-    def oldest_read_s(self) -> int | None:
-        """How long ago, at most, an object here was last read. Rot since then may not have been noticed."""
-        since = self._all_read_since
-        return None if since is None else int(asyncio.get_running_loop().time() - since)
+        return self._disk.has(digest)
 
     async def read(self, digest: str) -> bytes:
         """This node's copy. A damaged one is removed, so that repair fetches another."""
-        blob = await self._disk.get(digest)
+        file, blob = self._disk.file_with(digest), await self._disk.get(digest)
         if blob is not None and digest_of(blob) == digest:
             return blob
-        if blob is not None:
-            log.error("Object %s does not match its digest, so it will be fetched again.", digest)
-            self.found_damage.fire()
-            await self._disk.remove(digest)
+        if file and blob is not None:
+            await self.drop_damaged(file)
         raise RetryLater(f"{self._name} has no copy of {digest}")
+
+    async def drop_damaged(self, file: Copy) -> None:
+        if file.kind != PACK:
+            log.error("Object %s does not match its digest, so it will be fetched again.", file.digest)
+            self.found_damage.fire()
+            await self._disk.remove(file.digest)
+        elif await self.packer.mend(file):
+            self.found_damage.fire()
 
     async def store(
         self,
@@ -120,11 +147,26 @@ class Objects:
 
     async def fetch_many(
         self, digests: Sequence[str], holders: Sequence[str], lane: int | None = None
-    ) -> AsyncIterator[dict[str, bytes]]:
+    ) -> AsyncGenerator[dict[str, bytes], None]:
         """The objects by digest, a few megabytes at a time. Those that no node can give are left out."""
-        for digest in digests:
-            if blob := await or_none(self.fetch(digest, holders, lane)):
-                yield {digest: blob}
+        lacked = list(digests)
+        for name in sorted(self._sources(holders, lane), key=self._network.is_down):
+            unasked, lacked = lacked, []
+            while unasked and (blobs := await or_none(self._get_many(name, unasked[:MOST_ASKED]))):
+                asked, unasked = unasked[: len(blobs)], unasked[len(blobs) :]
+                sound = await sound_among(asked, blobs)
+                lacked += [digest for digest in asked if digest not in sound]
+                for digest in (each for each, blob in zip(asked, blobs, strict=True) if blob and each not in sound):
+                    await or_none(self._network.call(name, Get(digest)))  # so that the node finds the damage
+                if sound:
+                    yield sound
+            lacked += unasked
+
+    async def _get_many(self, name: str, digests: list[str]) -> list[bytes | None]:
+        if name == self._name or self._calendar.page.level >= GET_MANY_LEVEL:
+            return await self._network.call(name, GetMany(digests))
+        blobs = await together(or_none(self._network.call(name, Get(digest))) for digest in digests[:GETS_AT_ONCE])
+        return blobs if any(blobs) or not self._network.is_down(name) else []
 
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
         """A node that has the object."""

@@ -1,0 +1,112 @@
+"""Moves the objects of folded windows into packs, and takes expired, erased and damaged ones out of them."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from functools import partial
+
+from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import in_thread_if_large
+from shoal.windows.seal.contents import digest_of
+from shoal.windows.store.interface import Copy, Disk, PackMember
+from shoal.windows.store.packs import PACK, PackTable, packed
+
+SMALL_PACK_BYTES = 2 << 20  # those of one manifest are merged
+
+log = logging.getLogger(__name__)
+
+
+def sound_members(pack: Copy, blob: bytes) -> list[PackMember]:
+    """Those that match their digests."""
+    whole, members = memoryview(blob), PackTable.in_blob(pack, blob).members()
+    return [each for each in members if digest_of(whole[each.start : each.stop]) == each.copy.digest]
+
+
+async def sound_among(digests: Sequence[str], blobs: Sequence[bytes | None]) -> dict[str, bytes]:
+    """Those of the blobs that match their digests, in order."""
+    pairs = [(digest, blob) for digest, blob in zip(digests, blobs, strict=False) if blob]
+    size = sum(len(blob) for _, blob in pairs)
+    return await in_thread_if_large(size, lambda: {digest: blob for digest, blob in pairs if digest_of(blob) == digest})
+
+
+class Packer:
+    """A new pack is synced before what it replaces is removed. A crash leaves some objects twice, and none lost."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk, self._one_at_a_time = disk, asyncio.Lock()
+
+    async def add(self, objects: Sequence[tuple[Copy, bytes]]) -> Copy:
+        """Stores these objects, whose digests have been checked, as one pack."""
+        size = sum(len(blob) for _, blob in objects)
+        pack, blob = await in_thread_if_large(size, partial(packed, objects))
+        await self._disk.put(pack, blob)
+        return pack
+
+    async def mend(self, pack: Copy) -> bool:
+        """Replaces a damaged pack by one of its sound members. False if it is not damaged after all."""
+        async with self._one_at_a_time:
+            if (blob := await self._disk.get(pack.digest)) is None:
+                return False
+            sound = await in_thread_if_large(len(blob), partial(sound_members, pack, blob))
+            if self.is_whole(pack, sound, len(blob)):
+                return False  # it was only being cut short
+            log.error("Pack %s is damaged, so some of its objects will be fetched again.", pack.digest)
+            self._disk.copies().doubt(pack.digest)
+            if not sound or await self.add([(each.copy, blob[each.start : each.stop]) for each in sound]) != pack:
+                await self._disk.remove(pack.digest)
+            return True
+
+    def is_whole(self, pack: Copy, sound: list[PackMember], size: int) -> bool:
+        return bool(sound) and len(sound) == self._disk.count_in(pack) and sound[-1].stop == size
+
+    async def repack(self, lane: int, slots: range, kept: Sequence[Copy]) -> None:
+        """Leaves the packs of these slots with only the `kept` objects, and packs those that have files of their own.
+
+        `kept` has the last to expire first. A pack that cannot be read stays until all of them are in other files.
+        """
+        async with self._one_at_a_time:
+            files, unplaced = self._disk.copies(), {copy.digest for copy in kept}
+            spoilt, small = list[Copy](), dict[Copy, set[str]]()
+            for pack in files.between(PACK, lane, slots):
+                if pack.digest not in files.unreadable and (members := await self._cut_short(pack, unplaced)):
+                    if not (digests := {each.copy.digest for each in members}) <= unplaced:
+                        spoilt.append(pack)
+                        continue
+                    unplaced -= digests
+                    if members[-1].stop < SMALL_PACK_BYTES:
+                        small[pack] = digests
+            loose = [copy.digest for copy in kept if copy.digest in files]
+            moving = set(filter(self._disk.has, unplaced))
+            if moving or spoilt or len(small) > 1:
+                moving.update(*small.values())
+                made = await self._move([copy for copy in kept if copy.digest in moving])
+                await self._remove([pack.digest for pack in (*spoilt, *small) if pack not in made])
+            await self._remove([digest for digest in loose if digest in moving or digest not in unplaced])
+            if unplaced <= moving:
+                packs = files.between(PACK, lane, slots)
+                await self._remove([pack.digest for pack in packs if pack.digest in files.unreadable])
+
+    async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
+        """Cuts off the members after the last that is wanted, and returns the rest."""
+        members = await self._disk.members(pack)
+        count = max((place for place, each in enumerate(members, 1) if each.copy.digest in wanted), default=0)
+        if not count:
+            await self._disk.remove(pack.digest)
+        elif count < len(members):
+            await self._disk.truncate(pack, members[count - 1].stop)
+        return members[:count]
+
+    async def _move(self, copies: list[Copy]) -> set[Copy]:
+        """Writes them into new packs, and returns those. A damaged one is left out, so repair will fetch it."""
+        made = set[Copy]()
+        while digests := [copy.digest for copy in copies]:
+            if None in (blobs := await self._disk.get_many(digests)):
+                raise RetryLater("an object could not be read")
+            if sound := await sound_among(digests, blobs):
+                made.add(await self.add([(copy, sound[copy.digest]) for copy in copies if copy.digest in sound]))
+            copies = copies[len(blobs) :]
+        return made
+
+    async def _remove(self, digests: Sequence[str]) -> None:
+        for digest in digests:
+            await self._disk.remove(digest)
