@@ -13,8 +13,9 @@ import timeit
 import shoal
 from benchmarks.commands import START
 from benchmarks.refresh import SHOAL
+from shoal.casework.speakers import WhoSpoke
 from shoal.deploy.local import cluster as local
-from shoal.erasure.holders import NameHolders
+from shoal.erasure.extent import extent_of
 from shoal.native import blobs
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Message, encode
@@ -43,9 +44,9 @@ def erase_one(cluster, client, name):
 
 
 def time_checks():
-    holders = NameHolders([], [], Lifetime(PERIOD_S), 0)
+    holders = WhoSpoke([], [], Lifetime(PERIOD_S), 0)
     for people in (0, 1, 1000):
-        erased = Erased(holders.erasure_of(holders.at(f"gone{n}", 0), set(), n, START) for n in range(people))
+        erased = Erased(extent_of(holders.at(f"gone{n}", 0), holders, set(), n, START) for n in range(people))
         for size in (30, 20_000):
             batch = blobs.listed(b"".join(encode(Message(f"u{n}", "m", 1.0, "#a", "word " * 12)) for n in range(size)))
             best_s = min(timeit.repeat(lambda e=erased, b=batch: e.from_batch(b), number=20, repeat=5)) / 20

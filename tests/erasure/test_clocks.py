@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.erasure.survey import Survey
+from shoal.casework.survey import Survey
 from shoal.refresh.archive.entries import Head
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
@@ -66,5 +66,5 @@ def test_an_erasure_measures_clocks_itself_while_a_range_waits_to_be_counted_aga
     first, closed = settings.slot(START), settings.slot(END + 1800)
     page = Page(settings=settings, first=first, closed=closed, floor=first, clock=None)
     head = Head(done=END + 1800, reviewed=END + 1800, has_clocks=True, **waiting)
-    survey = Survey(SimpleNamespace(page=page, settings=settings), None, head, (), {})
+    survey = Survey(SimpleNamespace(page=page, settings=settings), None, head)
     assert survey._timing.measured_to == (START if waiting else END + 1800)

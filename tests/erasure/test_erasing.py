@@ -13,7 +13,8 @@ import pytest
 
 import shoal as api
 from shoal.access.audit_parts import PART_EVENTS
-from shoal.erasure.holders import NameHolders
+from shoal.casework.speakers import WhoSpoke
+from shoal.erasure.extent import extent_of
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias
@@ -235,8 +236,8 @@ def test_a_range_that_is_read_between_the_loss_of_an_alias_and_of_its_messages_g
         cluster.close_through(START + 600)
         assert messages() == 2
         aliases = [Alias("guest", START + 10.0, "bob"), Alias("guest", START + 100.0, NAME)]
-        holders = NameHolders(aliases, [], Lifetime(86_400), START)
-        erasure = holders.erasure_of(holders.at("guest", START + 200), set(), 1, START + 600)
+        holders = WhoSpoke(aliases, [], Lifetime(86_400), START)
+        erasure = extent_of(holders.at("guest", START + 200), holders, set(), 1, START + 600)
         wait_for(lambda: asyncio.run(enter(erasure)), "the erasure to be entered")
         cluster.close_through(END)
         assert (cluster.latest()["messages"], messages()) == (1, 1)

@@ -6,7 +6,7 @@ import re
 import pytest
 import zstandard
 
-from shoal.erasure.holders import NameHolders, Utterance
+from shoal.casework.speakers import Utterance, WhoSpoke
 from shoal.erasure.mentions import Mention, Mentioned, Mentions, Place
 from shoal.erasure.people import People
 from shoal.ledger.sqlite.database import entries_at_rest
@@ -460,7 +460,7 @@ def test_a_member_whose_other_name_a_stranger_also_used_is_told_by_the_label():
     """The version read fewer aliases than are known now, so it has her under a name that is not her first."""
     aliases = [Alias("cat", 10.0, "ann"), Alias("eve", 20.0, "cat"), Alias("eve", 150.0, "eve")]
     said = [Utterance(name, ts, "", str(ts)) for name, ts in (("eve", 110.0), ("cat", 160.0), ("eve", 170.0))]
-    people = People(holders := NameHolders(aliases, said, Lifetime(9000), 0), Mentions(), 0, 0)
+    people = People(holders := WhoSpoke(aliases, said, Lifetime(9000), 0), Mentions(), 0, 0)
     member = Mentioned("cat", frozenset(["eve"]), frozenset())
     assert people.behind(Mention(member, Place(100, 200, 1))) == [holders.at("eve", 110)]
 

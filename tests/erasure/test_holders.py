@@ -9,8 +9,9 @@ import pytest
 
 from shoal.access.audit import Event, _cut
 from shoal.casework.sightings import SightingLog, _frames
+from shoal.casework.speakers import Utterance, WhoSpoke
 from shoal.collectives.team import Team
-from shoal.erasure.holders import NameHolders, Utterance
+from shoal.erasure.extent import extent_of
 from shoal.identity.people import counted
 from shoal.native import blobs
 from shoal.records.lifetime import Lifetime
@@ -36,8 +37,8 @@ def people_of(records, life_s):
 
 
 def erased_as(name, *nicks):
-    holders = NameHolders([], [Utterance(name, 1.0, nick, "m") for nick in nicks], Lifetime(100), 0)
-    return Erased([holders.erasure_of(holders.at(name, 1), set(), 1, 50)])
+    holders = WhoSpoke([], [Utterance(name, 1.0, nick, "m") for nick in nicks], Lifetime(100), 0)
+    return Erased([extent_of(holders.at(name, 1), holders, set(), 1, 50)])
 
 
 @pytest.mark.parametrize("life_s", [200, 10_000])
@@ -46,10 +47,10 @@ def test_in_any_tangle_of_names_it_takes_one_person_whole_and_moves_nobody_else(
         rng, names = random.Random(seed), "abcdef"
         aliases = [Alias(rng.choice(names), float(ts), rng.choice(names)) for ts in rng.sample(range(0, 1000, 10), 8)]
         messages = [Message(rng.choice(names), f"m{n}", float(rng.randrange(0, 1000, 5)), "", "") for n in range(25)]
-        holders = NameHolders(
+        holders = WhoSpoke(
             aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(life_s), 0
         )
-        erased = Erased([holders.erasure_of(holders.at(messages[0].user, messages[0].ts), set(), 1, 1000)])
+        erased = Erased([extent_of(holders.at(messages[0].user, messages[0].ts), holders, set(), 1, 1000)])
         left = list(map(decode, blobs.split(erased.from_blob(b"".join(map(encode, aliases + messages))))))
         before = people_of(aliases + messages, life_s)
         others = {frozenset(ids) for ids in before.values() if "m0" not in ids}
@@ -61,8 +62,8 @@ def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_
     aliases = [Alias("guest", 10.0, "bob"), Alias("guest", 100.0, "ann"), Alias("guest", 300.0, "guest")]
     said = [("bob", 1), ("guest", 20), ("ann", 30), ("guest", 200), ("guest", 400)]
     messages = [Message(user, f"m{ts}", float(ts), "", "") for user, ts in said]
-    holders = NameHolders(aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(9000), 0)
-    erased = Erased([holders.erasure_of(holders.at("guest", 150), set(), 1, 500)])
+    holders = WhoSpoke(aliases, [Utterance(each.user, each.ts, "", each.id) for each in messages], Lifetime(9000), 0)
+    erased = Erased([extent_of(holders.at("guest", 150), holders, set(), 1, 500)])
     left = list(map(decode, blobs.split(erased.from_blob(b"".join(map(encode, aliases))))))
     assert people_of(left + messages, 9000)["(erased 1)"] == {"m200"}, "so the seat has to leave them out"
     later = Message("ann", "m600", 600.0, "", "")
@@ -74,8 +75,8 @@ def test_a_seat_that_reads_their_messages_without_their_aliases_counts_them_for_
 def test_a_name_is_not_theirs_before_they_took_it_even_if_no_other_holder_is_known():
     """His lines may be behind a split, or have expired and be in a backup."""
     aliases = [Alias("guest", 50.0, "guest"), Alias("desk", 60.0, "guest")]
-    holders = NameHolders(aliases, [Utterance("desk", 200.0, "", "m")], Lifetime(9000), 100)
-    erasure = holders.erasure_of(holders.at("desk", 200), set(), 1, 500)
+    holders = WhoSpoke(aliases, [Utterance("desk", 200.0, "", "m")], Lifetime(9000), 100)
+    erasure = extent_of(holders.at("desk", 200), holders, set(), 1, 500)
     said = [
         Message(name, "m", ts, "", "")
         for name, ts in (("guest", 40.0), ("desk", 55.0), ("guest", 55.0), ("desk", 70.0))
@@ -85,8 +86,8 @@ def test_a_name_is_not_theirs_before_they_took_it_even_if_no_other_holder_is_kno
 
 def test_a_later_copy_within_the_second_goes_though_only_the_first_was_read():
     said = [Utterance("guest", 50.2, "", "hers"), Utterance("guest", 50.6, "", "his")]
-    holders = NameHolders([Alias("guest", 50.3, "guest")], said, Lifetime(9000), 0)
-    erased = Erased([holders.erasure_of(holders.at("guest", 50.2), set(), 1, 500)])
+    holders = WhoSpoke([Alias("guest", 50.3, "guest")], said, Lifetime(9000), 0)
+    erased = Erased([extent_of(holders.at("guest", 50.2), holders, set(), 1, 500)])
     copies = [encode(Message("guest", id, ts, "", "")) for id, ts in (("hers", 50.2), ("hers", 50.4), ("his", 50.6))]
     assert erased.from_blob(b"".join(copies)) == copies[2]
 
@@ -142,8 +143,8 @@ def test_words_have_edges_in_every_script(name, before, after):
 def test_what_they_say_later_under_a_shared_name_is_not_its_earlier_holders(earlier):
     records = [earlier, Message("desk", "his", 20.0, "", ""), Alias("desk", 100.0, "ann")]
     aliases = [each for each in records if isinstance(each, Alias)]
-    holders = NameHolders(aliases, [Utterance("desk", 20.0, "", "his")], Lifetime(9000), 0)
-    erased = Erased([holders.erasure_of(holders.at("desk", 150), set(), 1, 200)])
+    holders = WhoSpoke(aliases, [Utterance("desk", 20.0, "", "his")], Lifetime(9000), 0)
+    erased = Erased([extent_of(holders.at("desk", 150), holders, set(), 1, 200)])
     left = erased.from_blob(b"".join(map(encode, records)))
     assert b"ann" not in left and erased.from_blob(left) is left
     people = people_of([*map(decode, blobs.split(left)), Message("desk", "hers", 300.0, "", "")], 9000)
@@ -152,16 +153,16 @@ def test_what_they_say_later_under_a_shared_name_is_not_its_earlier_holders(earl
 
 
 def test_a_late_record_of_whoever_took_a_name_that_they_had_freed_is_kept():
-    holders = NameHolders([Alias("zed", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
-    erased = Erased([holders.erasure_of(holders.at("zed", 20), set(), 1, 500)])
+    holders = WhoSpoke([Alias("zed", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
+    erased = Erased([extent_of(holders.at("zed", 20), holders, set(), 1, 500)])
     theirs = [Message("ann", "1", 9.0, "", ""), Alias("ann", 10.5, "ann"), Message("zed", "2", 400.0, "", "")]
     kept = [Message("ann", "3", 100.0, "", ""), Alias("bob", 110.0, "ann")]
     assert erased.from_blob(b"".join(map(encode, theirs + kept))) == b"".join(map(encode, kept))
 
 
 def test_their_backlog_is_refused_if_a_late_alias_gives_them_back_the_name_that_they_had_freed():
-    holders = NameHolders([Alias("away", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
-    erased = Erased([holders.erasure_of(holders.at("away", 20), set(), 1, 500)])
+    holders = WhoSpoke([Alias("away", 10.0, "ann"), Alias("ann", 10.0, "ann")], [], Lifetime(9000), 0)
+    erased = Erased([extent_of(holders.at("away", 20), holders, set(), 1, 500)])
     records = [
         Message("ann", "stranger's", 50.0, "", ""),
         Alias("ann", 99.0, "away"),

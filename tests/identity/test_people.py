@@ -9,7 +9,7 @@ import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.identity import aliases as resolving
+from shoal.identity import chains
 from shoal.identity.clocks import WrongClock, from_errors
 from shoal.identity.names import as_shown, founding_name
 from shoal.identity.nearby import Nearby
@@ -78,8 +78,8 @@ def said(user, ts=150.0, id="m", room="#a", text="hi"):
 @pytest.mark.parametrize("since", [100, 70])
 @pytest.mark.parametrize("seed", range(120))
 def test_any_split_counts_what_the_rules_say(seed, since, monkeypatch):
-    monkeypatch.setattr(resolving, "_LAZY_ROUNDS", 1 + seed % 3)
-    monkeypatch.setattr(resolving, "MOST_AT_ROOT", [0, 10, 1000, 1000][seed % 4])
+    monkeypatch.setattr(chains, "LEAST_ROUNDS", 1 + seed % 3)
+    monkeypatch.setattr(chains, "MOST_AT_ROOT", [0, 10, 1000, 1000][seed % 4])
     draw = random.Random(seed)
     names = [f"n{i}" for i in range(draw.choice([3, 8, 30]))]
     times = [float(t) for t in draw.sample(range(40, 220, 10), draw.choice([1, 2, 12]))]
@@ -421,7 +421,7 @@ def test_a_long_chain_takes_few_exchanges(loop, most_at_root, most_exchanges, mo
     length = 3000
     aliases = [Alias(f"n{i}", 100.0, f"n{(i + 1) % length if loop else i + 1}") for i in range(length)]
     exchanges, exchange = [], Team.exchange_and_agree
-    monkeypatch.setattr(resolving, "MOST_AT_ROOT", most_at_root)
+    monkeypatch.setattr(chains, "MOST_AT_ROOT", most_at_root)
     monkeypatch.setattr(Team, "exchange_and_agree", lambda team, *a: exchanges.append(team.seat) or exchange(team, *a))
     assert [row[0] for row in rows(count([said("n7")], aliases, seats=3))] == ["n0" if loop else f"n{length}"]
     assert exchanges.count(0) < most_exchanges

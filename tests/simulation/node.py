@@ -104,7 +104,7 @@ class Node(Process):
         lanes = await together(self._reader.lane(lane, scope, load, load, drafts) for lane in numbers)
         messages = [decode(record) for lane in lanes for part in lane.parts for record in part]
         messages += [decode(record) for lane in lanes for late in lane.late for record in late.messages]
-        aliases = [alias for lane in lanes for alias in lane.aliases]
+        aliases = [alias for lane in lanes for alias in lane.names.reports(None)]
         oldest = self.calendar.settings.alias_life.oldest_at(start)
         counted = {
             "messages": sorted({message.id for message in messages if start <= message.ts < end}),

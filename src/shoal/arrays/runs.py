@@ -56,6 +56,14 @@ def ranges(starts: Array, lengths: Array) -> Array:
     return np.asarray(np.repeat(starts - (ends - lengths), lengths) + np.arange(ends[-1] if len(ends) else 0))
 
 
+def matches(ordered: Array, wanted: Array) -> tuple[Array, Array]:
+    """Each pair of a place in the sorted array and one in `wanted` that have the same value."""
+    starts = ordered.searchsorted(wanted)
+    some = np.flatnonzero(ordered.take(starts, mode="clip") == wanted) if len(ordered) else starts[:0]
+    counts = ordered.searchsorted(wanted[some], "right") - starts[some]
+    return ranges(starts[some], counts), np.repeat(some, counts)
+
+
 def merge_rows(parts: Sequence[Sequence[Array]]) -> tuple[Array, Array, Array]:
     """Merge (keys, counts, facts): a key's counts add up, and its fact is the same wherever it is known."""
     keys, counts, facts = (np.concatenate(column) for column in zip(*parts, strict=True))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from shoal.casework.basis import Basis
 from shoal.casework.events.log import EventLog, Logged, LoggedKind, entries_for
 from shoal.detector.findings import Group
-from shoal.identity.aliases import SAME_EVENT_S
+from shoal.identity.events import SAME_EVENT_S
 from shoal.identity.names import SHOWN_S, as_shown, founding_name, held_until
 from shoal.ledger.calls import ENTRIES_FOR_A_CALL, MOST_KEYS
 from shoal.ledger.interface import Entry, Ledger

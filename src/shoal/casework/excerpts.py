@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
-from shoal.identity.aliases import contested
+from shoal.identity.events import contested
+from shoal.identity.name_table import NameTable
 from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
@@ -20,6 +21,7 @@ from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, stable_hashes
 from shoal.records.reported import packed_relays, plain, with_relays
 from shoal.records.table import Table
+from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
@@ -32,12 +34,11 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Only, messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source, merged
 from shoal.windows.segments.searching import SegmentSearch
 from shoal.windows.segments.terms import Terms
 from shoal.windows.settings import Window
-from shoal.windows.store.lost import without_lost
 from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.5
@@ -117,15 +118,17 @@ class Excerpts:
         self, names: Set[str], result: Result, rooms: tuple[str, ...] | None
     ) -> tuple[Table, Callable[[Table], Table]]:
         """The sightings under these names, and what turns any of them into people's messages, as the result did."""
-        excerpts = await self._ask(asked := set(names), result, rooms, with_messages=True)
+
+        async def read(some: Set[str], reach: Reach) -> list[Alias]:
+            found = await self._ask(some, result, None, with_messages=False, reach=reach)
+            return [alias for excerpt in found for alias in excerpt.reported_aliases]
+
+        excerpts = await self._ask(names, result, rooms, with_messages=True)
         records = [record for excerpt in excerpts for record in excerpt.messages]
-        aliases, stamps = list[Alias](), [stamp for excerpt in excerpts for stamp in excerpt.stamps]
-        while excerpts:
-            reached = [alias for excerpt in excerpts for alias in excerpt.reported_aliases]
-            aliases += reached
-            further = {alias.same_as for alias in reached} - asked
-            asked |= further
-            excerpts = await self._ask(further, result, rooms, with_messages=False)
+        stamps = [stamp for excerpt in excerpts for stamp in excerpt.stamps]
+        aliases = list(
+            await AliasSearch(read, self._calendar.settings.alias_life, result.coverage.clocks).including(names)
+        )
         for excerpt in await self._ask(contested(aliases), result, None, with_messages=True):
             records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
             stamps += excerpt.stamps
@@ -144,13 +147,19 @@ class Excerpts:
             raise NotRetained("the messages behind this result are no longer retained")
 
     async def _ask(
-        self, names: Iterable[str], result: Result, rooms: tuple[str, ...] | None, *, with_messages: bool
+        self,
+        names: Iterable[str],
+        result: Result,
+        rooms: tuple[str, ...] | None,
+        *,
+        with_messages: bool,
+        reach: Reach = "own",
     ) -> list[Excerpt]:
         calendar = self._calendar
         last = calendar.settings.slot(result.read_through - 1)
         await calendar.require(lambda page: page.closed >= last, "the range is not closed")
         settings, unread = calendar.settings, defaultdict[int, list[int]](list)
-        by_lane = settings.names_by_lane(names, settings.first_alias_slot(result.since))
+        by_lane = lanes_to_ask(names, reach, settings.first_alias_slot(result.since), settings)
         for window in result.coverage.unread_windows(settings):
             unread[window.lane].append(window.slot)
 
@@ -160,10 +169,9 @@ class Excerpts:
             slots = OpenSlots.as_of(self._calendar.page, (settings.slot(each.start) for each in peeked))
             return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
-        calls = (
-            ReadNames(lane, scope(lane), unread[lane], some, with_messages, rooms) for lane, some in by_lane.items()
-        )
-        return await together(map(self.ask_crew, calls))
+        kind = ReadEveryAlias if reach == "every" else ReadNames
+        asked = ((lane, scope(lane), unread[lane], some) for lane, some in by_lane.items())
+        return await together(self.ask_crew(kind(*each, with_messages, rooms, reach != "own")) for each in asked)
 
     async def ask_crew(self, call: ReadNames, patience_s: float = HOLDER_PATIENCE_S) -> Excerpt:
         network = self._network
@@ -172,36 +180,23 @@ class Excerpts:
         return await first_answer((partial(network.call, name, call) for name in nodes), patience_s)
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
-        seals, names = await self._seals_for(call), set(call.names)
-        settings, scope = self._calendar.settings, call.scope
-        aliases = await together(self._reader.aliases.of(seal) for seal in seals if seal.aliases)
+        scope, names, last = call.scope, set(call.names), self._calendar.settings.slot(call.scope.read_through - 1)
+        await self._calendar.require(lambda page: page.closed >= last, "the range is not closed")
+        settings, aliases = self._calendar.settings, list[Alias]()
+        slots = range(settings.first_alias_slot(scope.since), last + 1)
+        sealed = await self._reader.aliases.table(call.lane, slots, call.unread)
         found = await self._sealed_messages(call) if call.with_messages else []
         runs, stamps = [each.messages for each in found], [stamp for each in found for stamp in each.stamps]
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
         for late in await together(self._reader.open.late(Window(call.lane, slot), peeked) for slot in open_slots):
-            aliases.append(late.aliases)
+            aliases += late.aliases
             runs += (messages_among(late.messages, name) for name in names if call.with_messages)
             stamps += _stamps_of(names, late.stamps)
-        wanted = [
-            alias
-            for some in aliases
-            for alias in some
-            if alias.user in names or (call.both_ways and alias.same_as in names) or type(call) is ReadEveryAlias
-        ]
+        table, asked = NameTable.joined([sealed, NameTable(aliases)]), None if type(call) is ReadEveryAlias else names
+        wanted = await asyncio.to_thread(table.reports, asked, call.both_ways)
         messages = [record for run in runs for record in run]
         return Excerpt(messages, plain(wanted), stamps, list(map(packed_relays, wanted)))
-
-    async def _seals_for(self, call: ReadNames) -> list[Seal]:
-        scope, last = call.scope, self._calendar.settings.slot(call.scope.read_through - 1)
-        await self._calendar.require(lambda page: page.closed >= last, "the range is not closed")
-        settings = self._calendar.settings
-        opened = settings.slots_with(
-            call.lane, self._calendar.page.opened_in(settings.first_alias_slot(scope.since), last + 1)
-        )
-        slots = sorted(set(opened).difference(call.unread))
-        await self._seals.catch_up(call.lane, slots)
-        return [without_lost(await self._sealer.settled(Window(call.lane, slot))) for slot in slots]
 
     async def _sealed_messages(self, call: ReadNames) -> list[Excerpt]:
         settings, scope, names = self._calendar.settings, call.scope, frozenset(call.names)

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from shoal import __version__
 from shoal.casework.excerpts import Excerpts
-from shoal.erasure.holders import Utterance
+from shoal.casework.speakers import Utterance
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.queries import NotRetained

@@ -9,11 +9,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
+from shoal.casework.survey import Survey, retained_since
 from shoal.erasure.counting import VersionCounter
-from shoal.erasure.holders import Identity
 from shoal.erasure.mentions import Mentions, read_mentions
 from shoal.erasure.people import People
-from shoal.erasure.survey import Survey, retained_since
+from shoal.identity.holders import Identity
 from shoal.identity.names import as_shown, founding_name, held_until
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.versions import Archive
@@ -83,14 +83,15 @@ class Finder:
 
     def new_survey(self) -> Survey:
         """Of the windows alone."""
-        return Survey(self._calendar, self._casework.excerpts, self._archive.head, (), {})
+        return Survey(self._calendar, self._casework.excerpts, self._archive.head, both_ways=True)
 
     async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         mentions = await read_mentions(self._archive, self._casework.cases)
         freeings = mentions.freeings(retained_since(self._calendar)[1])
         head, noted = self._archive.head, await self._archive.freed()
-        search = _Search(Survey(self._calendar, self._casework.excerpts, head, freeings, noted.names), mentions)
+        search = _Search(Survey(self._calendar, self._casework.excerpts, head, True, noted.names), mentions)
+        search.survey.learn(freeings)
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
@@ -180,8 +181,8 @@ class Finder:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure
         await self._calendar.refresh()
-        await (survey := self.new_survey()).including(found.names)
-        if any(erasure.sighted(stable_hash(each.name), each.saved_at, stable_hash(each.id)) for each in survey.said):
+        said = (await (survey := self.new_survey()).including(found.names)).said
+        if any(erasure.sighted(stable_hash(each.name), each.saved_at, stable_hash(each.id)) for each in said):
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):
             return "some of their aliases"

@@ -13,9 +13,9 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from shoal.erasure.holders import NameHolders
+from shoal.casework.speakers import WhoSpoke
+from shoal.casework.survey import Survey
 from shoal.erasure.late_freeings import free_for_next_holders, next_holders_aliases
-from shoal.erasure.survey import Survey
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
 from shoal.records.record import Alias, Message, decode_message, encode, stable_hash
@@ -106,7 +106,7 @@ class LateNames:
         return survey
 
 
-def _is_erased(record: Message | Alias, holders: NameHolders, erased: Erased) -> bool:
+def _is_erased(record: Message | Alias, holders: WhoSpoke, erased: Erased) -> bool:
     return any(each.is_person(*holders.at(record.user, record.ts)) for each in erased.after(record.ts).each)
 
 

@@ -8,9 +8,9 @@ from collections.abc import Callable, Hashable
 
 import msgspec
 
-from shoal.erasure.holders import Identity
+from shoal.casework.survey import Survey
 from shoal.erasure.late_names import read_late_names
-from shoal.erasure.survey import Survey
+from shoal.identity.holders import Identity
 from shoal.ledger.interface import Ledger
 from shoal.records.record import stable_hash
 from shoal.windows.calendar import Calendar

@@ -10,8 +10,10 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from shoal.erasure.holders import Identity, NameHolders
+from shoal.casework.speakers import WhoSpoke
+from shoal.erasure.extent import extent_of
 from shoal.erasure.mentions import Mention, Mentions, Place
+from shoal.identity.holders import Identity
 from shoal.identity.names import held_until
 from shoal.records.record import stable_hash
 from shoal.refresh.archive.freed import Freed
@@ -23,7 +25,7 @@ JUST_BEFORE_S = 0.001
 class People:
     """`holders` must know every word of the mentions that are asked about. See `Survey` for the two times."""
 
-    def __init__(self, holders: NameHolders, mentions: Mentions, since: int, aliases_since: int) -> None:
+    def __init__(self, holders: WhoSpoke, mentions: Mentions, since: int, aliases_since: int) -> None:
         self.holders, self._mentions, self._since, self._aliases_since = holders, mentions, since, aliases_since
         self._continued = dict[Identity, Identity | None]()
 
@@ -61,7 +63,7 @@ class People:
         under_first = self.holders.speakers(member.founder, place.start, min(place.end, until))
         found = [self.holders.speakers(name, place.start, place.end) for name in member.names]
         common = set.intersection(*found) if found else under_first
-        ever = {who for (start, _), who in self.holders.stretches(member.founder) if start < min(place.end, until)}
+        ever = {who for start, _, who in self.holders.spells(member.founder) if start < min(place.end, until)}
         return next((some.pop() for some in (common, common & under_first, common & ever) if len(some) == 1), None)
 
     def _reissued(self, mention: Mention) -> Mention | None:
@@ -179,7 +181,7 @@ class People:
         others = self._mentions.under(names) - theirs
         disputed = {name for each in others for name in (each.member.founder, *each.member.names)}
         also = {typed, *(word for each in theirs for word in each.member.words)}
-        erasure = self.holders.erasure_of(who, also, number, now, older, disputed)
+        erasure = extent_of(who, self.holders, also, number, now, older, disputed)
         words = also | names | {each.nick for each in self.holders.said_by(who) if each.nick}
         theirs_from = self._theirs_from(who, theirs)
         earlier = {word for word in words - {typed} if listed.get(word, FAR) < theirs_from.get(word, -FAR)}
@@ -195,7 +197,9 @@ class People:
 
     def _theirs_from(self, who: Identity, theirs: set[Mention]) -> dict[str, float]:
         """By when each word was known to be theirs. What the allowlist had before that was not listed for them."""
-        times = self.holders.first_uses(who)
+        uses = [(each.ts, each.user) for each in self.holders.givings_to(who)]
+        uses += [(each.ts, each.nick) for each in self.holders.said_by(who) if each.nick]
+        times = {word: ts for ts, word in sorted(uses, reverse=True)}
         for member, place in theirs:
             times |= {word: min(times.get(word, FAR), place.end) for word in member.names | member.nicks}
         return times | dict.fromkeys((who.name, *(each.member.founder for each in theirs)), -FAR)

@@ -6,7 +6,7 @@ second event. Both rules go by one name's aliases alone, which every reader of t
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 from itertools import groupby, pairwise
 from operator import attrgetter
 
@@ -20,14 +20,9 @@ Reports = Mapping[float, Set[str]]
 """The relays that gave each of one alias's times."""
 
 
-def agreed(aliases: Iterable[Alias]) -> list[Alias]:
-    """Those that stand, less their relays."""
-    by_name, kept = defaultdict[str, list[Alias]](list), list[Alias]()
-    for alias in aliases:
-        by_name[alias.user].append(alias)
-    for name, own in by_name.items():
-        kept += _of_one_name(name, own) if len(own) > 1 else plain(own)
-    return kept
+def agreed(aliases: list[Alias]) -> list[Alias]:
+    """Those of one name's that stand, less their relays."""
+    return list(_of_one_name(aliases[0].user, aliases)) if len(aliases) > 1 else plain(aliases)
 
 
 def _of_one_name(name: str, own: list[Alias]) -> Iterator[Alias]:

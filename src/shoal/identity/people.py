@@ -18,6 +18,7 @@ from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
 from shoal.identity.copies import Rows, among, message_keys, repeated
 from shoal.identity.doubts import Doubts
 from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord
+from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
 from shoal.identity.seat_rows import SeatRows
 from shoal.records.lifetime import Lifetime
@@ -58,7 +59,7 @@ class Counted:
 
 def counted(
     tables: Sequence[Table],
-    aliases: Sequence[Alias],
+    aliases: Saved,
     question: Question,
     alias_life: Lifetime | int,
     team: Team,
@@ -86,7 +87,7 @@ def counted(
             _, claims = team.agree((FirstWord(), seat.claims), _joined)
         if seat.drop(borderline.upheld(claims)):
             doubtful = _Doubtful(seat)
-        return _counted(seat, doubtful.settled(), aliases, clocks, word)
+        return _counted(seat, doubtful.settled(), NameTable.of(aliases).aliases, clocks, word)
 
 
 def observe(
@@ -194,7 +195,7 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
     ts[np.searchsorted(np.flatnonzero(seat.inside), settled.rows[is_kept])] = settled.ts[is_kept]
     table = replace(table, ts=ts).within_rate()
 
-    held_since = seat.aliases.held_since(table.names, seat.holders, question.end)
+    held_since = {person: seat.aliases.held_since[person] for person in seat.aliases.held_since.keys() & table.names}
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     others = {person: names for person, names in others.items() if names}
     # A result shows both, and a tenure changes a group's id.
@@ -211,7 +212,7 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
         without_relay=int(np.count_nonzero(summary.is_unnamed)),
         with_one_relay=int(np.count_nonzero(summary.is_old & ~summary.is_unnamed)),
         aliases_without_relay=len(unnamed),
-        contested_names=len(seat.contested),
+        contested_names=seat.contested_names,
     )
     totals = len(table), len(table.names), settled.counted_earlier, fingerprint, settled.taken_over
     return Counted(table, others, *totals, held_since, doubts, clocks, word)

@@ -15,12 +15,10 @@ from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from shoal.collectives.team import Team
-from shoal.identity.agreed import Reports, agreed
+from shoal.identity.agreed import MOST_APART_S, Reports, agreed
 from shoal.identity.clocks import AGREE_S, KnownClocks, WrongClock
-from shoal.identity.unnamed import without_repeats
+from shoal.identity.unnamed import Keepers, without_repeats
 from shoal.records.marks import mark_for
 from shoal.records.record import Alias
 from shoal.records.reported import relays_of, reported_by
@@ -39,21 +37,61 @@ class _Event(NamedTuple):
 _time_of = attrgetter("ts")
 
 
+class Episode(NamedTuple):
+    """Reports of one name that may bear on each other. None of its others bears on the times `since` to `until`."""
+
+    since: float
+    until: float
+    reports: list[Alias]
+
+    def standing(self, known: KnownClocks) -> list[Alias]:
+        if not known:
+            return agreed(self.reports)
+        name, reports = self.reports[0].user, defaultdict[str, dict[float, set[str]]](dict)
+        for alias in self.reports:
+            reports[alias.same_as].setdefault(alias.ts, set()).update(relays_of(alias))
+        true = ((to, _corrected(own, known)) for to, own in reports.items())
+        return agreed([reported_by(Alias(name, ts, to), own[ts]) for to, own in true for ts in own])
+
+
 def standing(
-    aliases: Iterable[Alias], known: KnownClocks, until: float = math.inf, team: Team | None = None
+    aliases: Iterable[Alias],
+    known: KnownClocks,
+    until: float = math.inf,
+    team: Team | None = None,
+    keepers_of: Keepers | None = None,
 ) -> list[Alias]:
     """The aliases that take effect, at their true times and less their relays. A collective operation.
 
     It needs all those of each name from before `until`.
     """
-    if not known:
-        return agreed(aliases)
-    reports = defaultdict[tuple[str, str], dict[float, set[str]]](dict)
-    gaps = (replace(each, against="") for each in known.table if not (each.against and each.at_times))
-    for alias in without_repeats(list(aliases), KnownClocks(tuple(gaps)).bands, until, team or Team.solo()):
-        reports[alias.user, alias.same_as].setdefault(alias.ts, set()).update(relays_of(alias))
-    true = ((name, to, _corrected(own, known)) for (name, to), own in reports.items())
-    return agreed(reported_by(Alias(name, ts, to), own[ts]) for name, to, own in true for ts in own)
+    team = team or Team.solo()
+    reports = without_repeats(list(aliases), known, until, team, keepers_of or team.seats_of)
+    return [alias for episode in episodes(reports, known) for alias in episode.standing(known)]
+
+
+def episodes(aliases: Iterable[Alias], known: KnownClocks) -> Iterator[Episode]:
+    """The rules look at one episode at a time. So what they make of it can be kept until its own reports change."""
+    by_name = defaultdict[str, list[Episode]](list)
+    for alias in aliases:
+        wrong = [each for relay in relays_of(alias) for each in known.of(mark_for(relay), alias.ts)] if known else ()
+        reach = MOST_APART_S / 2 + max(map(reach_of, wrong), default=0)
+        by_name[alias.user].append(Episode(alias.ts - reach, alias.ts + reach, [alias]))
+    for own in by_name.values():
+        own.sort(key=attrgetter("since"))
+        since, until, reports = own[0]
+        for each in own[1:]:
+            if each.since > until:
+                yield Episode(since, until, reports)
+                since, reports = each.since, []
+            until = max(until, each.until)
+            reports += each.reports
+        yield Episode(since, until, reports)
+
+
+def reach_of(clock: WrongClock) -> float:
+    """How far from a time that this clock gave the event may lie."""
+    return max(map(abs, clock.likely)) + _spread([clock]) + AGREE_S
 
 
 def _corrected(reports: Reports, known: KnownClocks) -> Reports:

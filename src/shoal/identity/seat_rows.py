@@ -5,6 +5,7 @@ A name is resolved at its message's time. If only wrong clocks saw the message, 
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import compress
 from math import inf
 from typing import NamedTuple
 
@@ -14,16 +15,19 @@ from numpy.typing import NDArray
 
 from shoal.collectives.team import Team
 from shoal.identity import borderline
-from shoal.identity.aliases import Aliases, Holder, Spoken, contested
+from shoal.identity.aliases import Aliases
 from shoal.identity.borderline import Claim
+from shoal.identity.chains import Holder
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Copies, Rows, among, in_turns, message_keys, repeated
+from shoal.identity.events import NameLink
+from shoal.identity.name_table import Bounds, NameHistory, NameTable, Saved
 from shoal.identity.nearby import Nearby, Outside, reaches
-from shoal.identity.repeats import standing
+from shoal.identity.timeline import Spoken
 from shoal.records.lifetime import Lifetime
 from shoal.records.marks import NO_RELAY
 from shoal.records.question import Question
-from shoal.records.record import Alias, Stamp, decode_stub, stable_hash, stable_hashes
+from shoal.records.record import Stamp, decode_stub, stable_hash, stable_hashes
 from shoal.records.sightings import Sightings
 from shoal.records.stamps import Witnesses
 from shoal.records.stubs import Stubs
@@ -62,7 +66,7 @@ class SeatRows:
     def __init__(
         self,
         tables: Sequence[Table],
-        aliases: Sequence[Alias],
+        aliases: Saved,
         question: Question,
         life: Lifetime | int,
         team: Team,
@@ -74,14 +78,13 @@ class SeatRows:
         self.outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], self.stack, nearby, question)
         self.other_names, self.claims = defaultdict[str, set[str]](set), list[Claim]()
 
-        earliest, until = Lifetime.of(life).oldest_at(nearby.since), nearby.aliases_until
-        true = standing((each for each in aliases if earliest <= each.ts < until), self.known, until, team)
-        # A later giving says whose the later copies are. A later freeing would change what the range calls people.
-        true = [each for each in true if each.ts < (question.end if each.user == each.same_as else until)]
-        self.aliased = self._said({alias.user for alias in true})
-        self.contested = contested(true)
-        self.aliases = Aliases(true, life, self._spoken())
-        self.holders = self._put_under_people(team)
+        bounds = Bounds(Lifetime.of(life).oldest_at(nearby.since), question.end, nearby.aliases_until)
+        history, names = NameHistory(NameTable.of(aliases), self.known, bounds, team), list(self.stack.numbers)
+        events = history.events(hashes := stable_hashes(names if history.size else ()))
+        self.aliased, self.contested_names = self._said(among(hashes, events.name)), history.contested_names
+        contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
+        self.aliases = Aliases(history, life, question.end, self._spoken(contested))
+        self._put_under_people(team)
 
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)
@@ -100,11 +103,11 @@ class SeatRows:
         own, others = now[places[places < len(now)]], around[places[places >= len(now)] - len(now)]
         return [*self.stack.records(own), *self.outside.records(others)]
 
-    def _said(self, names: set[str]) -> _Aliased:
+    def _said(self, numbers: Rows) -> _Aliased:
         """Copies may lie on both sides of a rename, so all that surely repeat a message go by its time."""
         stack, outside = self.stack, self.outside
         has_alias = np.zeros(len(stack.numbers), np.bool_)
-        has_alias[[stack.numbers[name] for name in names if name in stack.numbers]] = True
+        has_alias[numbers] = True
         now, around = np.flatnonzero(has_alias[stack.user] & self.inside), np.flatnonzero(has_alias[outside.user])
         user, said = (
             np.append(stack.user[now], outside.user[around]),
@@ -125,24 +128,21 @@ class SeatRows:
             said[some[places[messages.is_sure]]] = messages.said[messages.of_row[messages.is_sure]]
         return _Aliased(now, around, user, said)
 
-    def _spoken(self) -> Spoken:
-        numbers = {self.stack.numbers[name]: name for name in self.contested if name in self.stack.numbers}
+    def _spoken(self, numbers: dict[int, str]) -> Spoken:
         _, _, user, said = self.aliased
         rows = np.isin(user, list(numbers)) & (said >= self.nearby.since) & (said < self.question.end)
         speeches = zip(map(numbers.__getitem__, user[rows].tolist()), said[rows].tolist(), strict=True)
         return Spoken.of(self.nearby.since, speeches)
 
-    def _put_under_people(self, team: Team) -> dict[Alias, Holder]:
-        stack, outside, end = self.stack, self.outside, self.question.end
+    def _put_under_people(self, team: Team) -> None:
+        stack, outside = self.stack, self.outside
         now, around, _, _ = self.aliased
         in_force, places, which, close = self._applying()
-        holders = self.aliases.people([*in_force, *self.aliases.retakings(end)], team)
-        seats = team.seats_of(stable_hashes([holders[alias].name for alias in in_force]))
+        holders = self.aliases.people(in_force, team)
+        seats = team.seats_of(stable_hashes([each.name for each in holders]))
         stays = seats == team.seat
-        people = [
-            self.aliases.shown(holders[a], holders, end) if here else ""
-            for a, here in zip(in_force, stays, strict=True)
-        ]
+        shown = iter(self.aliases.shown(list(compress(holders, stays))))
+        people = [next(shown) if here else "" for here in stays]
         numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
         is_now = places < len(now)
         stack.user[now[places[is_now]]] = numbers[which[is_now]]
@@ -152,7 +152,7 @@ class SeatRows:
 
         goes = ~stays[which]
         self.inside[now[places[is_now & goes]]] = False
-        going = {n: _Arrival(holders[in_force[n]], in_force[n].user) for n in {*which[goes].tolist(), *close}}
+        going = {n: _Arrival(holders[n], in_force[n].user) for n in {*which[goes].tolist(), *close}}
         records = self.records(now, around, places[goes])
         for number, is_inside, record in zip(which[goes].tolist(), is_now[goes].tolist(), records, strict=True):
             (going[number].inside if is_inside else going[number].outside).append(record)
@@ -163,21 +163,17 @@ class SeatRows:
         for number, each in going.items():
             leaving[int(seats[number])].append(each)
         arrived = msgspec.convert(team.exchange(leaving), list[_Arrival])
-        self._take_in(arrived, [self.aliases.shown(each.holder, holders, end) for each in arrived])
-        return holders
+        self._take_in(arrived, self.aliases.shown([each.holder for each in arrived]))
 
-    def _applying(self) -> tuple[list[Alias], Rows, Rows, dict[int, list[tuple[bytes, float]]]]:
+    def _applying(self) -> tuple[list[NameLink], Rows, Rows, dict[int, list[tuple[bytes, float]]]]:
         """Some aliases, the places of the aliased rows that any applies to, and for each the number of that one.
 
         Last, by such a number, are the records to which that alias would apply if they were 2 s earlier or later.
         """
         now, around, user, said = self.aliased
-        known = self.aliases.of_names(self.stack.numbers)
-        owners, times = (
-            self.stack.numbered([alias.user for alias in known]),
-            said + np.array([[0], [-AGREE_S], [AGREE_S]]),
-        )
-        applying = self.aliases.applying(known, owners, np.tile(user, 3), times.ravel()).reshape(3, -1)
+        times = said + np.array([[0], [-AGREE_S], [AGREE_S]])
+        known, applying = self.aliases.applying(list(self.stack.numbers), np.tile(user, 3), times.ravel())
+        applying = applying.reshape(3, -1)
         places = np.flatnonzero(applying[0] >= 0)
         used, which = np.unique(applying[0, places], return_inverse=True)
         numbers = {known[place]: number for number, place in enumerate(used.tolist())}
@@ -189,7 +185,7 @@ class SeatRows:
             if NO_RELAY not in Sightings.of_blob(record).mark:
                 name, others = decode_stub(record).user, dict(zip(applying[1:, place], times[1:, place], strict=True))
                 for other in others.keys() - {applying[0, place]}:
-                    alias = known[other] if other >= 0 else Alias(name, inf, name)
+                    alias = known[other] if other >= 0 else NameLink(name, inf, name, inf)
                     close[numbers.setdefault(alias, len(numbers))].append((record, float(others[other])))
         return list(numbers), places, which, close
 

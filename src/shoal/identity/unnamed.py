@@ -7,20 +7,37 @@ the other half.
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 
+from msgspec.structs import replace
+
+from shoal.arrays import Array
 from shoal.collectives.team import Team
-from shoal.identity.clocks import AGREE_S, Clocks, WrongClock
+from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
+from shoal.identity.events import Hashes
 from shoal.records.record import Alias, stable_hashes
 from shoal.records.reported import packed_relays, plain
+
+Keepers = Callable[[Hashes], Array]
+"""Gives the seat that has each name's aliases."""
 
 _TrueTimes = dict[float, float]
 """For each of one alias's times, the one that it repeats, or itself."""
 
 
-def without_repeats(aliases: Sequence[Alias], errors: Clocks, until: float, team: Team) -> list[Alias]:
+def possible_errors(known: KnownClocks) -> Clocks:
+    """Of only two relays, the later is taken for the wrong one, since messages go by the earlier."""
+    errors = (replace(each, against="") for each in known.table if not (each.against and each.at_times))
+    return KnownClocks(tuple(errors)).bands
+
+
+def without_repeats(
+    aliases: Sequence[Alias], known: KnownClocks, until: float, team: Team, keepers_of: Keepers
+) -> list[Alias]:
     """Of some names' aliases from before `until`. Those that name a relay all stay. A collective operation."""
+    if not (errors := possible_errors(known)):
+        return list(aliases)
     unnamed = plain(each for each in aliases if not packed_relays(each))
     times = {each.user: defaultdict[str, set[float]](set) for each in unnamed}
     for each in aliases if unnamed else ():
@@ -28,16 +45,18 @@ def without_repeats(aliases: Sequence[Alias], errors: Clocks, until: float, team
             times[each.user][each.same_as].add(each.ts)
     true_of = {name: _History(own, errors, until).true_times(name) for name, own in times.items()}
     true = {each: true_of[each.user][each.same_as][each.ts] for each in unnamed}
-    for name, ts, renamed_at in _renames({each: ts for each, ts in true.items() if each.user != each.same_as}, team):
+    for name, ts, renamed_at in _renames(
+        {each: ts for each, ts in true.items() if each.user != each.same_as}, team, keepers_of
+    ):
         if (freeing := Alias(name, ts, name)) in true:
             true[freeing] = renamed_at if renamed_at in times[name][name] else ts
     return [*filter(packed_relays, aliases), *(each for each, ts in true.items() if ts == each.ts)]
 
 
-def _renames(givings: Mapping[Alias, float], team: Team) -> list[tuple[str, float, float]]:
+def _renames(givings: Mapping[Alias, float], team: Team, keepers_of: Keepers) -> list[tuple[str, float, float]]:
     """Each rename from one of this seat's names, with its time and its true time. Those that are right come last."""
-    leaving, seats = defaultdict[int, list[tuple[str, float, float]]](list), team.seats_of
-    for seat, alias in zip(seats(stable_hashes(each.same_as for each in givings)).tolist(), givings, strict=True):
+    leaving = defaultdict[int, list[tuple[str, float, float]]](list)
+    for seat, alias in zip(keepers_of(stable_hashes(each.same_as for each in givings)).tolist(), givings, strict=True):
         leaving[seat].append((alias.same_as, alias.ts, givings[alias]))
     return sorted(team.exchange(leaving), key=lambda each: (each[1] == each[2], each[2]))
 

@@ -12,6 +12,7 @@ from msgspec.structs import asdict
 
 from shoal.collectives.team import Team
 from shoal.identity.measuring import ClockReadings
+from shoal.identity.name_table import NameTable
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted, observe
 from shoal.native.blobs import count as count_of
@@ -71,7 +72,7 @@ async def lines(
     A range that may be too large is measured first, so that it is refused before any line is given. Records that
     the lead has not reviewed yet need a pass of their own too, to measure the clocks as a query does.
     """
-    aliases = [alias for lane in lanes for alias in lane.aliases]
+    aliases = await _in_thread(lambda: NameTable.joined([lane.names for lane in lanes]).reports(None))
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
     around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)

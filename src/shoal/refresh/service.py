@@ -47,7 +47,10 @@ class Results:
         passing = Passing(calendar, archive, second_opinion)
         recall = self.recall = GroupRecall(calendar, archive, passing)
         self.filing = Filing(name, calendar, archive, passing)
-        self.reader = Reader(calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion)
+        self.reader = Reader(
+            calendar, objects, seals, keeper.sealer, keeper.open_windows, second_opinion, keeper.derived
+        )
+        self.reader.checkpoints.clocks = lambda: archive.head.clocks
         remains = Remains(calendar, network, seals, archive)
         twin_keys = TwinKeys(calendar, objects, seals, keeper.derived)
         self.twins = TwinSearch(name, calendar, network, twin_keys, seals, keeper.sealer)
@@ -94,6 +97,8 @@ class Refresher(Results):
         attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
+        self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
+        self._name = name
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
@@ -125,4 +130,5 @@ class Refresher(Results):
         self._precedence.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [*super().duties(), self.tables.keep_ready(), self._indexer.run()]
+        deriving = self.tables.keep_ready(), self._indexer.run(), self.reader.checkpoints.keep_up(self._name)
+        return [*super().duties(), *deriving]

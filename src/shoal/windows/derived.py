@@ -11,6 +11,8 @@ import logging
 import os
 import re
 import struct
+import sys
+import weakref
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -61,13 +63,38 @@ def key_of(digests: Iterable[str]) -> str:
     return xxhash.xxh3_128_hexdigest(" ".join(digests).encode())
 
 
+class _Rotten(OSError, RetryLater):
+    """The machine's trouble, and not the work's."""
+
+
+class OpenedFile:
+    """A file that this process and its children can read for as long as this object lives, even once it is removed."""
+
+    def __init__(self, path: Path) -> None:
+        number = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
+        self._path, self._pin = path, Path(f"/proc/{os.getpid()}/fd/{number}") if sys.platform == "linux" else path
+        status = os.fstat(number)
+        self.state = status.st_ino, status.st_size, status.st_ctime_ns
+
+    def is_sound(self) -> bool:
+        return read_sections(self._path, None, self._pin) is not None
+
+    def read(self, sections: Sequence[int]) -> list[bytes]:
+        if (found := read_sections(self._path, sections, self._pin)) is None:
+            with contextlib.suppress(OSError):
+                self._path.unlink()
+            raise _Rotten(f"the derived file {self._path.name} is damaged, and will be made again")
+        return found
+
+
 class DerivedFiles:
     """Without a `folder` it keeps nothing. Nor does it write while `has_room` is false."""
 
     def __init__(self, folder: Path | None, calendar: Calendar, has_room: Callable[[], bool] = lambda: True) -> None:
         self.kinds: dict[str, DerivedKind] = {}  # filled before `run`, which removes the files of any other kind
         self._folder, self._calendar, self.has_room = folder, calendar, has_room
-        self._held = self._list()
+        self._held, self._sound = self._list(), dict[DerivedName, object]()
         self._changing, self._building = asyncio.Lock(), Once[DerivedName, Sequence[bytes]]()
 
     def held(self, kind: str, lane: int | None = None) -> list[DerivedName]:
@@ -97,6 +124,25 @@ class DerivedFiles:
         if damaged := held.difference(used):
             await or_none(self.remove(*damaged))
         return used
+
+    async def opened(self, names: Sequence[DerivedName]) -> dict[DerivedName, OpenedFile]:
+        """Those that are there and sound. A file is read in full only if it has changed since it was last opened."""
+
+        def open_all(folder: Path) -> dict[DerivedName, OpenedFile]:
+            files = dict[DerivedName, OpenedFile]()
+            for name in held:
+                with contextlib.suppress(OSError):
+                    if (file := OpenedFile(folder / str(name))).state == self._sound.get(name) or file.is_sound():
+                        files[name] = file
+            return files
+
+        if self._folder is None or not (held := self._held.intersection(names)):
+            return {}
+        files = await asyncio.to_thread(open_all, self._folder)
+        self._sound.update((name, files[name].state) for name in self._held.intersection(files))
+        if damaged := held.difference(files):
+            await or_none(self.remove(*damaged))
+        return files
 
     async def read_or_build(
         self, name: DerivedName, build: Callable[[], Awaitable[Sequence[bytes]]], sections: Sequence[int] | None = None
@@ -170,6 +216,7 @@ class DerivedFiles:
                 except OSError as error:
                     raise RetryLater(f"the disk failed: {error}") from error
                 self._held.discard(name)
+                self._sound.pop(name, None)
 
     def _list(self) -> set[DerivedName]:
         """It also removes whatever else is there, such as a file that was never finished."""
@@ -203,8 +250,8 @@ def _write(path: Path, sections: Sequence[bytes]) -> None:
         unfinished.unlink(missing_ok=True)
 
 
-def read_sections(path: Path, numbers: Sequence[int] | None) -> list[bytes] | None:
-    with contextlib.suppress(OSError, struct.error), path.open("rb", buffering=0) as file:
+def read_sections(path: Path, numbers: Sequence[int] | None, pin: Path | None = None) -> list[bytes] | None:
+    with contextlib.suppress(OSError, struct.error), (pin or path).open("rb", buffering=0) as file:
         at, end = partial(os.pread, file.fileno()), os.fstat(file.fileno()).st_size
         count, checksum = _HEAD.unpack(at(_HEAD.size, 0))
         if checksum != _checksum(path, count, b""):

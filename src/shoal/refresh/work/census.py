@@ -61,7 +61,7 @@ class Census(msgspec.Struct, array_like=True):
         return Coverage(
             sorted(self.windows, key=lambda window: (window.start, window.lane)),
             self.relays.covered(starts),
-            sorted(self.alias_gaps),
+            sorted(set(self.alias_gaps)),
             nearby.since,
             self.counted_earlier,
             relays_capped=self.relays.capped,

@@ -11,11 +11,12 @@ from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.long_range import detect_in_range
 from shoal.identity.measuring import ClockReadings, Measuring
+from shoal.identity.name_table import Saved
 from shoal.identity.names import nicks_of
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
-from shoal.records.record import Alias, Heard, Stamp, fold
+from shoal.records.record import Heard, Stamp, fold
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
 from shoal.refresh.work.census import Census
@@ -32,7 +33,7 @@ class Holdings:
     """
 
     tables: Sequence[Table]
-    aliases: Sequence[Alias]
+    aliases: Saved
     heard: Sequence[Heard]
     stamps: Sequence[Stamp]
     nearby: Nearby

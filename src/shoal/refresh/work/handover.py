@@ -5,6 +5,7 @@ is still read, and listed as covered or missing, by one seat. It deals the recor
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.collectives.team import Post, Team
+from shoal.identity.name_table import NameTable
 from shoal.records.reported import ReportedAlias, reported
 from shoal.records.stubs import Stubs
 from shoal.refresh.work.plan import Plan
@@ -55,7 +57,7 @@ class Seating:
         scope = plan.job.scope
         self.lanes = settings.lanes_in(settings.slots(scope.start, scope.end)[-1])
         self.by_lane = [plan.split.get(lane) or [plan.lanes[lane]] for lane in self.lanes.all]
-        self._cores = plan.cores
+        self._cores, self._readers = plan.cores, np.array(plan.lanes, np.int64)
         self._seats = np.array([seat for seats in self.by_lane for seat in seats], np.int64)
         self._widths = np.array(list(map(len, self.by_lane)), np.int64)
         self._firsts = np.cumsum(self._widths) - self._widths
@@ -64,6 +66,10 @@ class Seating:
         lanes, (draws, processes) = self.lanes.of(name_hashes), np.divmod(draws_of(name_hashes), self._cores)
         members: NDArray[np.int64] = self._seats[self._firsts[lanes] + draws % self._widths[lanes]] * self._cores
         return members + processes
+
+    def keepers_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
+        """A name's aliases meet its lane's history, on the seat that has read that."""
+        return self._readers[self.lanes.of(name_hashes)] * self._cores + draws_of(name_hashes) % self._cores
 
 
 def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Contents]:
@@ -102,8 +108,9 @@ class Handover(Team):
             for cut in cuts
             for lane in (plan.split.keys() & cut.all if cut == self._seating.lanes else cut.all)
             for overlapping in cut.overlapping(lane, self._seating.lanes)
-            for target in self._seating.by_lane[overlapping]
+            for target in (*self._seating.by_lane[overlapping], plan.lanes[overlapping])
         }
+        self._keepers_of = self._seating.keepers_of if plan.split else None
         self.is_needed = bool(routes) or cores > 1
         self._targets = sorted(target for source, target in routes if source == member != target)
         self._sources = sorted(source for source, target in routes if target == member != source)
@@ -115,6 +122,7 @@ class Handover(Team):
         """This member's users' records, and the windows that it lists. A collective operation, if it `is_needed`."""
         listed = () if self._process else readings
         whole = Reading[Loaded, Stubs](
+            history=replace(NameTable.joined([each.history for each in readings]), keepers_of=self._keepers_of),
             windows=[window for reading in listed for window in reading.windows],
             alias_gaps=[gap for reading in listed for gap in reading.alias_gaps],
         )
@@ -142,7 +150,7 @@ class Handover(Team):
             parts += [each.shares.read() for each in reading.parts if isinstance(each, Dealt)]
             parts += [cut(late._replace(aliases=[])) for late in reading.late]
             nearby += [each.shares.read() for each in reading.nearby if isinstance(each, Dealt)]
-            nearby.append(cut(Contents(b"", reading.aliases, [], [])))
+            nearby.append(shares_of(Contents(b"", reading.aliases, [], []), self._seating.keepers_of))
         members = {member for shares in (*parts, *nearby) for member in shares if member % self._cores == self._process}
         if strays := members - {self.seat, *self._targets}:
             raise ValueError(f"Seat {self.seat} read records of other lanes, which belong to seats {sorted(strays)}.")

@@ -8,16 +8,19 @@ from typing import Generic, TypeVar
 
 from msgspec.structs import replace
 
+from shoal.identity.name_table import NameTable
 from shoal.native import blobs
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap, CoveredWindow
 from shoal.refresh.work.alias_reading import AliasReader
+from shoal.refresh.work.checkpoints import Checkpoints, lanes_with_names_of
 from shoal.refresh.work.lane_slots import is_needed_later, is_sought, lane_slots
 from shoal.refresh.work.open_reading import OpenReader
 from shoal.refresh.work.patience import GAP_AFTER_S, MISSING_AFTER_S, Patience
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
+from shoal.windows.derived import DerivedFiles
 from shoal.windows.seal.contents import Contents
 from shoal.windows.seal.open_windows import OpenWindows
 from shoal.windows.seal.sealer import Sealer
@@ -40,16 +43,24 @@ class Reading(Generic[T, E]):
     `nearby` has what `load_nearby` made of each other source that may hold copies from before or after it. `late` has
     the records of either kind that wait in open windows. `drafts` are the seals that are still to be confirmed.
     It `is_unmeasured` if any of those records may show a wrong clock that the stored table lacks.
+
+    `aliases` are those of the range's windows and later ones, and `history` has the earlier ones of the lane's names.
     """
 
     parts: list[T] = field(default_factory=list)
     nearby: list[E] = field(default_factory=list)
     late: list[Contents] = field(default_factory=list)
     aliases: list[Alias] = field(default_factory=list)
+    history: NameTable = field(default_factory=NameTable)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
     drafts: list[Seal] = field(default_factory=list)
     is_unmeasured: bool = False
+
+    @property
+    def names(self) -> NameTable:
+        history = self.history
+        return NameTable([*history.aliases, *self.aliases], history.checkpoints, history.keepers_of)
 
 
 class Reader:
@@ -63,10 +74,12 @@ class Reader:
         sealer: Sealer,
         open_windows: OpenWindows,
         second_opinion: SecondOpinion,
+        derived: DerivedFiles,
     ) -> None:
         self.calendar, self.objects, self.seals, self.sealer = calendar, objects, seals, sealer
         self.patience = Patience(calendar, second_opinion)
-        self.aliases = AliasReader(calendar, objects, self.patience)
+        self.checkpoints = Checkpoints(calendar, objects, seals, derived)
+        self.aliases = AliasReader(calendar, objects, seals, sealer, self.checkpoints, self.patience)
         self.open = OpenReader(calendar, sealer, open_windows, self.patience)
 
     async def until_readable(self, scope: Scope, from_drafts: bool) -> None:
@@ -82,6 +95,7 @@ class Reader:
         load: Callable[[Source], Awaitable[T]],
         load_nearby: Callable[[Source], Awaitable[E]],
         from_drafts: bool = False,
+        with_history: bool = True,
     ) -> Reading[T, E]:
         """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`."""
         calendar, last = self.calendar, self.calendar.settings.slot(scope.read_through - 1)
@@ -90,7 +104,7 @@ class Reader:
         else:
             await calendar.require(lambda page: page.closed >= last, "the range is not closed")
         await calendar.require(lambda page: page.roster >= scope.open.roster, "the roster is not known")
-        return await _LaneRead(self, lane, scope, load, load_nearby, last if from_drafts else None).run()
+        return await _LaneRead(self, lane, scope, load, load_nearby, last if from_drafts else None).run(with_history)
 
     async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
         """Raises RetryLater unless what was read is what was sealed."""
@@ -116,15 +130,14 @@ class _LaneRead(Generic[T, E]):
         self._reading, self._late_sources = Reading[T, E](), list[Source]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
 
-    async def run(self) -> Reading[T, E]:
+    async def run(self, with_history: bool) -> Reading[T, E]:
         calendar = self._reader.calendar
         slots = await lane_slots(self._lane, self._scope, calendar.page, self._reader.seals)
         await together(
             [
                 *(self._read_covered(slot, is_listed=True) for slot in slots.listed),
                 *(self._read_covered(slot, is_listed=False) for slot in slots.later),
-                *map(self._read_earlier, slots.earlier),
-                self._read_history(slots.history),
+                self._read_before(slots.earlier, with_history),
                 *map(self._read_open, calendar.settings.slots_with(self._lane, self._scope.open.slots)),
             ]
         )
@@ -140,10 +153,17 @@ class _LaneRead(Generic[T, E]):
         if await self._unless_lost(slot, GAP_AFTER_S, with_messages=is_sought(slot, self._stretches)) is None:
             self._reading.alias_gaps.append(AliasGap(self._lane, slot * self._reader.calendar.settings.window_s))
 
-    async def _read_history(self, seals: list[Seal]) -> None:
-        aliases, gaps = await self._reader.aliases.history(seals)
-        self._reading.aliases += aliases
-        self._reading.alias_gaps += gaps
+    async def _read_before(self, earlier: list[int], with_history: bool) -> None:
+        """A window that is a gap gives no aliases, even if only its messages are lost."""
+        await together(map(self._read_earlier, earlier))
+        reading, settings = self._reading, self._reader.calendar.settings
+        before = range(settings.first_alias_slot(self._scope.since), self._own.start)
+        lanes = lanes_with_names_of(self._lane, self._own[-1], before, settings) if with_history else {}
+        for lane, slots in lanes.items():
+            unread = [settings.slot(gap.start) for gap in reading.alias_gaps if gap.lane == lane]
+            table, gaps = await self._reader.aliases.unless_lost(lane, slots, unread)
+            reading.history = NameTable.joined([reading.history, table])
+            reading.alias_gaps += gaps
 
     async def _read_open(self, slot: int) -> None:
         window, reading = Window(self._lane, slot), self._reading
@@ -170,7 +190,7 @@ class _LaneRead(Generic[T, E]):
             is_needed = slot < self._own.stop or is_needed_later(seal, self._stretches)
             aliases = await reader.aliases.of(seal) if is_needed else []
             await self._take_messages(seal)
-            reading.aliases += aliases
+            reading.aliases += aliases * (slot >= self._own.start)
             reading.drafts += [seal] * is_draft
             return seal
 

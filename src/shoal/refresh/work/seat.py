@@ -32,7 +32,7 @@ def sit(
         measures = job.kind != "query" or settings.single_use or team.agree(any(r.is_unmeasured for r in readings), any)
     holdings = Holdings(
         tables=[erased.from_table(part.table) for part in own.parts],
-        aliases=own.aliases,
+        aliases=own.names,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],
         nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+from shoal.casework.speakers import Utterance
 from shoal.collectives.team import Team
-from shoal.erasure.holders import Utterance
 from shoal.identity.clocks import FOREVER, Clocks, KnownClocks, blaming, by_mark, mark_of
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.nearby import Nearby

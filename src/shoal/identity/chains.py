@@ -1,0 +1,238 @@
+"""Follows chains of aliases to their ends, when each seat holds only the aliases of its own names.
+
+Most chains are short, so a walk just goes from seat to seat, a link a round, and reads only the names that it meets.
+Once that has cost as much as following every alias would, all of them find their ends together by pointer jumping,
+which takes log(length) rounds. When few pointers are left, the root finishes them.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain, count
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.arrays import Array
+from shoal.arrays.runs import runs
+from shoal.collectives.team import Team, add
+from shoal.identity.events import Hashes, Places, Times
+from shoal.identity.timeline import NONE, NameTimeline
+from shoal.records.record import stable_hashes
+
+LEAST_ROUNDS = 4
+# What a round costs a team of one, and what each walk adds, in aliases that could be followed together in that time.
+ROUND_COST, WALK_COST = 2_000, 20
+MOST_AT_ROOT = 100_000  # pointers, which take the root about as long as a round takes a large team
+
+_Pointers = NDArray[np.int64]
+"""Each is a node's address: its row times the team's size, plus its seat. That of a chain's last node is inverted."""
+
+
+class Holder(NamedTuple):
+    """Whoever has `name` at `ts`. At a chain's end, that is the person who began under it and had not yet freed it."""
+
+    name: str
+    ts: float
+
+
+class Chains(NamedTuple):
+    """One seat's part of them, which has about `size` aliases.
+
+    `timeline` has at least the names that it is given, or all. `further` gives more starts for those who turn out to
+    have begun under these names, or under any.
+    """
+
+    size: int
+    timeline: Callable[[Hashes | None], NameTimeline]
+    further: Callable[[NameTimeline, Hashes | None], list[Holder]]
+
+
+class _Walk(msgspec.Struct, array_like=True, gc=False):
+    """A seat's walk from its start of this number has reached `name` at `ts`."""
+
+    seat: int
+    number: int
+    is_further: bool
+    name: str
+    ts: float
+    is_over: bool = False
+
+
+def ends_of(starts: Iterable[Holder], chains: Chains, team: Team) -> dict[Holder, Holder]:
+    """The end of the chain from each start, and from each further one. A collective operation."""
+    begun, ends, spent = dict[Holder, int](), dict[int, Holder](), 0.0
+
+    def begin(some: Iterable[Holder], is_further: bool) -> list[_Walk]:
+        return [_Walk(team.seat, begun.setdefault(at, len(begun)), is_further, *at) for at in some if at not in begun]
+
+    walks = begin(starts, is_further=False)
+    for rounds in count(1):
+        counts = np.array([sum(not walk.is_over for walk in walks), chains.size])
+        arrived, (left, size) = team.exchange_and_agree(_by_next_seat(walks, team), counts, add)
+        walks = msgspec.convert(arrived, list[_Walk])
+        ends |= {walk.number: Holder(walk.name, walk.ts) for walk in walks if walk.is_over}
+        spent += ROUND_COST * team.size**1.5 + WALK_COST * left
+        if not left or (rounds >= LEAST_ROUNDS and spent > size):
+            break
+        walks = [walk for walk in walks if not walk.is_over]
+        walks += begin(_step(walks, chains), is_further=True) if walks else ()
+    found = {start: ends[number] for start, number in begun.items() if number in ends}
+    if left:
+        timeline = chains.timeline(None)
+        rest = [start for start in dict.fromkeys([*begun, *chains.further(timeline, None)]) if start not in found]
+        found.update(zip(rest, _Forest(timeline, rest, team).ends(), strict=True))
+    return found
+
+
+def _by_next_seat(walks: list[_Walk], team: Team) -> dict[int, list[_Walk]]:
+    going, seats = defaultdict[int, list[_Walk]](list), team.seats_of(stable_hashes([walk.name for walk in walks]))
+    for seat, walk in zip(seats.tolist(), walks, strict=True):
+        going[walk.seat if walk.is_over else seat].append(walk)
+    return going
+
+
+def _step(walks: list[_Walk], chains: Chains) -> list[Holder]:
+    """Takes each walk over one link, or ends it. Returns the further starts."""
+    timeline = chains.timeline(names := stable_hashes([walk.name for walk in walks]))
+    rows = timeline.in_force(names, np.array([walk.ts for walk in walks], np.float64))
+    onward, over = np.flatnonzero(rows != NONE), np.flatnonzero(rows == NONE).tolist()
+    for place, (name, ts) in zip(onward.tolist(), onward_from(timeline, rows[onward]), strict=True):
+        walks[place].name, walks[place].ts = name, ts
+    for place in over:
+        walks[place].is_over = True
+    return chains.further(timeline, names[[place for place in over if not walks[place].is_further]])
+
+
+def onward_from(timeline: NameTimeline, givings: Places) -> list[Holder]:
+    return list(map(Holder, timeline.events.same_as(givings), timeline.events.at[givings].tolist()))
+
+
+def by_seat(seats: Array) -> dict[int, Places]:
+    """The places that have each seat."""
+    order = np.argsort(seats.astype(np.uint16), kind="stable")
+    firsts, _ = runs(seats[order])
+    return dict(zip(seats[order[firsts]].tolist(), np.split(order, firsts[1:]), strict=False))
+
+
+class _Unfinished(NamedTuple):
+    """Nodes, by address, with each one's parent, its pointer, the name that it leads to and whether it is a start."""
+
+    address: _Pointers
+    parent: _Pointers
+    pointer: _Pointers
+    is_start: NDArray[np.bool_]
+    same_as: list[str]
+
+    @classmethod
+    def joined(cls, parts: Sequence["_Unfinished"]) -> "_Unfinished":
+        *columns, names = zip(*parts, strict=True)
+        return cls._make([*map(np.concatenate, columns), list(chain.from_iterable(names))])
+
+    def finished(self) -> tuple[_Pointers, _Pointers]:
+        """The starts, and the last node of each. A loop ends at the node that leads to its smallest name.
+
+        Every unfinished node of the team must be here, and every node that one points at.
+        """
+        order, pointer = np.argsort(self.address), self.pointer.copy()
+
+        def place_of(addresses: _Pointers) -> Places:
+            return np.asarray(order[np.searchsorted(self.address, addresses, sorter=order)])
+
+        for _ in range(len(order).bit_length() + 1):
+            going = np.flatnonzero(pointer >= 0)
+            pointer[going] = pointer[place_of(pointer[going])]
+        looping, last_of = np.flatnonzero((pointer >= 0) & self.is_start), dict[int, int]()
+        for place, first in zip(looping.tolist(), place_of(pointer[looping]).tolist(), strict=True):
+            if first not in last_of:
+                loop = [first]
+                while (following := int(place_of(self.parent[loop[-1]]))) != first:
+                    loop.append(following)
+                last_of |= dict.fromkeys(loop, min(loop, key=self.same_as.__getitem__))
+            pointer[place] = ~self.address[last_of[first]]
+        return self.address[self.is_start], ~pointer[self.is_start]
+
+
+class _Forest:
+    """A node for each row of the timeline, and then for each start. Its parent is the giving that it leads to."""
+
+    def __init__(self, timeline: NameTimeline, starts: list[Holder], team: Team) -> None:
+        self._timeline, self._starts, self._team = timeline, starts, team
+        self._first_start = len(timeline.frees)
+        self._address = np.arange(self._first_start + len(starts)) * team.size + team.seat
+
+    def ends(self) -> list[Holder]:
+        """Of the starts."""
+        team, (parent, is_pointed_at, left) = self._team, self._parents()
+        pointer, before = parent.copy(), math.inf
+        while MOST_AT_ROOT < left < before:  # once a round finishes none, the rest all lead into loops
+            going, before = np.flatnonzero(pointer >= 0), left
+            rows, seats = np.divmod(pointer[going], team.size)
+            pointer[going], left = self._ask(seats, [rows], pointer.__getitem__)
+        if before < math.inf:
+            is_pointed_at[:] = False
+            for (rows,) in self._send(pointer[pointer >= 0]) if left else ():
+                is_pointed_at[rows] = True
+        starts, last = self._address[self._first_start :], ~pointer[self._first_start :]
+        starts, last = starts[last >= 0], last[last >= 0]
+        if left and (rest := team.collect(self._unfinished(parent, pointer, is_pointed_at), _Unfinished.joined)):
+            starts, last = map(np.append, (starts, last), rest.finished())
+        return self._named(starts, last)
+
+    def _parents(self) -> tuple[_Pointers, NDArray[np.bool_], int]:
+        """With the nodes here that are parents, and how many of the team's have one."""
+        timeline, events, starts = self._timeline, self._timeline.events, self._starts
+        parent, is_parent = ~self._address, np.zeros(len(self._address), np.bool_)
+
+        def in_force(names: Hashes, ts: Times) -> _Pointers:
+            rows = timeline.in_force(names, ts)
+            is_parent[rows[rows != NONE]] = True
+            return np.where(rows == NONE, NONE, self._address[rows])
+
+        nodes = np.flatnonzero(np.append(~timeline.frees, np.ones(len(starts), np.bool_)))
+        names = np.append(events.to, stable_hashes([each.name for each in starts]))[nodes]
+        ts = np.append(events.at, [each.ts for each in starts])[nodes]
+        found, left = self._ask(self._team.seats_of(names), [names, ts], in_force)
+        parent[nodes[found != NONE]] = found[found != NONE]
+        return parent, is_parent, left
+
+    def _ask(self, seats: Array, columns: list[Array], answer: Callable[..., _Pointers]) -> tuple[_Pointers, int]:
+        """What each row's seat answers, and how many of the team's answers point onward."""
+        team, places = self._team, by_seat(seats)
+        asks = team.exchange({seat: [(team.seat, *(each[some] for each in columns))] for seat, some in places.items()})
+        answers, left = dict[int, list[tuple[int, _Pointers]]](), 0
+        if asks:
+            askers, *asked = zip(*asks, strict=True)
+            given = answer(*map(np.concatenate, asked))
+            parts = np.split(given, np.cumsum(list(map(len, asked[0])))[:-1])
+            answers = {asker: [(team.seat, part)] for asker, part in zip(askers, parts, strict=True)}
+            left = int(np.count_nonzero(given >= 0))
+        found, (arrived, left) = np.empty(len(seats), np.int64), team.exchange_and_agree(answers, left, sum)
+        for seat, part in arrived:
+            found[places[seat]] = part
+        return found, left
+
+    def _send(self, addresses: _Pointers, *columns: Array) -> list[tuple[Array, ...]]:
+        """Hands each row of the columns to its address's seat, after that node's row."""
+        rows, seats = np.divmod(addresses, self._team.size)
+        places = by_seat(seats).items()
+        return self._team.exchange({seat: [tuple(each[some] for each in (rows, *columns))] for seat, some in places})
+
+    def _onward(self, nodes: Places) -> list[Holder]:
+        given = iter(onward_from(self._timeline, nodes[nodes < self._first_start]))
+        return [next(given) if place < 0 else self._starts[place] for place in (nodes - self._first_start).tolist()]
+
+    def _unfinished(self, parent: _Pointers, pointer: _Pointers, is_pointed_at: NDArray[np.bool_]) -> _Unfinished:
+        nodes = np.flatnonzero(is_pointed_at | (pointer >= 0))
+        names = [each.name for each in self._onward(nodes)]
+        return _Unfinished(self._address[nodes], parent[nodes], pointer[nodes], nodes >= self._first_start, names)
+
+    def _named(self, starts: _Pointers, last: _Pointers) -> list[Holder]:
+        """Each last node's seat tells its start's seat where it leads."""
+        told = defaultdict[int, list[tuple[int, str, float]]](list)
+        for nodes, theirs in self._send(last, starts):
+            for start, end in zip(theirs.tolist(), self._onward(nodes), strict=True):
+                told[start % self._team.size].append((start, *end))
+        return [Holder(name, ts) for _, name, ts in sorted(self._team.exchange(told))]

@@ -1,0 +1,201 @@
+"""A seat's aliases: checkpoints of the older ones, and the newest as they were saved.
+
+A range takes each episode's events from its checkpoint as they are, unless something has come to bear on the episode:
+a newer report, one in another checkpoint, a change in the table of clocks, or an edge of what the range reads. Only
+those episodes are worked out again, from their reports. So the answers are those of resolving every report afresh.
+"""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays.runs import distinct
+from shoal.collectives.team import Team
+from shoal.identity.chains import by_seat
+from shoal.identity.checkpoint import Checkpoint, Spans
+from shoal.identity.clocks import KnownClocks
+from shoal.identity.copies import among
+from shoal.identity.events import NO_EVENTS, Hashes, NameEvents, Places, events_of
+from shoal.identity.repeats import episodes, reach_of, standing
+from shoal.identity.unnamed import Keepers, possible_errors
+from shoal.records.record import Alias, stable_hash, stable_hashes
+from shoal.records.reported import packed_relays
+
+
+@dataclass(frozen=True)
+class NameTable:
+    """The checkpoints may have other seats' names too.
+
+    If the team has lanes whose users are shared out, `keepers_of` gives the seat that has each name's aliases.
+    """
+
+    aliases: Sequence[Alias] = ()
+    checkpoints: Sequence[Checkpoint] = ()
+    keepers_of: Keepers | None = None
+
+    @classmethod
+    def of(cls, saved: "Saved") -> "NameTable":
+        return saved if isinstance(saved, NameTable) else cls(saved)
+
+    @classmethod
+    def joined(cls, tables: Sequence["NameTable"]) -> "NameTable":
+        checkpoints = sorted((each for table in tables for each in table.checkpoints), key=lambda each: each.stop)
+        once = {each.label: each for each in checkpoints}
+        return cls([alias for table in tables for alias in table.aliases], list(once.values()))
+
+    def reports(self, names: Iterable[str] | None, both_ways: bool = False) -> list[Alias]:
+        """The aliases of these names, or of all. With `both_ways`, also those that give other names to them."""
+        if names is None:
+            return [
+                *self.aliases,
+                *(alias for each in self.checkpoints for alias in each.reports(distinct(each.names))),
+            ]
+        found, hashes = list(self.aliases), stable_hashes(wanted := set(names))
+        for each in self.checkpoints:
+            found += each.reports(distinct(np.append(hashes, each.given_to(hashes))) if both_ways else hashes)
+        return [each for each in found if each.user in wanted or (both_ways and each.same_as in wanted)]
+
+
+Saved = NameTable | Sequence[Alias]
+
+
+class Bounds(NamedTuple):
+    """A range reads the aliases from `earliest` to before `until`, since those say whose its later copies are.
+
+    A freeing from its `end` on would change what it calls people, and is left out.
+    """
+
+    earliest: float = -math.inf
+    end: float = math.inf
+    until: float = math.inf
+
+
+class _Bounded:
+    """A checkpoint, less the episodes that lie out of bounds or have been reopened."""
+
+    def __init__(self, checkpoint: Checkpoint, bounds: Bounds) -> None:
+        self.checkpoint, self._bounds, self._reopened = checkpoint, bounds, np.empty(0, np.intp)
+
+    def outdated(self, known: KnownClocks) -> Places:
+        """The events that a bound or a change of clocks bears on."""
+        checkpoint, (earliest, end, until) = self.checkpoint, self._bounds
+        rows = [
+            checkpoint.during(earliest, earliest),
+            checkpoint.during(end, until),
+            checkpoint.remeasured(known.table),
+        ]
+        if checkpoint.header.last_slot >= checkpoint.stop:
+            rows.append(np.flatnonzero(checkpoint.episodes.slot >= checkpoint.stop))
+        return np.concatenate(rows)
+
+    def unnamed(self, since: float, until: float) -> Hashes:
+        """The names that may have a report from that time with no relay."""
+        checkpoint = self.checkpoint
+        if not (checkpoint.header.has_unnamed and len(rows := checkpoint.during(since, until))):
+            return NO_EVENTS.name
+        return checkpoint.names[rows[checkpoint.episodes.is_unnamed[rows]]]
+
+    def _left(self, rows: Places) -> Places:
+        if not len(rows):
+            return rows
+        spans = self.checkpoint.spans_of(rows)
+        rows = rows[(spans.until >= self._bounds.earliest) & (spans.since < self._bounds.until)]
+        return rows[~np.isin(rows, self._reopened)] if len(self._reopened) else rows
+
+    def reopen(self, rows: Places) -> list[Alias]:
+        """The reports behind those of these events that were not reopened before."""
+        if not len(rows := self._left(distinct(rows))):
+            return []
+        self._reopened, spans = np.append(self._reopened, rows), self.checkpoint.spans_of(rows)
+        edges = defaultdict[int, list[float]](list)
+        for name, *times in sorted(set(zip(*(each.tolist() for each in spans), strict=True))):
+            edges[name] += times
+        reports = self.checkpoint.reports(distinct(spans.name))
+        return [each for each in reports if bisect_right(edges[stable_hash(each.user)], each.ts) % 2]
+
+    def events(self, names: Hashes | None) -> NameEvents:
+        checkpoint = self.checkpoint
+        rows = self._left(np.arange(checkpoint.header.events) if names is None else checkpoint.rows_of(names))
+        return checkpoint.events.take(rows) if len(rows) else NO_EVENTS
+
+
+class NameHistory:
+    """The events of one seat's names, within bounds and by one table of clocks. Making it is a collective operation."""
+
+    def __init__(self, table: NameTable, known: KnownClocks, bounds: Bounds, team: Team) -> None:
+        self._team, self._keepers_of = team, table.keepers_of or team.seats_of
+        self._parts = [_Bounded(each, bounds) for each in table.checkpoints if each.header.events]
+        self._known, self._bounds, self._others = known, bounds, NO_EVENTS
+        by_name = defaultdict[str, list[Alias]](list)
+        for each in standing(self._to_work_out(table.aliases), known, bounds.until, team, table.keepers_of):
+            if each.ts < (bounds.end if each.user == each.same_as else bounds.until):
+                by_name[each.user].append(each)
+        self._fresh = NameEvents.of([event for own in by_name.values() for event in events_of(own)])
+        self.contested_names = self._count_contested()
+        self.size = len(self._fresh.name) + sum(each.checkpoint.header.events for each in self._parts)
+        if table.keepers_of:
+            self._share_out()
+
+    def events(self, names: Hashes | None) -> NameEvents:
+        """Of these names, or of all."""
+        names = None if names is None else distinct(names)
+        at_hand = [
+            each if names is None else each.take(among(each.name, names)) for each in (self._fresh, self._others)
+        ]
+        kept = NameEvents.joined(each.events(names) for each in self._parts)
+        is_own = self._keepers_of(kept.name) == self._team.seat
+        return NameEvents.joined([kept if is_own.all() else kept.take(np.flatnonzero(is_own)), *at_hand])
+
+    def _own(self, aliases: Sequence[Alias]) -> list[Alias]:
+        (earliest, _, until), names = self._bounds, stable_hashes([each.user for each in aliases])
+        own = (aliases[place] for place in np.flatnonzero(self._keepers_of(names) == self._team.seat).tolist())
+        return [each for each in own if earliest <= each.ts < until]
+
+    def _to_work_out(self, newest: Sequence[Alias]) -> list[Alias]:
+        """The newest reports, those of the outdated episodes, and those of every episode that any of them meets."""
+        reports, parts = self._own(newest), self._parts
+        if not parts:
+            return reports
+        outliers = [Spans.of(each.checkpoint.header.outliers) for each in parts]
+        origin, strays = np.repeat(range(len(parts)), [len(each.name) for each in outliers]), Spans.joined(outliers)
+        whole, new = Spans.throughout(self._going_by_gaps(reports)), list(reports)
+        for number, part in enumerate(parts):
+            met = part.checkpoint.meeting(Spans.joined([strays.take(origin != number), whole]))
+            new += self._own(part.reopen(np.append(part.outdated(self._known), met)))
+        reports = []
+        while new:
+            reports += new
+            found = episodes(new, self._known)
+            spans = Spans.of([(stable_hash(own[0].user), since, until) for since, until, own in found])
+            new = self._own([alias for part in parts for alias in part.reopen(part.checkpoint.meeting(spans))])
+        return reports
+
+    def _going_by_gaps(self, newest: list[Alias]) -> Hashes:
+        """The names that have a report with no relay while some clock is wrong. That rule needs all of a name's."""
+        if not (errors := possible_errors(self._known)):
+            return NO_EVENTS.name
+        since = min(each.since - reach_of(each) for each in errors)
+        until = max(each.holds_until + reach_of(each) for each in errors)
+        names = stable_hashes(each.user for each in newest if since <= each.ts <= until and not packed_relays(each))
+        return distinct(np.concatenate([names, *(part.unnamed(since, until) for part in self._parts)]))
+
+    def _count_contested(self) -> int:
+        listed = np.array([name for part in self._parts for name in part.checkpoint.header.contested], np.uint64)
+        events = NameEvents.joined([self.events(listed), self._fresh]) if len(listed) else self._fresh
+        return len(distinct(events.name[events.is_contested]))
+
+    def _share_out(self) -> None:
+        """Hands the events of each name that this seat keeps for another to that one."""
+        team, leaving = self._team, dict[int, list[NameEvents]]()
+        names = np.concatenate([self._fresh.name, *(part.checkpoint.names for part in self._parts)])
+        if ((self._keepers_of(names) == team.seat) & (team.seats_of(names) != team.seat)).any():
+            events = self.events(None)
+            leaving = {seat: [events.take(rows)] for seat, rows in by_seat(team.seats_of(events.name)).items()}
+            self._parts, self._fresh, self.size = [], NO_EVENTS, 0
+        self._others = NameEvents.joined(map(NameEvents._make, team.exchange(leaving)))
+        self.size += len(self._others.name)

@@ -1,0 +1,70 @@
+"""Gathers the saved aliases that say who is behind some names, from the name tables of the crews that keep them."""
+
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Set
+from typing import Literal
+
+from shoal.identity.clocks import Clocks, KnownClocks
+from shoal.identity.unnamed import possible_errors
+from shoal.records.lifetime import Lifetime
+from shoal.records.record import Alias
+from shoal.records.reported import packed_relays
+from shoal.windows.settings import Settings
+
+ROUNDS_A_DAY = 12  # each asks for one more link of a chain, and so many cost as much as asking for a day's every alias
+
+Reach = Literal["own", "both ways", "every"]
+"""The aliases of the names alone, also those that give other names to them, or everybody's."""
+
+
+def lanes_to_ask(names: Iterable[str], reach: Reach, first_slot: int, settings: Settings) -> dict[int, list[str]]:
+    """With the names to ask each for. An alias to a name may be in any lane."""
+    if reach == "own":
+        return settings.names_by_lane(names, first_slot)
+    return {lane: list(names) for lane in range(settings.lanes)}
+
+
+class AliasSearch:
+    """`read` asks the crews once. Going `both_ways`, it also finds the names that were given to those asked about."""
+
+    def __init__(
+        self,
+        read: Callable[[Set[str], Reach], Awaitable[Iterable[Alias]]],
+        life: Lifetime,
+        clocks: Clocks,
+        both_ways: bool = False,
+    ) -> None:
+        self._read, self._both_ways, self._goes_by_gaps = read, both_ways, bool(possible_errors(KnownClocks(clocks)))
+        self._rounds_left = ROUNDS_A_DAY * max(life.seconds // 86_400, 1)
+        self._of, self._to = defaultdict[str, set[Alias]](set), defaultdict[str, set[Alias]](set)
+        self.names = set[str]()
+
+    def learn(self, aliases: Iterable[Alias]) -> None:
+        for alias in aliases:
+            self._of[alias.user].add(alias)
+            self._to[alias.same_as].add(alias)
+
+    async def including(self, names: Set[str]) -> set[Alias]:
+        """Those of all the names so far, and of every name that they lead to."""
+        further = names - self.names
+        while further:
+            await self._ask(further, "both ways" if self._both_ways else "own")
+            halved = set(filter(self._goes_by_halves, further)) if self._goes_by_gaps else set()
+            if halved and not self._both_ways:
+                await self._ask(halved, "both ways")
+            self.names |= further
+            backwards = further if self._both_ways and self._rounds_left < 0 else halved  # it then costs nothing
+            further = {each.same_as for name in further for each in self._of.get(name, ())}
+            further = further.union(each.user for name in backwards for each in self._to.get(name, ())) - self.names
+        sides = (self._of, self._to) if self._both_ways else (self._of,)
+        return {alias for side in sides for name in self.names for alias in side.get(name, ())}
+
+    def _goes_by_halves(self, name: str) -> bool:
+        """Whether only the renames from the name can tell if one of its freeings repeats another."""
+        freeings = [each for each in self._of.get(name, ()) if each.same_as == name]
+        return len(freeings) > 1 and not all(map(packed_relays, freeings))
+
+    async def _ask(self, names: Set[str], reach: Reach) -> None:
+        self._rounds_left -= 1
+        if self._rounds_left >= -1:
+            self.learn(await self._read(names, reach if self._rounds_left >= 0 else "every"))
