@@ -47,9 +47,9 @@ def test_each_role_manages_its_own_alerts_and_an_events_link_opens_its_page():
 
         sign_in(cluster.local.tokens["admin"])
         go(page, "Webhooks", "Webhooks")
-        page.get_by_label("URL", exact=True).fill(alerts.url)
+        press(page, "Change")
         page.get_by_label("watch.matched").check()
-        press(page, "Add the webhook")
+        press(page, "Save the webhook")
         expect(page.get_by_role("status")).to_contain_text(alerts.secret)
         assert alerts.url not in page.evaluate("JSON.stringify([sessionStorage, localStorage, history.state])")
 

@@ -86,7 +86,8 @@ def _of_report(report: Report) -> Iterator[Metric]:
     groups, members = Counter({"none": 0}), Counter({"none": 0})
     for group in report.groups:
         ruling = (report.verdicts or {}).get(group.id)
-        groups[verdict := (ruling.verdict if ruling else None) or "none"] += 1
+        unruled = "hidden" if group.id in (report.by_rule or {}) else "none"
+        groups[verdict := (ruling.verdict if ruling else None) or unruled] += 1
         members[verdict] += len(group.members)
     yield labelled("groups", "Groups in the latest result", "verdict", groups)
     yield labelled("group_members", "Members of the groups in the latest result", "verdict", members)

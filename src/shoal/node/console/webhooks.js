@@ -1,11 +1,11 @@
 // Webhooks: where events go, and how their delivery is getting on.
 
 import { get, send } from "./api.js";
-import { askingAction, choice, el, field, fill, form, said, section, table } from "./dom.js";
+import { action, askingAction, choice, el, field, fill, form, said, section, table } from "./dom.js";
 import { count, moment } from "./format.js";
 
 const USUAL = ["group.new", "group.changed", "group.returned"];
-const EVENTS = [...USUAL, "group.grown", "verdict.given", "verdict.withdrawn", "watch.matched"];
+const EVENTS = [...USUAL, "group.grown", "verdict.given", "verdict.withdrawn", "watch.matched", "campaign.new"];
 
 export async function webhooksPage() {
   const [list, told] = [el("div"), el("div")];
@@ -17,7 +17,7 @@ export async function webhooksPage() {
       ["Events", ({ events }) => events.join(", ")],
       ["Waiting", ({ waiting }) => count(waiting), "number"],
       ["Trouble", trouble],
-      ["", remove, "tight"],
+      ["", (webhook) => [action("Change", () => fillForm(webhook), "button.plain"), " ", remove(webhook)], "tight"],
     ];
     fill(list, webhooks.length ? table(columns, webhooks) : el("p", "There is no webhook."));
     const added = webhooks.find((each) => "secret" in each);
@@ -28,18 +28,23 @@ export async function webhooksPage() {
   const fields = [
     field("URL", el("input", { name: "url", type: "url", required: true })),
     field("Format", choice("format", ["json", "slack", "discord"])),
-    EVENTS.map(tick),
+    el("div.ticked", EVENTS.map(tick)),
     field("The console's address for links, if it is not a node's own", el("input", { name: "console", type: "url" })),
   ];
   async function add(values, holder) {
     const events = new FormData(holder).getAll("events");
     if (!events.length) throw new Error("Tick at least one event.");
-    draw(await send("POST", "webhooks", { ...values, events, console: values.console || null }));
+    draw(await send("POST", "webhooks", { ...values, events }));
     holder.reset();
   }
+  const entry = form("Save the webhook", fields, add);
+  function fillForm(webhook) {
+    for (const name of ["url", "format", "console"]) entry.elements[name].value = webhook[name];
+    for (const box of entry.elements.events) box.checked = webhook.events.includes(box.value);
+    entry.elements.format.focus();
+  }
   draw(await get("webhooks"));
-  const hint = el("p.note", "To change a webhook, add its URL again.");
-  return [el("h1", "Webhooks"), list, told, section("Add a webhook", hint, el("div.narrow.undrafted", form("Add the webhook", fields, add)))];
+  return [el("h1", "Webhooks"), list, told, section("Add or change a webhook", el("div.narrow.undrafted", entry))];
 }
 
 const trouble = ({ trouble: why, paused_until: until, expired }) => [

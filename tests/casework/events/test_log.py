@@ -1,0 +1,71 @@
+"""The log of events, on a real ledger."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from shoal.casework.events import log_feed
+from shoal.casework.events.log import LOG, EventLog, Logged, entries_for
+from shoal.ledger.opening import open_ledger
+from tests.support.etcd import closing, patiently
+
+
+@pytest.fixture
+async def ledger(tmp_path):
+    async with closing(open_ledger(str(tmp_path / "ledger.db"), None, tmp_path / "seen")) as ledger:
+        await patiently(ledger.get, "any")
+        for id in ("dead", "sound"):
+            await ledger.swap(id, 0, b"1", await EventLog(ledger).subscribing(id))
+        yield ledger
+
+
+async def write(ledger, numbers):
+    events = [Logged(f"e{number}", "verdict.given", f"g-{number}", msgspec.Raw(b'"name"')) for number in numbers]
+    await ledger.swap(events[0].id, 0, b"1", entries_for(events))
+
+
+async def take(log, id, is_taken):
+    """One round of calls. Gives the ids of the events that were taken."""
+
+    async def as_it_is(event):
+        return event
+
+    subscription, revision = await log.subscription(id)
+    feed, taken = log_feed.LogFeed(subscription, ["verdict.given"], log, 0, as_it_is), []
+    await feed.queue_more()
+    for owed in feed.owed():
+        event = await owed.make()
+        owed.settle(is_taken(event.id))
+        taken += [event.id] * is_taken(event.id)
+    await log.advance(id, revision, feed.subscription)
+    await log.trim()
+    return taken
+
+
+async def test_more_events_than_can_wait_are_all_kept_for_a_dead_receiver_and_then_deleted(ledger, monkeypatch):
+    monkeypatch.setattr(log_feed, "MOST_WAITING", 300)
+    log, every = EventLog(ledger), [f"e{number}" for number in range(900)]
+    for first in range(0, 900, 100):
+        await write(ledger, range(first, first + 100))
+    assert await log.collect() == 900
+
+    async def rounds(id, is_taken):
+        return [each for _ in range(6) for each in await take(log, id, is_taken)]
+
+    assert await rounds("dead", lambda _: False) == [] and await rounds("sound", lambda _: True) == every
+    assert len((await log.subscription("dead"))[0].waiting) == 400 and len(await log.owed_subjects()) == 900
+    assert sorted(await rounds("dead", lambda id: id != "e7")) == sorted(set(every) - {"e7"})
+    assert len(await ledger.scan(LOG, LOG + "~")) == 1 and await log.owed_subjects() == {"g-7"}
+
+
+async def test_a_collector_that_read_an_event_before_an_erasure_does_not_bring_the_name_back(ledger, monkeypatch):
+    log, append = EventLog(ledger), EventLog._append
+
+    async def after_an_erasure(*arguments):
+        monkeypatch.undo()
+        await log.rewrite(lambda event: replace(event, content=msgspec.Raw(b'"gone"')))
+        return await append(*arguments)
+
+    await write(ledger, [1])
+    monkeypatch.setattr(EventLog, "_append", after_an_erasure)
+    assert [bytes(each.content) for each in (await log.page(0, await log.collect())).values()] == [b'"gone"']
