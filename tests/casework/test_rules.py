@@ -92,7 +92,7 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
     with rig(3, clock=float(START)) as cluster:
         at, client = ("--cluster", cluster.directory), library.Client(cluster.directory)
         for period, text in enumerate((RAFFLE, f"fingers crossed everybody {LINK}")):
-            client.verdict(crowd(cluster, period, text), "benign", "the raffle")
+            ruled = client.verdict(crowd(cluster, period, text), "benign", "the raffle")
         rule = shoal_json(
             "rule", "add", "--link", f"https://www.{LINK}?utm=1", "--rooms", *ROOMS[:2], "--reason", "ours", *at
         )
@@ -110,7 +110,12 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
                 crowd(cluster, 6, f"{RAFFLE} https://prize.example/claim", of=2),
             ]
             assert [each["group"]["id"] for each in alerts.distinct(3)] == escaped and escaped[2] == hidden[0]
+            related = {each["id"]: (each["verdict"], each["links"]) for each in alerts.taken[0]["related"]}
+            assert related[ruled.group] == ("benign", [LINK]) and alerts.taken[0]["verdict"] is None
             assert crowd(cluster, 7, of=2) == hidden[0] and not client.result().by_rule
+
+            queued = {it: {each.id for each in client.queue(verdict=it).groups} for it in ("none", "hidden")}
+            assert queued == {"none": set(escaped), "hidden": {hidden[1]}}
 
             cluster.kill("n2")
             assert "removed" in shoal("rule", "remove", rule["id"], *at).stdout

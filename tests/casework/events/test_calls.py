@@ -8,9 +8,11 @@ import standardwebhooks
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shoal.casework.events.bodies import GroupEvent, RuledGroup, VerdictEvent
+from shoal.casework.events.bodies import GroupEvent, MatchEvent, RuledGroup, VerdictEvent
 from shoal.casework.events.receiver import Backoff, new_secret, request_for, retry_after_s
 from shoal.casework.member_list import Cover
+from shoal.casework.queue.related import Related
+from shoal.casework.watches.watch import TextWatch, WatchedMessage
 from shoal.detector.findings import Group
 
 ID = "g-" + "f" * 32
@@ -25,11 +27,17 @@ texts = st.lists(st.sampled_from(TRICKS) | st.text(), min_size=1, max_size=6).ma
 def events_with(words):
     group = Group(id=ID, members=words, keywords=words, rooms=words, score=1)
     ruled = RuledGroup(id=ID, other_ids=[], members=words, other_names={}, excepted=[], is_known=True, keywords=words)
+    related = [Related(ID, "coordinated", 0, 0, 1, words, words, True)] * 5
     common = {"id": "x", "url": URL, "verdict": "coordinated"}
-    yield GroupEvent(event="group.changed", version=1, start=0, end=1, group=group, cover=Cover(words, []), **common)
+    yield GroupEvent(
+        event="group.changed", version=1, start=0, end=1, group=group, cover=Cover(words, []), related=related, **common
+    )
     yield VerdictEvent(
         event="verdict.given", sequence=1, group=ruled, reason=words[0], by=words[-1], at=0, overruled=None, **common
     )
+    watch = TextWatch(id="w-1", reason=words[0], by="", at=0, until=1, text=words[0], keywords=words, since=0)
+    messages = [WatchedMessage(each, each, each, 0, each, each) for each in words]
+    yield MatchEvent(id="x", url=URL, watch=watch, start=0, end=1, total=10**6, messages=messages)
 
 
 @settings(deadline=None, derandomize=True)

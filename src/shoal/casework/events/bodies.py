@@ -7,6 +7,7 @@ import msgspec
 from shoal.casework.decisions import Finding
 from shoal.casework.events.log import LoggedKind
 from shoal.casework.member_list import Cover
+from shoal.casework.queue.related import Related
 from shoal.casework.watches.watch import TextWatch, WatchMatch
 from shoal.detector.findings import Group
 
@@ -19,6 +20,7 @@ USUAL_KINDS: tuple[EventKind, ...] = ("group.new", "group.changed", "group.retur
 class GroupEvent(msgspec.Struct, kw_only=True):
     """A group needs attention. `group` is as a report of that version shows it. `cover` says whom any `verdict` is on.
 
+    `related` has the earlier groups with the same rare link, site or script. It is null if they cannot be read.
     In every event, `id` is the same when a call is repeated, and `url` is its page in the console.
     """
 
@@ -31,6 +33,7 @@ class GroupEvent(msgspec.Struct, kw_only=True):
     group: Group
     verdict: Finding | None
     cover: Cover
+    related: list[Related] | None
 
 
 class RuledGroup(msgspec.Struct, kw_only=True):

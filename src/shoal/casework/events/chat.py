@@ -58,6 +58,8 @@ def _of_group(event: GroupEvent) -> Iterable[str]:
     yield f"{_HEADLINES[event.event].format(group.id)}: {counted(len(group.members), 'member')}"
     if event.verdict:
         yield f"Its verdict is {event.verdict}, and covers {len(event.cover.ruled):,} of them."
+    if event.related:
+        yield "Related to " + ", ".join(f"{it.id} ({it.verdict or 'no verdict'})" for it in event.related[:MOST_QUOTED])
     yield _listed("Keywords", group.keywords)
     yield _listed("Rooms", group.rooms)
     yield _listed("Members", group.members)

@@ -13,7 +13,7 @@ from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Logged, Subscription
 from shoal.casework.events.log_feed import LogFeed
 from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
-from shoal.casework.events.verdicts import VerdictEvents
+from shoal.casework.events.verdicts import verdict_event
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhooks import Webhook
 from shoal.casework.report import Report
@@ -49,7 +49,7 @@ class WebhookCalls:
             return None
         (before, revision), subscribed = stored, await casework.events.subscription(self._id)
         self.is_failing = bool(before.webhook.trouble)  # perhaps from before a restart, or from another sender
-        versions = VersionFeed(before, self._archive, self._report)
+        versions = VersionFeed(before, self._archive, self._report, casework.queue.related)
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
         feeds: list[EventFeed] = [logged, versions] if logged else [versions]
         has_more = any([await feed.queue_more() for feed in feeds])
@@ -75,12 +75,10 @@ class WebhookCalls:
         return await self._casework.report(result, None)
 
     def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:
-        verdicts = VerdictEvents(self._casework.decisions, self._casework.member_lists)
-
         async def make(logged: Logged) -> Event | None:
             if logged.kind == "watch.matched":
                 return await self._casework.watches.event_of(logged)
-            return await verdicts.make(logged)
+            return await verdict_event(logged, self._casework.decisions, self._casework.member_lists)
 
         return LogFeed(subscription, webhook.events, self._casework.events, self._calendar.page.floor, make)
 

@@ -12,7 +12,7 @@ from shoal.casework.events.log import EVENTS_A_PAGE, EventLog, Logged, Subscript
 from shoal.runtime.network import RetryLater
 
 MOST_WAITING = 5_000  # later events stay in the log until there is room; 200 kB of the ledger
-MOST_PASSED_OVER = 20
+MOST_PASSED_OVER = 5  # each may take as long as a read is waited for
 
 
 class LogFeed:

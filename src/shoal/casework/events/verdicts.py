@@ -9,47 +9,40 @@ from shoal.casework.decisions import Decisions, Ruling, VerdictChange, Verdicts
 from shoal.casework.events.bodies import Overruled, RuledGroup, VerdictEvent
 from shoal.casework.events.log import Logged
 from shoal.casework.member_list import MemberList
-from shoal.casework.member_lists import FindMemberList, MemberLists
+from shoal.casework.member_lists import MemberLists
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
 
 CASE_AWAITED_S = 3600  # a verdict whose member list could not be stored goes by its case, which is made afterwards
 
 
-class VerdictEvents:
-    """For the events that were logged before its first use, which is when it lists the member lists."""
-
-    def __init__(self, decisions: Decisions, member_lists: MemberLists) -> None:
-        self._decisions, self._member_lists = decisions, member_lists
-        self._find: FindMemberList | None = None
-
-    async def make(self, logged: Logged) -> VerdictEvent:
-        change = msgspec.json.decode(logged.content, type=VerdictChange)
-        verdicts = await self._decisions.verdicts_on(logged.subject)
-        self._find = find = self._find or await self._member_lists.finder()
-        ruling, id, overruled = _as_now(change.ruling, verdicts), verdicts.current_id, None
-        try:
-            covered = await find(id, ruling)
-        except RetryLater as error:
-            raise RetryLater(f"the list of whom the verdict on {id} covers cannot be read") from error
-        if covered is None and ruling == verdicts.standing and time.time() < ruling.at + CASE_AWAITED_S:
-            raise RetryLater(f"it is not known yet whom the verdict on {id} covers")
-        if change.overruled:
-            before = await or_none(find(id, _as_now(change.overruled, verdicts)))
-            overruled = Overruled(change.overruled.verdict, await asyncio.to_thread(_names, before) if before else None)
-        source = f"version={ruling.basis.version}" if ruling.basis and ruling.basis.version else "kept=true"
-        return VerdictEvent(
-            event=logged.kind,
-            id=logged.id,
-            url=f"/#/group?group={logged.subject}&{source}",
-            sequence=change.sequence,
-            group=await asyncio.to_thread(_group, logged.subject, change.other_ids, ruling, covered),
-            verdict=ruling.verdict,
-            reason=ruling.reason,
-            by=change.by,
-            at=change.at,
-            overruled=overruled,
-        )
+async def verdict_event(logged: Logged, decisions: Decisions, member_lists: MemberLists) -> VerdictEvent:
+    change = msgspec.json.decode(logged.content, type=VerdictChange)
+    verdicts = await decisions.verdicts_on(logged.subject)
+    find = await member_lists.finder([logged.subject])
+    ruling, id, overruled = _as_now(change.ruling, verdicts), verdicts.current_id, None
+    try:
+        covered = await find(id, ruling)
+    except RetryLater as error:
+        raise RetryLater(f"the list of whom the verdict on {id} covers cannot be read") from error
+    if covered is None and ruling == verdicts.standing and time.time() < ruling.at + CASE_AWAITED_S:
+        raise RetryLater(f"it is not known yet whom the verdict on {id} covers")
+    if change.overruled:
+        before = await or_none(find(id, _as_now(change.overruled, verdicts)))
+        overruled = Overruled(change.overruled.verdict, await asyncio.to_thread(_names, before) if before else None)
+    source = f"version={ruling.basis.version}" if ruling.basis and ruling.basis.version else "kept=true"
+    return VerdictEvent(
+        event=logged.kind,
+        id=logged.id,
+        url=f"/#/group?group={logged.subject}&{source}",
+        sequence=change.sequence,
+        group=await asyncio.to_thread(_group, logged.subject, change.other_ids, ruling, covered),
+        verdict=ruling.verdict,
+        reason=ruling.reason,
+        by=change.by,
+        at=change.at,
+        overruled=overruled,
+    )
 
 
 def _as_now(ruling: Ruling, verdicts: Verdicts) -> Ruling:

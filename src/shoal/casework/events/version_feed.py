@@ -1,6 +1,7 @@
 """The alerts that a webhook is owed. They are worked out from the published versions, so nothing is written ahead."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -10,6 +11,7 @@ from shoal.casework.events.alerts import alert_keys, kind_for
 from shoal.casework.events.bodies import GroupEvent
 from shoal.casework.events.feed import Owed
 from shoal.casework.events.webhooks import Alert, Progress, read_result
+from shoal.casework.queue.related import Related
 from shoal.casework.report import Report
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -17,16 +19,22 @@ from shoal.runtime.network import RetryLater
 
 MOST_KNOWN = 10_000  # far more than a result has groups, and 150 kB of the ledger
 MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledger
+RELATED_PATIENCE_S = 10.0
+
+FindRelated = Callable[[Result], Awaitable[dict[str, list[Related]]]]
 
 
 class VersionFeed:
     """Implements `EventFeed`."""
 
-    def __init__(self, progress: Progress, archive: Archive, report: Callable[[Result], Awaitable[Report]]) -> None:
+    def __init__(
+        self, progress: Progress, archive: Archive, report: Callable[[Result], Awaitable[Report]], related: FindRelated
+    ) -> None:
         self._before, self._archive, self._report = progress, archive, report
         self._seen, self.expired = max(progress.seen, progress.webhook.through), 0
         self._known, self._waiting = dict.fromkeys(progress.known), {each.key: each for each in progress.waiting}
         self._last_read: Report | None = None
+        self._find_related, self._related = related, dict[int | None, dict[str, list[Related]]]()
 
     @property
     def progress(self) -> Progress:
@@ -100,7 +108,16 @@ class VersionFeed:
             group=group,
             verdict=ruling.verdict if ruling else None,
             cover=report.cover_of(group),
+            related=(await self._related_in(report)).get(group.id),
         )
+
+    async def _related_in(self, report: Report) -> dict[str, list[Related]]:
+        """An alert goes without them rather than wait."""
+        if report.version not in self._related:
+            self._related[report.version] = {}
+            with contextlib.suppress(RetryLater, TimeoutError):
+                self._related[report.version] = await asyncio.wait_for(self._find_related(report), RELATED_PATIENCE_S)
+        return self._related[report.version]
 
     def _settle(self, alert: Alert, is_done: bool) -> None:
         if not is_done:

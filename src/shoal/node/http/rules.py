@@ -2,10 +2,10 @@
 
 from aiohttp import web
 
-from shoal.casework.decisions import BadDecision
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.rules.rule import BenignRule
 from shoal.casework.rules.service import NewRule
+from shoal.node.http.casework import refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
 
@@ -25,10 +25,8 @@ async def list_rules(request: web.Request) -> web.Response:
 async def add_rule(request: web.Request) -> web.Response:
     asked = await read_json(request, NewRule)
     await require_level(request, EVENTS_LEVEL, "a rule")
-    try:
+    with refusing():
         return json(await parts_of(request).casework.rules.add(asked, caller(request)))
-    except BadDecision as error:
-        raise Refusal(400, str(error)) from error
 
 
 @routes.get(ONE)

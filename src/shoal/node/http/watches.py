@@ -2,9 +2,9 @@
 
 from aiohttp import web
 
-from shoal.casework.decisions import BadDecision
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.watches.watch import NewWatch
+from shoal.node.http.casework import refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
 
@@ -24,10 +24,8 @@ async def list_watches(request: web.Request) -> web.Response:
 async def add_watch(request: web.Request) -> web.Response:
     asked = await read_json(request, NewWatch)
     await require_level(request, EVENTS_LEVEL, "a watch")
-    try:
+    with refusing():
         return json(await parts_of(request).casework.watches.add(asked, caller(request)))
-    except BadDecision as error:
-        raise Refusal(400, str(error)) from error
 
 
 @routes.get(ONE)
