@@ -31,6 +31,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Backups while running, and upgrades with a way back](backup-and-upgrade.md)
 - [Two additions were written below format level 4](additions-below-level-4.md)
 - [Saving every relay with its message](saved-sightings.md)
+- [Sealed windows as columns](sealed-columns.md)
+- [Segments: which windows have a name or a word](segments.md)
 - [Sealing from a crew's last survivor](last-survivor.md)
 - [Only an admin gives up uncounted messages](giving-up-ranges.md)
 
