@@ -14,13 +14,12 @@ from shoal.windows.seal.seals import Seal, Seals
 class LaneSlots(NamedTuple):
     """A result lists all the `listed` slots, and those `later` ones that turn out to be needed.
 
-    The `earlier` ones may hold copies of its messages. The other windows before it give at most aliases: its `history`.
+    The `earlier` ones may hold copies of its messages.
     """
 
     listed: list[int]
     later: list[int]
     earlier: list[int]
-    history: list[Seal]
 
 
 def is_sought(slot: int, stretches: Sequence[range]) -> bool:
@@ -56,14 +55,13 @@ async def lane_slots(lane: int, scope: Scope, page: Page, seals: Seals) -> LaneS
     def opened(first: int, stop: int) -> list[int]:
         return settings.slots_with(lane, page.opened_in(first, stop))
 
-    found = LaneSlots(settings.slots_with(lane, listed), [], [], [])
+    found = LaneSlots(settings.slots_with(lane, listed), [], [])
     for slot, seal in await seals_in(range(listed.stop, closed.stop), partial(_may_be_needed_later, stretches)):
         if seal is None or is_needed_later(seal, stretches):
             found.later.append(slot)
     await seals.catch_up(lane, opened(listed.start, min(listed.stop, closed.stop - 1)))
-    for slot, seal in await seals_in(range(settings.first_alias_slot(scope.since), closed.start), lambda _: True):
+    before = range(min(each.start for each in stretches), closed.start)
+    for slot, seal in await seals_in(before, lambda manifest: any(map(manifest.may_hold, stretches))):
         if seal is None or is_sought(slot, stretches) or any(map(seal.holds_late, stretches)):
             found.earlier.append(slot)
-        else:
-            found.history.append(seal)
     return found
