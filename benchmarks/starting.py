@@ -8,7 +8,9 @@ than twice as many nodes as it has peers on the grid. It needs root, for its nam
 
 import argparse
 import asyncio
+import contextlib
 import json
+import ssl
 import statistics
 import subprocess
 import sys
@@ -17,12 +19,14 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import aiohttp
+
 from benchmarks.uneven import Relays, isolate, percentiles
 from shoal.client.cluster import Cluster
 from shoal.deploy.hosts import NODE_PORT
 from shoal.runtime.children import raise_open_file_limit
 from shoal.runtime.grid import Grid
-from tests.promises.hosts import FIRST_GROUP, firewall, group_of, stopped_site
+from tests.promises.hosts import FIRST_GROUP, address_of, firewall, group_of, stopped_site
 
 GIVE_UP_AFTER_S = 600
 
@@ -57,15 +61,28 @@ def dials():
     return targets, times
 
 
+async def until_ready(site):
+    """All are asked at once. Beside the relays, asking each in turn would take longer than the start."""
+
+    async def ask(node):
+        while True:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.get(f"https://{address_of(node)}:{NODE_PORT}/healthz", raise_for_status=True):
+                    return
+            assert not node.has_exited(), node.log.read_text()
+            await asyncio.sleep(1)
+
+    trust = ssl.create_default_context(cafile=site.directory / "ca.pem")
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trust, limit=0)) as session:
+        await asyncio.gather(*map(ask, site.nodes))
+
+
 async def start(arguments, site):
     """Returns whether the counts are right, and the dials."""
     async with asyncio.timeout(GIVE_UP_AFTER_S), Relays(site.directory, arguments.nodes, arguments.rate) as relays:
         began = time.time()
         await asyncio.to_thread(lambda: [node.start() for node in site.nodes])
-        for node in site.nodes:
-            while not await asyncio.to_thread(site.is_ready, node):
-                assert not node.has_exited(), node.log.read_text()
-                await asyncio.sleep(0.5)
+        await until_ready(site)
         ready = time.time()
         print(f"all {arguments.nodes} nodes were ready after {ready - began:.0f} s")
         await asyncio.sleep(arguments.seconds)
