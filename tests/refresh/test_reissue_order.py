@@ -1,7 +1,9 @@
 from types import SimpleNamespace
 
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
+from shoal.windows.settings import Settings
 
 
 async def test_a_range_that_was_passed_over_comes_before_a_gap_and_a_gap_before_late_records():
@@ -15,3 +17,17 @@ async def test_a_range_that_was_passed_over_comes_before_a_gap_and_a_gap_before_
     review._archive, review._is_mending = SimpleNamespace(newest_versions=newest_versions), is_mending
     head = Head(done=50, stale=(10, 40, 30), gapped=(20,))
     assert await review._queue(head, SimpleNamespace(retains=lambda end: True), ()) == [40, 30, 20, 10]
+
+
+async def test_a_range_that_was_passed_over_stays_ahead_of_those_that_a_refresh_unsettles():
+    async def newest_versions(first, last):
+        return {10: 1, 20: 2, 40: 3}
+
+    publisher = Publisher.__new__(Publisher)
+    page = SimpleNamespace(floor=0, settings=Settings(lanes=1), retains=lambda end: True)
+    publisher._calendar, publisher._archive = (
+        SimpleNamespace(page=page),
+        SimpleNamespace(newest_versions=newest_versions),
+    )
+    result = SimpleNamespace(since=30, end=50, coverage=SimpleNamespace(clock_findings=(), taken_over=1))
+    assert (await publisher.with_clocks(Head(done=40, stale=(30, 10)), result, ())).stale == (30, 40, 10)

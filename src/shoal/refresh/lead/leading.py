@@ -181,10 +181,11 @@ class Lead:
 
         If a reissue cannot wait, the lead finishes one before it gives way, and makes any refreshes meanwhile itself.
         """
-        if head.claimed_for > head.done:
+        if head.claimed_for > (done_before := head.done):
             head = await self._refresh(head, head.claimed_for)
         await self._calendar.until_closed(head.done)  # an older page may not know these ranges' settings
-        must_reissue = self._must_reissue(head)
+        passed_over = schedule.passed_over(done_before, head.done, self._calendar.page)
+        must_reissue = bool(passed_over) or self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             self._gives_way = not must_reissue
             if head.reviewed < head.done:

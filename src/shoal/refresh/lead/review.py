@@ -107,8 +107,8 @@ class Review:
         overflow = page.settings.ends(*head.overflow) if head.overflow else ()
         retries = [failure.end for failure in head.failed if failure.retry_at <= head.done]
         resting = {failure.end for failure in head.failed}.difference(retries)
-        unpublished = await self._unpublished(head.stale) if mending else []
-        queue = dict.fromkeys([*retries, *unpublished, *mending, *head.stale, *head.deferred, *overflow, *touched])
+        waiting = [*head.stale, *head.deferred, *overflow, *touched]
+        queue = dict.fromkeys([*retries, *await self._unpublished(waiting), *mending, *waiting])
         return [end for end in queue if page.retains(end) and end not in resting]
 
     async def _unpublished(self, ends: Sequence[int]) -> list[int]:
