@@ -3,7 +3,8 @@
 python -m benchmarks.groups --versions 20000 --groups 20000 --verdicts 5000
 python -m benchmarks.groups --versions 700 --groups 700 --verdicts 175
 
-The old versions are made up, and written straight to the disks. The nodes then file them, and all else is real.
+The old versions, verdicts and cases are made up, and written straight to the disks.
+The nodes then file them, and all else is real.
 """
 
 import argparse
@@ -21,22 +22,29 @@ from pathlib import Path
 import msgspec
 import psutil
 import zstandard
+from msgspec.structs import asdict, replace
 
 import shoal
 from benchmarks.month import seconds_until, timed
 from benchmarks.month_of_chat import CREW_EVERY, DAY_S, PERIOD_S, START, period
 from shoal.casework.basis import Basis
-from shoal.casework.decisions import VERDICTS, Ruling
+from shoal.casework.case import CaseFile, KeptCase, Origin
+from shoal.casework.case_store import COUNTER, CasePointer, packed_case
+from shoal.casework.decisions import VERDICTS, MemberListSize, Ruling, Verdicts
+from shoal.casework.filters import Filter
+from shoal.casework.member_list import MemberList
+from shoal.casework.report import Report
 from shoal.deploy.local import cluster as local
 from shoal.detector.findings import Group
 from shoal.ledger.opening import open_ledger
-from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, range_key
+from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published
 from shoal.refresh.groups.files import GROUPS, GroupFiles
+from shoal.refresh.groups.index import place_of_case
 from shoal.refresh.result import Coverage, Result, Track
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import digest_of
 
-GRACE_S, KEYS_A_WRITE = 2, 100
+GRACE_S, REST_S, KEYS_A_WRITE = 2, 3, 100
 
 
 class Invented:
@@ -77,12 +85,23 @@ class Invented:
         )
 
     def verdict(self, number):
-        group, version = self.group(number), min(self.born(number) + self.lasts - 1, self.versions)
-        basis = Basis(version, (end := self.end_of(version)) - PERIOD_S, end, (), tuple(group.keywords), self.members)
-        ruling = Ruling(
-            ("coordinated", "benign", "watch")[number % 3], "One text in many rooms", "admin", end, "", basis
+        """The case and the member list of a verdict."""
+        group = self.group(number)
+        result = replace(self.result(min(self.born(number) + self.lasts - 1, self.versions)), groups=[group])
+        member_list, basis = MemberList.of(result, group), Basis.of(result, group)
+        ruling = Ruling(("coordinated", "benign", "watch")[number % 3], "One text", "admin", result.end, "", basis)
+        ruling.member_list = MemberListSize(member_list.id, self.members, 0)
+        case = CaseFile(
+            group=group.id,
+            made_at=result.end,
+            origin=Origin(result.version, result.start, result.end, (), False, Filter()),
+            verdicts=Verdicts(group.id, [ruling]),
+            allowlisted=[],
+            report=Report(**asdict(result)),
+            evidence=None,
+            messages=None,
         )
-        return VERDICTS + group.id, msgspec.json.encode({"group": group.id, "rulings": [ruling]})
+        return case, member_list
 
 
 def path_of(cluster, node, copy):
@@ -101,16 +120,28 @@ def with_ledger(cluster, work):
 
 async def write_history(cluster, history, verdicts, ledger):
     await (calendar := Calendar(ledger)).refresh()
-    entries = dict(history.verdict(each * history.groups // verdicts) for each in range(verdicts))
-    for version in range(1, history.versions + 1):
-        result, lane = history.result(version), version % calendar.settings.founding_lanes
-        published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(b"{}"))
-        blob, crew = zstandard.compress(msgspec.json.encode(published), 1), calendar.placement().crews[lane]
-        span = {"start": result.start, "end": result.end, "read_through": result.end}
-        pointer = Pointer(lane=lane, holders=tuple(crew), version=version, digest=digest_of(blob), signature="", **span)
-        entries |= {pointer.key: msgspec.json.encode(pointer), range_key(result.end): b"%d" % version}
+    entries = {COUNTER: b"%d" % (2 * verdicts)}
+
+    def store(kind, serial, blob, **fields):
+        crew = calendar.placement().crews[lane := serial % calendar.settings.founding_lanes]
+        pointer = kind(lane=lane, holders=tuple(crew), digest=digest_of(blob), **fields)
+        entries[pointer.key] = msgspec.json.encode(pointer)
         for name in crew:
             path_of(cluster, name, pointer.copies[0]).write_bytes(blob)
+
+    for result in map(history.result, range(1, history.versions + 1)):
+        published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(b"{}"))
+        fields = {name: getattr(result, name) for name in ("version", "start", "end", "read_through", "signature")}
+        store(Pointer, result.version, zstandard.compress(msgspec.json.encode(published), 1), **fields)
+    for each in range(verdicts):
+        (case, member_list), first, second = (
+            history.verdict(each * history.groups // verdicts),
+            2 * each + 1,
+            2 * each + 2,
+        )
+        entries[VERDICTS + case.group], kept = msgspec.json.encode(case.verdicts), KeptCase.of(case)
+        store(CasePointer, first, packed_case(member_list, first), number=first, case=kept, member_list=member_list.id)
+        store(CasePointer, second, packed_case(case, second), number=second, case=kept)
     pairs, last = list(entries.items()), history.versions
     for first in range(0, len(pairs), KEYS_A_WRITE):
         await ledger.swap(pairs[first][0], 0, pairs[first][1], dict(pairs[first : first + KEYS_A_WRITE]))
@@ -177,7 +208,7 @@ def measure_writing(cluster, history, refreshes):
                 0.02,
             )
         )
-        time.sleep(1)
+        time.sleep(REST_S)
     print(f"refresh: median {statistics.median(lags):.2f} s, worst {max(lags):.2f}")
     ids = [row.id for row in client.queue(verdict="none", limit=100).groups]
     reach, reach_s = timed(lambda: client.reach(*ids))
@@ -203,6 +234,7 @@ def main():
         with_ledger(cluster, lambda ledger: write_history(cluster, history, arguments.verdicts, ledger))
         cluster.start(*cluster.configs)
         filing_s = seconds_until(lambda: with_ledger(cluster, files_in).has_verdicts, 0.5)
+        seconds_until(lambda: with_ledger(cluster, files_in).is_indexed(place_of_case(2 * arguments.verdicts)), 0.5)
         files = with_ledger(cluster, files_in)
         sizes = Counter()
         for copy in files.copies:

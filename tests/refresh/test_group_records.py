@@ -105,7 +105,8 @@ def test_volumes_hold_each_groups_last_record_and_nothing_of_a_purged_one(seed, 
         volumes = [msgspec.msgpack.decode(each, type=Volume) for each in encoded]
 
         assert all(sum(id in each.ids for each in volumes) == (id in changed) for id in purged)
-        assert summaries_in(each.summaries for each in volumes) == {id: each.summary for id, each in model.items()}
+        summaries = {summary.id: summary for each in volumes for summary in summaries_in(each.summaries)}
+        assert summaries == {id: each.summary for id, each in model.items()}
         found = list(map(unpacked, bodies_in(volumes, hashes_of([name := draw.choice(people(0, 200))]), ())))
         assert all(each == model[each.id] for each in found)
         assert {each.id for each in found} >= {id for id, each in model.items() if name in each.names}

@@ -7,7 +7,7 @@ copy on a disk whether it is wanted.
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import TypeVar
@@ -91,6 +91,12 @@ async def _pointers(ledger: Ledger, prefix: str) -> list[CasePointer]:
     return await in_thread_if_large(sum(map(len, values)), lambda: [_decode_pointer(value) for value in values])
 
 
+def cases_among(pointers: Iterable[CasePointer]) -> list[tuple[CasePointer, KeptCase]]:
+    """Those that are kept, with the newest range first."""
+    kept = [(each, each.case) for each in pointers if each.case and each.holders and not each.member_list]
+    return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
+
+
 class CaseStore:
     def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
@@ -101,9 +107,7 @@ class CaseStore:
         return self._calendar.page.erasure_step // STEPS
 
     async def listed(self, groups: Collection[str] | None = None) -> list[tuple[CasePointer, KeptCase]]:
-        """The cases, with the newest range first."""
-        kept = [pair for pair in await self.with_member_lists(groups) if not pair[0].member_list]
-        return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
+        return cases_among(each for each, _ in await self.with_member_lists(groups))
 
     async def with_member_lists(self, groups: Collection[str] | None = None) -> list[tuple[CasePointer, KeptCase]]:
         """Of every group, or of those with these ids."""
@@ -123,6 +127,12 @@ class CaseStore:
         ):
             self._numbers[id] = self._numbers[id] - gone
         return pointers
+
+    async def last_number(self) -> int:
+        return await _last_number(self._ledger)
+
+    async def numbered(self, numbers: Collection[int]) -> list[CasePointer]:
+        return await self._numbered(numbers, await self.last_number()) if numbers else []
 
     async def _numbered(self, numbers: Collection[int], last: int) -> list[CasePointer]:
         if numbers and last <= ENTRIES_FOR_A_CALL * len(numbers):
@@ -189,9 +199,10 @@ class CaseStore:
         """What was read once that many erasures had ended lacks their people, but for what they have said since."""
         return Erased(each for each in self._calendar.erased.each if each.number > ended)
 
-    async def forget(self, groups: Sequence[str]) -> None:
-        pointers = await _pointers(self._ledger, CASES)
-        await together(self.forget_one(each) for each in pointers if each.case and each.case.group in groups)
+    async def forget(self, groups: Sequence[str]) -> list[int]:
+        """Returns the numbers of their cases and member lists."""
+        await together(map(self.forget_one, pointers := await self._pointers_of(groups)))
+        return [each.number for each in pointers]
 
     async def give_up_unfinished(self, now: float) -> None:
         for each in await _pointers(self._ledger, CASES):

@@ -151,8 +151,7 @@ class Keeping:
         if verdicts.current_id in await self._decisions.with_unsent_events():
             raise RetryLater("nothing was changed: a webhook has yet to be told whom the group's verdicts covered")
         ids = (await self._archive.restored.read()).ids_of(id)
-        await self._store.forget(ids)
-        await self._filing.forget(ids)
+        await self._filing.forget(ids, await self._store.forget(ids))
 
     async def keep_up(self, name: str) -> None:
         """Finishes what a failure left undone, and does the same for the verdicts of earlier releases."""

@@ -15,6 +15,7 @@ from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.index import place_of_case
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.groups.record import names_in
 from shoal.refresh.result import Result
@@ -68,9 +69,11 @@ class RememberedNames:
     def __init__(self, archive: Archive, recall: GroupRecall, cases: CaseStore) -> None:
         self._archive, self._recall, self._cases, self._read_through = archive, recall, cases, 0
         self._hashes: dict[str, Hashes] | None = None
+        self._last_case = 0
 
     async def read(self, head: Head, belated_before: int) -> Remembered:
         """At the first call nothing is belated, since another node or process has looked after what is there."""
+        last_case = await self._cases.last_number()
         sources, known, belated = await self._sources(head), self._hashes or {}, set[str]()
         before, hashes = await asyncio.to_thread(_united, known.values()), dict[str, Hashes]()
         for source in sources:
@@ -85,7 +88,7 @@ class RememberedNames:
             belated = set(compress(belated, ~were_held))
         unfiled = await self._recall.unfiled_groups(head)
         in_groups = await asyncio.to_thread(lambda: stable_hashes(set[str]().union(*map(names_in, unfiled))))
-        self._hashes, self._read_through = hashes, head.version
+        self._hashes, self._read_through, self._last_case = hashes, head.version, last_case
         lists = [hashes[each.digest] for each in sources if each.is_member_list and each.digest in hashes]
         every, ruled_on = [await asyncio.to_thread(_united, some) for some in ([*hashes.values(), in_groups], lists)]
         return Remembered(every, ruled_on, belated, all(each.digest in hashes for each in sources))
@@ -98,17 +101,25 @@ class RememberedNames:
         return are_there
 
     async def _sources(self, head: Head) -> list[_Source]:
-        files, last = (
-            await self._archive.groups.storage.fresh(),
-            head.version if self._hashes is None else self._read_through,
-        )
+        """Those that the index lacks, and those that are new since the last call."""
+        files, pointers = await self._archive.groups.storage.fresh(), await self._cases.with_member_lists()
+
+        def is_wanted(place: int, is_new: bool) -> bool:
+            return (is_new and self._hashes is not None) or not (files and files.is_indexed(place))
+
+        def in_cases() -> list[_Source]:
+            return [
+                _Source(each.digest, kept.end, bool(each.member_list), partial(self._in_kept, each))
+                for each, kept in pointers
+                if each.member_list or is_wanted(place_of_case(each.number), each.number > self._last_case)
+            ]
+
         unknown = await asyncio.to_thread(
-            lambda: [each for each in head.versions if each > last or not (files and files.is_indexed(each))]
+            lambda: [each for each in head.versions if is_wanted(each, each > self._read_through)]
         )
         versions = await self._archive.pointers_of(unknown)
         sources = [_Source(each.digest, each.end, False, partial(self._in_version, each)) for each in versions]
-        for each, kept in await self._cases.with_member_lists():
-            sources.append(_Source(each.digest, kept.end, bool(each.member_list), partial(self._in_kept, each)))
+        sources += await asyncio.to_thread(in_cases)
         return [each for each in sources if each.digest != LOST]
 
     async def _in_version(self, pointer: Pointer) -> set[str]:

@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from shoal.casework.case import CaseFile, Origin
+from shoal.casework.case_index import keep_indexing
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions, Meant
@@ -74,7 +75,7 @@ class Casework:
             self.decisions,
             RememberedNames(refresher.archive, refresher.recall, store),
         )
-        self._case_search = CaseSearch(store)
+        self._case_search = CaseSearch(store, refresher.archive.groups)
         self.member_lists = member_lists = MemberLists(
             keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, wall
         )
@@ -98,11 +99,12 @@ class Casework:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
+        filing = self._rulings.keep_filing(), keep_indexing(self.cases, self._refresher.filing)
         orders = *self.rules.duties(), *self.watches.duties()
         return [
             self.sightings.keep_writing(),
             self._search.keep_ready(),
-            self._rulings.keep_filing(),
+            *filing,
             *orders,
             *keep_up,
         ]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 import xxhash
@@ -16,10 +16,7 @@ from shoal.casework.queue.claims import Claims
 from shoal.casework.report import Report
 from shoal.casework.scope import members_shown
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import together
-
-T = TypeVar("T")
-R = TypeVar("R")
+from shoal.runtime.tasks import few_at_a_time
 
 MOST_GROUPS = 50  # so that the audit log has every id
 AT_ONCE = 4
@@ -94,7 +91,8 @@ class BulkRuling:
         async def newest(id: str) -> GroupReached:
             return await reached(id, await self._keeping.newest(id) or await self._kept(id))
 
-        return await asyncio.to_thread(VerdictReach.of, await _a_few_at_once(newest, list(dict.fromkeys(ids))))
+        groups = sorted(await few_at_a_time(newest, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
+        return await asyncio.to_thread(VerdictReach.of, groups)
 
     async def rule(self, asked: BulkVerdict, by: str) -> BulkOutcome:
         """A group is refused by itself, if a colleague has claimed it or ruled on it, or its members have changed."""
@@ -117,7 +115,7 @@ class BulkRuling:
                 return shown.id, str(error).removeprefix("nothing was changed: ")
             return shown.id, None
 
-        refusals = dict(await _a_few_at_once(refusal, list({each.id: each for each in asked.groups}.values())))
+        refusals = dict(await few_at_a_time(refusal, {each.id: each for each in asked.groups}.values(), AT_ONCE))
         await self._claims.release(ruled := [id for id, why in refusals.items() if not why])
         return BulkOutcome(ruled, {id: why for id, why in refusals.items() if why})
 
@@ -157,13 +155,3 @@ class BulkRuling:
             return await asyncio.to_thread(described)
 
         return reached
-
-
-async def _a_few_at_once(work: Callable[[T], Awaitable[R]], items: Sequence[T]) -> list[R]:
-    room = asyncio.Semaphore(AT_ONCE)
-
-    async def in_turn(item: T) -> R:
-        async with room:
-            return await work(item)
-
-    return await together(map(in_turn, items))

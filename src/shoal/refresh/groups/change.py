@@ -48,7 +48,7 @@ class RecordsChange:
         for version, some in terms.items():
             by_block[version // BLOCK_VERSIONS][version] = some
         first, expired = oldest // BLOCK_VERSIONS, bit_of(oldest) - 1
-        blocks = {number: each for number, each in self.files.blocks.items() if number >= first}
+        blocks = {number: each for number, each in self.files.blocks.items() if not 0 <= number < first}
         for number in sorted({*by_block, *([first] if first in blocks and blocks[first].indexed & expired else [])}):
             old, added = blocks.pop(number, BlockFile(0, "", 0, 0)), sum(map(bit_of, by_block[number]))
             kept = old.indexed & ~added & ~(expired if number == first else 0)

@@ -72,6 +72,7 @@ class GroupFiles(Stored, frozen=True, kw_only=True):
         block = self.blocks.get(version // BLOCK_VERSIONS)
         return bool(block and block.indexed & bit_of(version))
 
-    def is_stale(self, version: int) -> bool:
+    def wants(self, version: int, with_stale: bool) -> bool:
+        """Whether it is to be indexed."""
         block = self.blocks.get(version // BLOCK_VERSIONS)
-        return bool(block and block.stale & bit_of(version))
+        return not (block and block.indexed & ~(block.stale if with_stale else 0) & bit_of(version))

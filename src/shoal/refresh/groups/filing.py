@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from itertools import islice
 
 import msgspec
@@ -18,7 +18,7 @@ from shoal.refresh.groups.change import RecordsChange
 from shoal.refresh.groups.files import RECORDS_LEVEL, Filed, GroupFiles
 from shoal.refresh.groups.folding import Folding, Unfiled, sought_by
 from shoal.refresh.groups.hashes import ShortHashes, shortened
-from shoal.refresh.groups.index import terms_in
+from shoal.refresh.groups.index import place_of_case, terms_in
 from shoal.refresh.groups.record import GroupRecord
 from shoal.refresh.groups.volume import due_in
 from shoal.runtime.network import RetryLater
@@ -63,18 +63,17 @@ class Filing:
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
             else:
                 pause_s = FIRST_PAUSE_S
-                await first_done(self._until_other_than(news), timeout_s=LOOK_EVERY_S)
+                await first_done(
+                    self._until_other_than(news), self._archive.ruled.until_changed(), timeout_s=LOOK_EVERY_S
+                )
 
     def _news(self) -> object:
         head = self._archive.head
         return head.version, head.oldest, self._calendar.page.erasure_step
 
     async def _until_other_than(self, news: object) -> None:
-        async def in_the_archive() -> None:
-            while self._news() == news:
-                await first_done(*(each.after(each.count) for each in (self._archive.changed, self._calendar.changed)))
-
-        await first_done(in_the_archive(), self._archive.ruled.until_changed())
+        while self._news() == news:
+            await first_done(*(each.after(each.count) for each in (self._archive.changed, self._calendar.changed)))
 
     async def has_begun(self) -> bool:
         """Whether there are records. It makes the first ones, if the upgrade has been finished just now."""
@@ -95,8 +94,25 @@ class Filing:
 
         await self._change(lambda change: asyncio.to_thread(update, change))
 
-    async def forget(self, ids: Collection[str]) -> None:
-        """Lets groups that have had a verdict expire like any other."""
+    async def index(self, read: Callable[[GroupFiles, bool], Awaitable[Mapping[int, ShortHashes]]]) -> bool:
+        """Whether `read` had any terms to add. It is told whether what an erasure has made stale can be read anew."""
+
+        async def index(change: RecordsChange) -> None:
+            is_erasing = (await self._calendar.refresh()).is_erasing
+            await change.index(
+                await read(change.files, not is_erasing), self._archive.head.oldest, are_stale=is_erasing
+            )
+
+        return await self._change(index)
+
+    async def forget(self, ids: Collection[str], cases: Iterable[int]) -> None:
+        """Lets groups that have had a verdict expire like any other, and takes their cases out of the index."""
+
+        async def nothing(*_: object) -> dict[int, ShortHashes]:
+            return dict.fromkeys(places, shortened(()))
+
+        places = list(map(place_of_case, cases))
+        await self.index(nothing)
         for id in ids:
             await self._archive.ruled.forget(id)
         await self.update(
@@ -201,8 +217,7 @@ class Filing:
 
 
 def _to_index(files: GroupFiles, head: Head, *, with_stale: bool) -> list[int]:
-    newest_first = reversed(head.versions)
-    return [each for each in newest_first if not files.is_indexed(each) or (with_stale and files.is_stale(each))]
+    return [each for each in reversed(head.versions) if files.wants(each, with_stale)]
 
 
 def _with_terms(published: Published) -> tuple[Unfiled, ShortHashes]:

@@ -1,6 +1,7 @@
 """The index of which versions hold a name, a keyword or a group's id. It has a block for every 64 versions. No I/O."""
 
 from collections.abc import Iterable, Mapping
+from itertools import chain
 from typing import Literal
 
 import msgspec
@@ -20,20 +21,27 @@ def bit_of(version: int) -> int:
     return 1 << version % BLOCK_VERSIONS
 
 
-def terms_in(result: Result, memory: Memory) -> ShortHashes:
-    """The hashes of every name that a version's object has anywhere, of its groups' ids and of their keywords."""
-    lists: Iterable[Iterable[str]] = (
-        (group.id for group in result.groups),
+def place_of_case(number: int) -> int:
+    """Kept cases are indexed as if they were versions with negative numbers, which never expire."""
+    return -number
+
+
+def names_in_result(result: Result) -> Iterable[str]:
+    return chain(
         *(group.members for group in result.groups),
         *(track.left for track in result.tracking.values()),
         (each.user for each in result.capped.loudest),
         *(result.held_since, result.other_names, result.nicks),
         *result.other_names.values(),
         *(map(fold, nicks) for nicks in result.nicks.values()),
-        *map(names_in, memory.groups),
     )
+
+
+def terms_in(result: Result, memory: Memory) -> ShortHashes:
+    """The hashes of every name that a version's object has anywhere, of its groups' ids and of their keywords."""
+    names = chain(names_in_result(result), (group.id for group in result.groups), *map(names_in, memory.groups))
     words = shortened(keyword_hash(word) for group in result.groups for word in group.keywords)
-    return np.union1d(hashes_of(with_founding_names(name for some in lists for name in some)), words)
+    return np.union1d(hashes_of(with_founding_names(names)), words)
 
 
 class IndexBlock(msgspec.Struct, array_like=True):

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.groups.files import Filed, GroupFiles
 from shoal.refresh.groups.hashes import ShortHashes, are_among, hashes_of, shortened
-from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
+from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of, place_of_case
 from shoal.refresh.groups.record import NEVER, GroupRecord, GroupSummary
 from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.groups.volume import bodies_in, summaries_in, unpacked
@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 PATIENCE_S = 0.25
 BLOCKS_AT_ONCE = 8
+KEEP_SUMMARIES_S = 120.0
 
 
 class FindRecords(Call[tuple[Filed, list[bytes]]]):
@@ -48,7 +49,7 @@ class RuleOutVersions(Call[list[int]]):
 
 
 class WhichAreHeld(Call[bytes]):
-    """A byte for each short hash: whether a record or an indexed version has it, or else a version `before` this."""
+    """A byte for each short hash: whether a record or the index has it, or else a version `before` this."""
 
     traffic = "casework"
     hashes: bytes
@@ -71,7 +72,8 @@ class GroupStore:
             KeepReplaced: self._keep_replaced,
             WhichAreHeld: self._which_are_held,
         }
-        self._summaries = dict[str, bytes]()  # by the volume's digest
+        self._summaries, self._reading = dict[str, list[GroupSummary]](), asyncio.Lock()  # by the volume's digest
+        self._dropping: asyncio.TimerHandle | None = None
 
     async def is_in_use(self) -> bool:
         """Until it is, each version passes the groups on to the next, and no node may be asked about records."""
@@ -83,21 +85,25 @@ class GroupStore:
         return filed, await asyncio.to_thread(lambda: list(map(unpacked, bodies)))
 
     async def summaries(self) -> tuple[Filed, dict[str, GroupSummary]]:
-        having = self._summaries
-        filed, volumes = await self._ask(ListSummaries(list(having)))
-        self._summaries = {digest: section or having[digest] for digest, section in volumes}
-        return filed, await asyncio.to_thread(summaries_in, self._summaries.values())
-
-    async def groups_naming(self, hashes: Iterable[int]) -> list[str]:
-        """The ids of the records that may have a name with one of these stable hashes."""
-        if not await self.is_in_use():
-            return []
-        _, bodies = await self._ask(FindRecords(shortened(hashes).tobytes(), []))
-        return await asyncio.to_thread(lambda: [unpacked(each).id for each in bodies])
+        async with self._reading:
+            filed, volumes = await self._ask(ListSummaries(list(having := self._summaries)))
+            self._summaries = lists = {
+                digest: having.get(digest) or await asyncio.to_thread(summaries_in, section)
+                for digest, section in volumes
+            }
+        if self._dropping:
+            self._dropping.cancel()
+        self._dropping = asyncio.get_running_loop().call_later(KEEP_SUMMARIES_S, setattr, self, "_summaries", {})
+        return filed, await asyncio.to_thread(lambda: {each.id: each for some in lists.values() for each in some})
 
     async def versions_naming(self, head: Head, hashes: Iterable[int]) -> list[int]:
         """The retained versions whose objects may have a name with one of these stable hashes."""
         return await self.versions_with(head.versions, hashes)
+
+    async def cases_naming(self, last_number: int, hashes: Iterable[int]) -> set[int]:
+        """The same for the numbers of kept cases and member lists. The text of reasons and messages does not count."""
+        numbers = {place_of_case(number): number for number in range(1, last_number + 1)}
+        return {numbers[place] for place in await self.versions_with(list(numbers), hashes)}
 
     async def versions_with(self, versions: Sequence[int], hashes: Iterable[int]) -> list[int]:
         """Those of the versions that may hold any of these terms. Without the index, they all may."""
@@ -109,7 +115,7 @@ class GroupStore:
         return [version for version in versions if not ruled_out[version // BLOCK_VERSIONS] & bit_of(version)]
 
     async def are_held(self, hashes: Iterable[int], before: int | None = None) -> NDArray[np.bool_]:
-        """Whether a record or an indexed version may have each name. With `before`, only earlier versions count."""
+        """Whether a record or the index may have each name. With `before`, only earlier versions count."""
         return np.frombuffer(await self._ask(WhichAreHeld(shortened(hashes).tobytes(), before)), np.bool_)
 
     async def keep_for_a_backup(self) -> None:
@@ -145,7 +151,7 @@ class GroupStore:
     async def _which_are_held(self, call: WhichAreHeld) -> bytes:
         files, hashes = await self._files(), np.frombuffer(call.hashes, np.uint32)
         are_held = np.zeros(len(hashes), np.bool_)
-        for number in files.blocks:
+        for number in (each for each in files.blocks if each >= 0 or not call.before):
             terms = (await self.storage.block(files, number)).terms_before(call.before or NEVER)
             are_held |= await asyncio.to_thread(are_among, hashes, terms)
         for volume in () if call.before else await self.storage.volumes(files):

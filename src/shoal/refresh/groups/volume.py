@@ -15,7 +15,7 @@ import zstandard
 from shoal.refresh.groups.hashes import ShortHashes, hashes_of, places_of
 from shoal.refresh.groups.record import GroupRecord, GroupSummary
 
-MOST_BYTES = 2 << 20
+MOST_BYTES = 1 << 20  # of records, so there are fewer than 2**16; their hashes take about as much again
 LEAST_BYTES = MOST_BYTES // 16  # what is left of a volume moves to the newest once it is smaller
 
 
@@ -36,10 +36,8 @@ def unpacked(body: bytes) -> GroupRecord:
     return msgspec.msgpack.decode(zstandard.decompress(body), type=GroupRecord)
 
 
-def summaries_in(sections: Iterable[bytes]) -> dict[str, GroupSummary]:
-    """From the `summaries` of volumes, oldest first."""
-    lists = (msgspec.msgpack.decode(zstandard.decompress(each), type=list[GroupSummary]) for each in sections)
-    return {each.id: each for some in lists for each in some}
+def summaries_in(section: bytes) -> list[GroupSummary]:
+    return msgspec.msgpack.decode(zstandard.decompress(section), type=list[GroupSummary])
 
 
 class Volume(msgspec.Struct, array_like=True, dict=True):
@@ -61,7 +59,7 @@ class Volume(msgspec.Struct, array_like=True, dict=True):
     def of(cls, records: Sequence[PackedRecord], generation: int) -> "Volume":
         ids, due, own_hashes, summaries, bodies = map(list, zip(*records, strict=True))
         hashes = np.concatenate(own_hashes)
-        owners = np.repeat(np.arange(len(records), dtype=np.uint32), list(map(len, own_hashes)))
+        owners = np.repeat(np.arange(len(records), dtype=np.uint16), list(map(len, own_hashes)))
         order, packed = np.argsort(hashes, kind="stable"), zstandard.compress(msgspec.msgpack.encode(summaries), 1)
         return cls(1, generation, ids, due, hashes[order].tobytes(), owners[order].tobytes(), packed, bodies)
 
@@ -70,14 +68,14 @@ class Volume(msgspec.Struct, array_like=True, dict=True):
         return {id: place for place, id in enumerate(self.ids)}
 
     def naming(self, hashes: ShortHashes) -> set[str]:
-        owners = np.frombuffer(self.owners, np.uint32)[places_of(hashes, np.frombuffer(self.hashes, np.uint32))]
+        owners = np.frombuffer(self.owners, np.uint16)[places_of(hashes, np.frombuffer(self.hashes, np.uint32))]
         return {self.ids[place] for place in np.unique(owners).tolist()}
 
     def size_of(self, ids: Iterable[str]) -> int:
         return sum(len(self.bodies[self.places[id]]) for id in ids)
 
     def take(self, ids: Iterable[str]) -> list[PackedRecord]:
-        owners = np.frombuffer(self.owners, np.uint32)
+        owners = np.frombuffer(self.owners, np.uint16)
         by_owner = np.frombuffer(self.hashes, np.uint32)[np.argsort(owners, kind="stable")]
         hashes = np.split(by_owner, np.cumsum(np.bincount(owners, minlength=len(self.ids))))
         summaries = msgspec.msgpack.decode(zstandard.decompress(self.summaries), type=list[msgspec.Raw])
