@@ -1,15 +1,21 @@
 """The queue on a running cluster, through the command, Python and HTTP."""
 
+import contextlib
 import csv
 import io
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
+import zstandard
 
 from shoal import Client, Refused
 from shoal.ledger.sqlite.database import entries_at_rest
+from shoal.refresh.groups.hashes import hashes_of
+from shoal.refresh.groups.index import IndexBlock
+from shoal.refresh.groups.volume import Volume
 from tests.casework.test_kept_cases import MONTH
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.crews import names_of, posting, publish, start_of
@@ -30,6 +36,22 @@ def files(cluster):
 
 def until_filed(cluster):
     wait_for(lambda: files(cluster).get("filed", [0])[0] >= cluster.latest()["version"], "the filing")
+
+
+def kinds_with(cluster, name):
+    """The kinds of object that have the name, or its hash, on any disk."""
+    kinds, hashes = set(), hashes_of([name])
+    for path in cluster.directory.glob("n*/objects/[gi]*-*-*-*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.name.startswith("groups-"):
+                volume = msgspec.msgpack.decode(path.read_bytes(), type=Volume)
+                has_it = volume.naming(hashes) or any(
+                    name.encode() in zstandard.decompress(each) for each in volume.bodies
+                )
+            else:
+                has_it = msgspec.msgpack.decode(path.read_bytes(), type=IndexBlock).holding(hashes)
+            kinds |= {path.name.partition("-")[0]} if has_it else set()
+    return kinds
 
 
 def test_the_queue_has_every_group_and_says_what_has_changed():
@@ -148,9 +170,12 @@ def test_expiry_erasure_a_restore_and_the_loss_of_every_copy_reach_the_records(t
         client.verdict(ids["scam"], "coordinated", "a known link")
         client.erase("scam03")
         assert rows(cluster, full="true")[ids["scam"]]["members"] == (left := sorted({*names_of("scam")} - {"scam03"}))
+        assert kinds_with(cluster, "scam04") == {"groups", "index"} and "groups" not in kinds_with(cluster, "scam03")
+        wait_for(lambda: not kinds_with(cluster, "scam03"), "the hash to leave the index")
         ids |= publish(cluster, late, posting(late, "anew", SCAM))
         wait_for(lambda: rows(cluster).keys() == {ids["scam"], ids["anew"]}, "the first version to expire")
         until_filed(cluster)
+        wait_for(lambda: not kinds_with(cluster, "idle00"), "the expired group to leave the disks")
         client.claim(ids["anew"])
         before = rows(cluster, full="true")
         assert (before[ids["scam"]]["version"], before[ids["scam"]]["members"]) == (None, left)

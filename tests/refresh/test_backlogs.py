@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.archive import entries
-from shoal.refresh.archive.entries import Failure, Head
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.head import MOST_FAILED, MOST_QUEUED, MOST_UNSEALED, Failure
 from shoal.refresh.groups.recall import Past
 from shoal.refresh.lead import retention, review
 from shoal.refresh.lead.failures import uncounted
@@ -245,11 +246,11 @@ def test_a_result_that_misses_a_day_of_1000_lanes_fits_in_the_ledger():
 
 
 def test_the_fullest_head_fits_in_the_ledger():
-    ends = tuple(range(EPOCH, EPOCH + entries.MOST_QUEUED))
+    ends = tuple(range(EPOCH, EPOCH + MOST_QUEUED))
     failure = Failure(EPOCH, "\0" * 200, ("n" * 200,) * 8, 1, EPOCH)
-    unsealed = (Window(99_999, EPOCH),) * entries.MOST_UNSEALED
-    head = Head(unsealed=unsealed, stale=ends, deferred=ends * 2, gapped=ends, failed=(failure,) * entries.MOST_FAILED)
-    assert len(head.with_gap(2 * EPOCH).gapped) == entries.MOST_QUEUED
+    unsealed = (Window(99_999, EPOCH),) * MOST_UNSEALED
+    head = Head(unsealed=unsealed, stale=ends, deferred=ends * 2, gapped=ends, failed=(failure,) * MOST_FAILED)
+    assert len(head.with_gap(2 * EPOCH).gapped) == MOST_QUEUED
     assert len(msgspec.json.encode(head)) < MOST_BYTES * 2 / 3
 
 

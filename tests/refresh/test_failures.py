@@ -7,7 +7,8 @@ from unittest import mock
 
 import pytest
 
-from shoal.refresh.archive.entries import MOST_FAILED, Head
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.head import MOST_FAILED
 from shoal.refresh.lead import expiry, retention
 from shoal.refresh.lead.failures import CannotAnalyse, with_failure
 from shoal.runtime.network import RetryLater

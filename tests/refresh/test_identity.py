@@ -5,6 +5,7 @@ import contextlib
 import copy
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.refresh.archive.passing import MEMORY_PATIENCE_S
@@ -230,3 +231,21 @@ def test_filing_goes_on_with_two_of_the_crew_down():
         assert (stage.history.group_files.filed.through, ids(stage)) == (4, ["g-1"] * 4)
 
     perform(script, nodes=6)
+
+
+def test_a_ruled_group_that_only_a_query_found_is_known_again_however_large():
+    group = Group(id="g-large", members=[f"bot{number}" for number in range(40_000)], keywords=[], rooms=[], score=1)
+
+    async def script(stage):
+        async def rule_and_ask(node):
+            found = replace(stage.history.results[1], version=None, groups=[group], tracking={})
+            await node.results.filing.add_ruled(await node.archive.ruled.note(found, group))
+            await asyncio.sleep(5)
+            again = replace(found, groups=[replace(group, id="g-other")])
+            await node.results.recall.name_for_a_query(node.archive.head, again)
+            return again.groups[0].id, await node.archive.ruled.read()
+
+        await refresh(stage, [1])
+        assert await stage.on(stage.outsider, rule_and_ask) == ("g-large", [])
+
+    perform(script)

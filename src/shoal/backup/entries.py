@@ -10,6 +10,7 @@ from shoal.access import leavers
 from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
 from shoal.refresh.archive.entries import HEAD, Head
+from shoal.refresh.groups.files import GROUPS
 from shoal.windows.calendar import Outage, Page, entries_of, roster_key
 from shoal.windows.calendar.absence_notes import AbsenceNotes
 from shoal.windows.calendar.openings import Openings, Span
@@ -57,6 +58,8 @@ def restored_entries(
         fields = msgspec.json.decode(value) | {"holders": placement.crews[holding.lane]}
         if "erasure" in fields:  # release 0.3.0 could copy a seal from after an erasure that its calendar lacks
             fields["erasure"] = min(fields["erasure"], number_at(page.erasure_step))
+        if holding.key == GROUPS:  # the verdicts were read a moment before it
+            fields["has_verdicts"] = False
         entries[holding.key] = msgspec.json.encode(fields)
     entries |= {each.key: each.encoded for each in erasures}
     if erasures:

@@ -28,7 +28,7 @@ from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import PASSING, spawn
+from shoal.runtime.tasks import PASSING, or_none, spawn
 from shoal.windows.calendar import Calendar
 
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
@@ -228,7 +228,9 @@ class Keeping:
         erased = self._store.erased_since(ended)
         if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
             return
-        await self._archive.ruled.note(result, replace(group, members=members))
+        whole = await self._archive.ruled.note(result, replace(group, members=members))
+        if whole and not result.version:  # a version's group has its record already
+            await or_none(self._filing.add_ruled(whole))
         if not result.version:  # a version may have given the group another id since the query
             await self._recall.join_ids(await self._archive.fresh_head())
         basis = Basis.of(result, group)

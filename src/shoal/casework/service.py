@@ -135,7 +135,7 @@ class Casework:
     async def report(self, result: Result, only: str | None) -> Report:
         allowlist = await self.decisions.allowlist()
         verdicts = await self.decisions.verdicts_of([only] if only else sorted(group.id for group in result.groups))
-        report = report_of(result, allowlist, verdicts, only)
+        report = await asyncio.to_thread(report_of, result, allowlist, verdicts, only)
         if result.version:
             report = with_rules(report, (await self.rules.hiding.read(result.version)).rule_for)
         member_lists = await self.member_lists.standing(

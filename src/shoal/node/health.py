@@ -8,7 +8,7 @@ from shoal.erasure.leftovers import Leftover
 from shoal.node.listeners import deaf
 from shoal.node.relays import SILENCE_S
 from shoal.node.status import FailedRange, NodeStatus, Trouble
-from shoal.refresh.archive.entries import FarClock
+from shoal.refresh.archive.head import FarClock
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.runtime.terminal import harmless, moment
 from shoal.windows.calendar import Page

@@ -69,7 +69,9 @@ class RecordedRulings:
             await self._recover(unknown)
             _, summaries = await self._archive.groups.summaries()
         news = await self._news(await self._archive.fresh_head(), summaries, marked)
-        await self._filing.update(news, lambda record: record.with_ruling(news[record.id]), has_verdicts=True)
+        await self._filing.update(
+            news, lambda record: record.with_ruling(news[record.id]), has_verdicts=not files.has_verdicts
+        )
         same = await self._archive.restored.read()
         for key in markers:
             if same.current(group_marked(key)) in summaries:  # or its record is still to come
@@ -97,7 +99,11 @@ class RecordedRulings:
         """For the marked groups, and those that have changed since their verdict was last compared with them."""
         allowlist = await self._decisions.allowlist()
         listed = xxhash.xxh32_intdigest(msgspec.json.encode(allowlist.entries))
-        stale = await asyncio.to_thread(lambda: {id for id, each in summaries.items() if _is_stale(each, listed)})
+        is_trusted = (files := self._archive.groups.storage.files) and files.has_verdicts
+        ruled = (each for each in summaries.values() if each.ruling)
+        stale = await asyncio.to_thread(
+            lambda: {each.id for each in ruled if not is_trusted or _is_stale(each, listed)}
+        )
         news: Rulings = dict.fromkeys(ids := sorted(stale | marked.intersection(summaries)))
         standing = {each.group: each.standing for each in await self._decisions.verdicts_of(ids) if each.standing}
         changed = [id for id, ruling in standing.items() if not _is_on_just(ruling, summaries[id])]

@@ -69,8 +69,8 @@ class RuledGroups:
         """Since they were last read. Any verdict counts."""
         await keep_trying(lambda: self._ledger.watch(STAMP, self._revision), "follow the verdicts")
 
-    async def note(self, result: Result, group: Group) -> None:
-        """Keeps the members of the newest range that has been ruled on.
+    async def note(self, result: Result, group: Group) -> Known | None:
+        """Keeps the members of the newest range that has been ruled on. If it keeps only a sample, it returns them all.
 
         Some rooms may hold only a part of a group, which must not pass its id to the whole.
         """
@@ -81,6 +81,10 @@ class RuledGroups:
         is_part = bool(result.rooms) and len(new.members) == len(group.members)
         ids_from = None if result.ids_from is UNSET else result.ids_from
         await self._write(replace(new, is_part=is_part, ids_from=ids_from, ruled_at=result.end), is_ruling=True)
+        if len(new.members) == len(group.members):
+            return None
+        whole = await asyncio.to_thread(lambda: new.seen(group, now, notes_on(result)))
+        return replace(whole, is_part=bool(result.rooms), ids_from=ids_from, ruled_at=result.end)
 
     async def follow(self, known: Known) -> None:
         """Keeps a ruled group's last members, for when the versions no longer pass them on."""

@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.head import VersionNumbers
 from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
@@ -37,7 +37,7 @@ class Filed(NamedTuple):
     def lacks(self, version: int) -> bool:
         return version > self.through or version in self.unread
 
-    def lacking(self, head: Head) -> list[int]:
+    def lacking(self, head: VersionNumbers) -> list[int]:
         return [*(each for each in self.unread if each >= head.oldest), *head.versions_from(self.through + 1)]
 
 

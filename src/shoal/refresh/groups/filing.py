@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head, Published
+from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.passing import Passing
 from shoal.refresh.archive.restored import SameGroups
@@ -93,6 +94,21 @@ class Filing:
             change.replace(old, {id: updated(record) for id, record in old.items()})
 
         await self._change(lambda change: asyncio.to_thread(update, change))
+
+    async def add_ruled(self, ruled: Known) -> None:
+        """For a group that is too large to pass through the ledger whole."""
+
+        async def add(change: RecordsChange) -> None:
+            await self._calendar.refresh()
+            head, same = await asyncio.gather(self._archive.fresh_head(), self._archive.restored.read())
+            erased = self._calendar.erased.after(ruled.last_seen)
+            left = await asyncio.to_thread(known_without, ruled, erased)
+            restored = await asyncio.to_thread(
+                _fold, change, change.files, head, {}, [left], same, self._archive.erasing
+            )
+            await self._archive.restored.note(head.version, restored)
+
+        await self._change(add)
 
     async def index(self, read: Callable[[GroupFiles, bool], Awaitable[Mapping[int, ShortHashes]]]) -> bool:
         """Whether `read` had any terms to add. It is told whether what an erasure has made stale can be read anew."""
@@ -246,7 +262,7 @@ def _fold(
         folding.add_earlier(result)
     folding.add(new, ruled, head.oldest, head.version)
     folding.erase(erasing)
-    is_whole = not change.files.filed.unread
+    is_whole = change.files.has_verdicts and not change.files.filed.unread
     change.replace(
         old, {id: replace(each, is_in_doubt=False) if is_whole else each for id, each in folding.records.items()}
     )

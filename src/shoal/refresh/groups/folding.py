@@ -108,7 +108,8 @@ class Folding:
         ruled = replace(ruled, ruled_at=ruled.ruled_at or 1)  # earlier releases did not note the range
         record = self.records.get(ruled.id) or GroupRecord.of(ruled)
         known = record.known
-        is_newer = ruled.last_seen > known.last_seen or not record.summary.newest_version
+        adds_nothing = ruled.members.keys() < known.members.keys() and not known.is_part  # as a sample of them does
+        is_newer = ruled.last_seen > known.last_seen or not (record.summary.newest_version or adds_nothing)
         if record.summary.newest_version < oldest and is_newer and ruled.outdoes(known):
             known = replace(ruled, first_seen=min(known.first_seen, ruled.first_seen))
         self.records[ruled.id] = record.knowing(replace(known, ruled_at=max(record.known.ruled_at, ruled.ruled_at)))

@@ -71,7 +71,7 @@ class GroupRecall:
     async def name_for_a_query(self, head: Head, result: Result) -> None:
         if await self._store.is_in_use():
             filed, _ = await self._find((), (), PATIENCE_S)
-            for version in [] if filed else (await self._archive.held(_newest(head, MOST_UNFILED)))[:1]:
+            for version in [] if filed else (await self._archive.held(head.newest(MOST_UNFILED)))[:1]:
                 await self._archive.read(version)  # if this node cannot fetch what is held, it refuses the query
             memory, pending = await self._past(head, filed)
             assert pending
@@ -149,7 +149,7 @@ class GroupRecall:
     async def _past(self, head: Head, filed: Filed | None) -> Past:
         archive = self._archive
         versions, memory, ruled, same, freeings = await asyncio.gather(
-            self._read(filed.lacking(head) if filed else _newest(head, MOST_UNFILED)),
+            self._read(filed.lacking(head) if filed else head.newest(MOST_UNFILED)),
             self._relays(head),
             archive.ruled.read(),
             archive.restored.read(),
@@ -160,12 +160,12 @@ class GroupRecall:
     async def _relays(self, head: Head) -> Memory:
         """Each version still passes on the relays that are known, and which versions' relays it lacks."""
         relays, tried, unread = defaultdict[str, int](int), set[int](), list[int]()
-        wanted = _newest(head, 1)
+        wanted = head.newest(1)
         while wanted and len(tried) < MOST_UNFILED:
             tried.update(wanted)
             found = dict(zip(wanted, await together(map(self._passing.memory_in, wanted)), strict=True))
             unread += [version for version, memory in found.items() if memory is None]
-            onward = set(_newest(head, FEW_VERSIONS) if head.version in unread else ())
+            onward = set(head.newest(FEW_VERSIONS) if head.version in unread else ())
             for memory in filter(None, found.values()):
                 onward.update(memory.unread[-FEW_VERSIONS:])
                 relays |= {relay: max(start, relays[relay]) for relay, start in memory.relays.items()}
@@ -188,7 +188,7 @@ class GroupRecall:
         (filed, records), ruled = await asyncio.gather(
             self._find(names, ids, PATIENCE_S if pending.filed else SECOND_TRY_S), self._archive.ruled.read()
         )
-        versions = await self._read(_newest(head, FEW_VERSIONS)) if pending.filed and not filed else {}
+        versions = await self._read(head.newest(FEW_VERSIONS)) if pending.filed and not filed else {}
         pending = Pending(filed, pending.versions | versions, [*pending.ruled, *ruled], pending.same)
         found = (await self._fold(head, records, pending)).records.values()
         memory = replace(
@@ -223,11 +223,6 @@ class GroupRecall:
         compared = sorted({track.compared_with for track in result.tracking.values() if track.compared_with})
         ends = {each.version: each.end for each in await together(map(archive.pointer, compared)) if each}
         return await asyncio.to_thread(as_of_now, _groups_in(result, ends), same, archive.erasing)
-
-
-def _newest(head: Head, count: int) -> list[int]:
-    """Numbers are skipped only after a restore."""
-    return head.versions[-count:] if head.skipped else head.versions_from(head.version - count + 1)
 
 
 def _groups_in(result: Result, ends: dict[int, int]) -> Iterable[Known]:

@@ -129,7 +129,12 @@ class GroupStore:
 
     async def _ask(self, call: Call[T]) -> T:
         keepers = sorted(self.storage.keepers, key=self._network.is_down)
-        return await first_answer((partial(self._network.call, name, call) for name in keepers), PATIENCE_S)
+        try:
+            return await first_answer((partial(self._network.call, name, call) for name in keepers), PATIENCE_S)
+        except RetryLater:
+            if await self.storage.fresh() and set(self.storage.keepers) - set(keepers):  # others have stood in
+                return await self._ask(call)
+            raise
 
     async def _files(self) -> GroupFiles:
         if (files := await self.storage.fresh()) is None:

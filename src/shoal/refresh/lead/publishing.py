@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from shoal.identity.clock_table import changes, may_change, merged
 from shoal.identity.clocks import Clocks
 from shoal.ledger.interface import Ledger
-from shoal.refresh.archive.entries import MOST_MISSING, MOST_QUEUED, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.entries import MOST_MISSING, Head, Pointer, Published, pointer_key, range_key
+from shoal.refresh.archive.head import MOST_QUEUED
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall, Past

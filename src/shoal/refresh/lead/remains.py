@@ -1,6 +1,7 @@
 """Tells uncounted messages that are gone from those that may yet be counted, which must not expire."""
 
-from shoal.refresh.archive.entries import Failure, Head
+from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.head import Failure
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.retention import still_wanted
 from shoal.runtime.network import Messenger, RetryLater

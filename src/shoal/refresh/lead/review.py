@@ -8,7 +8,8 @@ from itertools import compress
 from msgspec.structs import replace
 
 from shoal.identity.twins import gained, joined
-from shoal.refresh.archive.entries import MOST_QUEUED, MOST_UNSEALED, Failure, Head, Pointer
+from shoal.refresh.archive.entries import Head, Pointer
+from shoal.refresh.archive.head import MOST_QUEUED, MOST_UNSEALED, Failure
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.remains import Remains

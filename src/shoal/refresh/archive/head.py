@@ -1,0 +1,158 @@
+"""The parts of the head, one for each of the lead's jobs. Ranges are named by their end.
+
+They must change in one write, and the stored head is one flat object, so each part extends the one before it.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.identity.clocks import Clocks, blaming, is_named
+from shoal.identity.twins import TwinLinks
+from shoal.windows.settings import Window
+
+# With these, the head fits in one write to the ledger, whatever has failed.
+MOST_UNSEALED = 20_000
+MOST_QUEUED = 4_096
+MOST_FAILED = 128
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """A range whose last analysis failed. It is tried again once a refresh has reached `retry_at`."""
+
+    end: int
+    reason: str
+    casualties: tuple[str, ...]  # the format has it, but nothing is listed in it any more
+    tries: int
+    retry_at: int
+
+
+class FarClock(NamedTuple):
+    """A relay that was `error` seconds ahead, which is a horizon or more either way, until `seen_at` by any clock."""
+
+    relay: str
+    error: int
+    seen_at: int
+
+
+class VersionNumbers(msgspec.Struct, frozen=True, kw_only=True):
+    """Which versions there are. `done` is the newest published range, and `latest` its newest version.
+
+    `skipped` has the first and last of each run of numbers that a restore has passed over.
+    """
+
+    version: int = 0
+    oldest: int = 1
+    latest: int = 0
+    done: int = 0
+    skipped: tuple[tuple[int, int], ...] = ()
+
+    def number_after(self, version: int) -> int:
+        return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1
+
+    @property
+    def runs(self) -> list[range]:
+        """The retained versions, as runs of consecutive numbers."""
+        edges = [self.oldest - 1, *(edge for skip in self.skipped for edge in skip), self.version + 1]
+        runs = zip(edges[::2], edges[1::2], strict=True)
+        return [range(max(after + 1, self.oldest), min(stop, edges[-1])) for after, stop in runs]
+
+    @property
+    def versions(self) -> list[int]:
+        """The retained ones, in order."""
+        return self.versions_from(self.oldest)
+
+    def versions_from(self, first: int) -> list[int]:
+        return [each for run in self.runs for each in range(max(run.start, first), run.stop)]
+
+    def skipping_to(self, last: int) -> Self:
+        """The next version is numbered above `last`."""
+        earlier = (each for each in self.skipped if self.oldest < each[0] <= self.version)
+        oldest = self.oldest if self.version else last + 1
+        return replace(self, oldest=oldest, skipped=(*earlier, (self.version + 1, last)))
+
+    def newest(self, count: int) -> list[int]:
+        return [each for run in self.runs for each in run[-count:]][-count:]
+
+
+class ReissueQueue(VersionNumbers, frozen=True, kw_only=True):
+    """Which ranges are to be made again: the `stale` ones now, in order, and the `deferred` after the next refresh.
+
+    The `gapped` ones have missing windows. Of those that do not fit in a list, `overflow` has the first and the last.
+    """
+
+    stale: tuple[int, ...] = ()
+    deferred: tuple[int, ...] = ()
+    gapped: tuple[int, ...] = ()
+    failed: tuple[Failure, ...] = ()
+    overflow: tuple[int, int] | None = None
+
+    def failure_of(self, end: int) -> Failure | None:
+        return next((failure for failure in self.failed if failure.end == end), None)
+
+    def without(self, end: int) -> Self:
+        """With nothing left to do for this range."""
+        return replace(
+            self,
+            stale=tuple(other for other in self.stale if other != end),
+            gapped=tuple(other for other in self.gapped if other != end),
+            failed=tuple(failure for failure in self.failed if failure.end != end),
+        )
+
+    def with_stale(self, ends: Sequence[int]) -> Self:
+        stale = list(dict.fromkeys([*ends, *self.stale]))
+        return replace(self, stale=tuple(stale[:MOST_QUEUED])).with_overflow(stale[MOST_QUEUED:])
+
+    def with_deferred(self, end: int) -> Self:
+        return replace(self, deferred=tuple(sorted({*self.deferred, end})))
+
+    def with_gap(self, end: int) -> Self:
+        gapped = sorted({*self.gapped, end})
+        return replace(self, gapped=tuple(gapped[-MOST_QUEUED:])).with_overflow(gapped[:-MOST_QUEUED])
+
+    def with_overflow(self, ends: Sequence[int]) -> Self:
+        """These ranges, and any between them, join the queue at the next review."""
+        ends = [*ends, *(self.overflow or ())]
+        return replace(self, overflow=(min(ends), max(ends)) if ends else None)
+
+
+class ReviewProgress(ReissueQueue, frozen=True, kw_only=True):
+    """How far late records have been looked at: in the windows before `reviewed`, except the `unsealed` ones.
+
+    Of those that do not fit in that list, `unsealed_slots` has the first and the last slot. `held_since` is when the
+    floor began to wait for something that could not be read or analysed.
+
+    Release 0.1.0 passed over some late records, so the windows from `rechecked` up to `reviewed` are looked at again.
+    """
+
+    reviewed: int = 0
+    unsealed: tuple[Window, ...] = ()
+    unsealed_slots: tuple[int, int] | None = None
+    held_since: int | None = None
+    rechecked: int = 0
+
+
+class ClockFindings(ReviewProgress, frozen=True, kw_only=True):
+    """`clocks` is the table of wrong clocks that every range and query goes by.
+
+    Releases up to 0.3.0 keep none, so unless the head `has_clocks`, the retained ranges are made again to measure them.
+    `remeasured` names a range each time that it has changed the table since the last review.
+
+    `links` say where the copies are that lie over a horizon apart. From `unsearched` on, some lane has yet to look.
+    """
+
+    clocks: Clocks = ()
+    has_clocks: bool = msgspec.field(default=False, name="has_voted")
+    remeasured: tuple[int, ...] = ()
+    links: TwinLinks = ()
+    unsearched: int | None = None
+
+    def far_clocks(self, horizon_s: int) -> list[FarClock]:
+        """Each such relay's latest error, if that was seen in the last two horizons."""
+        named = (each for each in blaming(self.clocks) if is_named(each.relay))
+        errors = ((each, each.least if each.most < 0 else each.most) for each in named)
+        far = (FarClock(each.relay, error, max(each.until, each.until - error)) for each, error in errors)
+        recent = (each for each in far if abs(each.error) >= horizon_s and each.seen_at >= self.done - 2 * horizon_s)
+        return sorted({each.relay: each for each in sorted(recent, key=lambda each: each.seen_at)}.values())
