@@ -94,11 +94,11 @@ def record_of(id, members, version=1):
 @pytest.mark.parametrize("seed", range(5))
 def test_volumes_hold_each_groups_last_record_and_nothing_of_a_purged_one(seed, monkeypatch):
     monkeypatch.setattr(volume, "MOST_BYTES", 4000)
-    monkeypatch.setattr(volume, "LEAST_BYTES", 250)
+    monkeypatch.setattr(volume, "LEAST_BYTES", 1000)
     draw, volumes, model = random.Random(seed), [], {}
     for generation in range(1, 150):
         ids = {f"g-{draw.randrange(2 * generation)}" for _ in range(draw.randrange(8))}
-        changed = {id: record_of(id, draw.sample(people(0, 200), 4), generation) for id in ids}
+        changed = {id: record_of(id, draw.sample(people(0, 200), 4), generation) for id in sorted(ids)}
         purged = {id for id in model if draw.random() < 0.003}
         model = {id: each for id, each in model.items() if id not in purged} | changed
         encoded = map(msgspec.msgpack.encode, rewritten(volumes, changed.values(), purged, generation))

@@ -24,7 +24,7 @@ class Database:
             return None
         self.revision += 1
         self._change({**(also or {}), key: value})
-        for wake in self.watchers.pop(key, ()):
+        for wake in [wake for written in (key, *(also or ())) for wake in self.watchers.pop(written, ())]:
             wake()
         return self.revision
 

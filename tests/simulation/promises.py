@@ -146,7 +146,7 @@ class Promises:
             "groups": (GroupFiles, self._group_files_written),
         }
         kind, *numbers = key.split("/")
-        if kind in ("life", "roll", "folded"):
+        if kind in ("life", "roll", "folded", "ruled"):
             return
         if kind == "seal" and self.history.manifest_of(Window(*map(int, numbers))):
             self.history.void_seals += value is not None

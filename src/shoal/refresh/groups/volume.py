@@ -16,7 +16,7 @@ from shoal.refresh.groups.hashes import ShortHashes, hashes_of, places_of
 from shoal.refresh.groups.record import GroupRecord, GroupSummary
 
 MOST_BYTES = 1 << 20  # of records, so there are fewer than 2**16; their hashes take about as much again
-LEAST_BYTES = MOST_BYTES // 16  # what is left of a volume moves to the newest once it is smaller
+LEAST_BYTES = MOST_BYTES // 4  # what is left of a volume moves to the newest once it is smaller
 
 
 class PackedRecord(NamedTuple):
