@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from benchmarks.segments import PERSON, Month
 from shoal.native import blobs
 from shoal.records.hosts import hosts_in
 from shoal.records.keywords import keyword_hash, keywords
@@ -91,3 +92,17 @@ def test_every_retained_object_is_in_one_bounded_segment_and_expiry_changes_only
         assert len(objects) <= MOST_OBJECTS and sum(each.records for each in objects) <= MOST_RECORDS
     assert sorted(each.name.last for each in planned)[-4:] == [72, 73, 74, 75]
     assert len(planned.keys() - segments_of(seals, 43, unfinished=[76]).keys()) == 1
+
+
+async def test_a_search_of_a_month_reads_only_what_may_match_and_one_object_for_each_name_with_a_nick(tmp_path):
+    async def slots(terms, **options):
+        return sorted([each.seal.slot async for some in search.objects_with(0, terms, **options) for each in some])
+
+    month = Month([encode(Message(f"u{n % 3}", str(n), 1.0, "#a", "hi", "Guest")) for n in range(24)], tmp_path)
+    search, rare = await month.indexed(), list(month.slots[-24:-15])
+    assert await slots(Terms([PERSON])) == rare
+    assert await slots(Terms([PERSON]), slots=range(rare[3]), unread=[rare[1]]) == [rare[0], rare[2]]
+    assert sorted(slot % 3 for slot in await slots(Terms(nicks=["guest"]), once=True)) == [0, 1, 2]
+    assert await slots(Terms(nicks=["guest"]), slots=range(2), once=True) == [0, 1]
+    next(tmp_path.glob("derived/*-0-48-71-*")).write_bytes(b"damaged")
+    assert await slots(Terms([PERSON])) == [*range(48, 72), *rare]

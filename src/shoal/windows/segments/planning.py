@@ -8,13 +8,14 @@ from typing import NamedTuple
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.derived import DerivedName, key_of
+from shoal.windows.seal.folding import FOLDED_SLOTS
 from shoal.windows.seal.manifests import Manifest
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.segments.postings import MOST_OBJECTS
 from shoal.windows.store.lost import without_lost
 
 SEGMENT = "segment1"  # its version also stands for the rules of keywords, hosts and folding
-RUN_SLOTS = 24  # every manifest begins and ends at a multiple of this
+RUN_SLOTS = FOLDED_SLOTS[-1]  # so that a run's retained windows are all in one manifest, or all in none
 MOST_RECORDS = 2_000_000  # in a segment of several objects, which takes about 150 MB to merge
 BUCKET_RECORDS = 8192
 
