@@ -34,7 +34,7 @@ from shoal.traffic.scenario import DEFAULT_START, Scenario
 from shoal.windows.derived import DerivedFiles, DerivedKind
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import ALL, Only, Opened, digest_of, records_in, stored, union_of, unpack
-from shoal.windows.seal.seals import History, Seal, fold, seals_in
+from shoal.windows.seal.seals import LaneHistory, Seal, fold, seals_in
 from shoal.windows.segments.indexing import merged_sections
 from shoal.windows.segments.planning import BUCKET_RECORDS, RUN_SLOTS, SEGMENT, SegmentPlans, segments_of
 from shoal.windows.segments.searching import SegmentSearch
@@ -124,7 +124,7 @@ class Month:
         return slot % RUN_SLOTS + RUN_SLOTS * (slot in self.slots[-RUN_SLOTS:][:9])
 
     async def history(self, lane, slots):
-        return History([each for each in self._manifests if each.stop > slots.start], [], [])
+        return LaneHistory([each for each in self._manifests if each.stop > slots.start], [], [])
 
     async def unfold(self, manifest):
         return seals_in(self._manifests[manifest], ())

@@ -13,7 +13,9 @@ NAME, SECTIONS = DerivedName("test1", 0, 10, 19, "aa"), [b"first", b"", b"third"
 
 @pytest.fixture
 def world(tmp_path):
-    world = SimpleNamespace(folder=tmp_path / "derived", key="aa", page=SimpleNamespace(floor=0), changed=Signal())
+    world = SimpleNamespace(
+        folder=tmp_path / "derived", key="aa", page=SimpleNamespace(floor=0, alias_floor=0), changed=Signal()
+    )
 
     async def is_current(name):
         return name.key == world.key

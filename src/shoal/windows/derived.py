@@ -50,9 +50,9 @@ class DerivedName(NamedTuple):
 
 
 class DerivedKind(NamedTuple):
-    """When a kind's files must go. `is_current` says whether the seals, as this node knows them, still give the key.
+    """When a kind's files must go: by the page's floors, or once the seals that this node knows give another key.
 
-    It is asked while no file can be written or removed, so it must not wait for that.
+    `is_current` is asked while no file can be written or removed, so it must not wait for that.
     """
 
     has_expired: Callable[[DerivedName, Page], bool]
@@ -184,6 +184,9 @@ class DerivedFiles:
     async def look_again(self) -> None:
         """Notices files that have gone from the disk while the node ran."""
         async with self._changing:
+            with contextlib.suppress(OSError):
+                if self._folder and len(await asyncio.to_thread(os.listdir, self._folder)) == len(self._held):
+                    return
             self._held = await asyncio.to_thread(self._list)
 
     async def drop_stale(self) -> None:
@@ -198,10 +201,14 @@ class DerivedFiles:
 
     async def run(self) -> None:
         """Removes files as their sources expire."""
+        swept: tuple[int, int] | None = None
         while True:
-            seen = self._calendar.changed.count
-            if expired := self._expired():
-                await or_none(self.remove(*expired))
+            seen, page = self._calendar.changed.count, self._calendar.page
+            if (floors := (page.floor, page.alias_floor)) != swept:
+                with contextlib.suppress(RetryLater):
+                    async with self._changing:
+                        await self._remove(self._expired())
+                    swept = floors
             await self._calendar.changed.after(seen)
 
     def _expired(self) -> list[DerivedName]:
