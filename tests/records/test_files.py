@@ -164,6 +164,11 @@ def test_a_large_file_with_only_returns_is_read_whole(read):
     assert (len(records), rejected) == (3000, {})
 
 
+def test_json_lines_may_end_in_lone_returns(read):
+    lines = list(map(json_line, range(1, 4)))
+    assert read("\r".join(lines), "chat.jsonl") == read("\n".join(lines), "chat.jsonl")
+
+
 def test_quotes_that_never_pair_up_stop_the_reading(read):
     with pytest.raises(BadFile, match="unpaired quotes"):
         read(HEADER + 'a","b\n' * 100_000)

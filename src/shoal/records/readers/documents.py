@@ -13,6 +13,7 @@ from shoal.records.readers.traversal import Traversal, holds_chat
 
 ITEMS_AT_ONCE = 2000
 _FIRST_LINES = re.compile(rb"(?:\s*+[^\n]++\n){3}")  # a torn line can take in the next record as its value, but not two
+_ENDS_IN_RETURN = re.compile(rb"[^\r]*\}\r\{")  # such lines are read as values with space between them
 _OPENERS = (b"{", b"[")
 # An array, an object that is indented or holds an array of objects, or the numbered keys that pandas writes by default.
 _OPENS_DOCUMENT = re.compile(rb'\[\s*([]{[]|$)|\{(\s*\n\s*"|[^\n]*"\s*:\s*\[\s*[]{]|("[^"]*":\{)?"0":)')
@@ -35,7 +36,7 @@ def is_document(head: bytes, objects: ObjectReader, is_whole: bool = False) -> b
     if (value := decoded(first)) is not UNDECODED:
         is_alone = is_whole and not rest.strip() and not objects.is_chat(value)
         return holds_chat(value, objects) or bool(is_alone and _OPENS_DOCUMENT.match(head))
-    if runs_past_first_line(lines[0] if (lines := _FIRST_LINES.match(head)) else head):
+    if _ENDS_IN_RETURN.match(first) or runs_past_first_line(lines[0] if (lines := _FIRST_LINES.match(head)) else head):
         return True
     return bool(_OPENS_DOCUMENT.match(head)) and not has_record(head, objects)  # it is a broken one, and is told so
 
