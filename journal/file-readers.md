@@ -95,7 +95,7 @@ finding an object's room once for each array, and from walking decoded values in
 
 ## Length
 
-The readers have 2,388 lines, and about 90 more moved to the feeds, so they are no shorter than they were. They were down to 2,268
+The readers have 2,386 lines, and about 90 more moved to the feeds, so they are no shorter than they were. They were down to 2,268
 before the files that this had closed were opened again. The first rewrite came
 out at 2,500, because declared shapes, envelopes and the new refusals cost as much as the dropped guesses had. Passing rooms outwards
 through the traversal, and one function for replies, gave most of the rest.

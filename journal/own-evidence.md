@@ -103,9 +103,6 @@ Counting the groups that held two crews then showed three more ways:
 In 100 quiet scenes over real chat, the first two took joined crews from 4 to 0. The price of all the stricter joins is that the 200 scenes have
 71 fragments where they had 57. A campaign in two groups hides nobody, and a verdict on one links no strangers.
 
-One case stays open. In another language, a common word that only two scripts happen to use in a quiet range still joins them, unless their sites differ.
-It did so in 1 of 400 scenes, half of which were in such a language.
-
 ## The result
 
 The judge was fitted again, since the last round changes what it sees. These seeds were not used in development, except that the second
@@ -118,8 +115,66 @@ generator's showed the one-word flood above. The fit and `training.validate` wer
 | The default preset's F1 | 0.999 | | 0.999 |
 | A second generator over real chat, 12 runs: F1; innocent groups | 1.000; 0 | | 1.000; 0 |
 
-Campaigns with no keywords fell from 0.74 to 0.69. About half of the misses that we looked at are in scenes of hours to months, where the
-generator stretches a wave of seconds to minutes or hours. Those are no longer meant to be found.
+## What that left
 
-One run of the second generator got worse. A campaign pads its link with lines of real chat, and a second version of it took in six people who
-wrote the same file's path as its padding did. Their words were rare, so no rule here keeps them out.
+Campaigns with no keywords fell from 0.74 to 0.69. One run of the second generator had a new group with six bystanders. A common word of another
+language still joined two crews in 1 scene of 400. The changes below needed no new fit of the judge.
+
+### Copied and quoted lines
+
+We listed every bystander in the 200 scenes, with their messages. There were 119, and most had quoted a campaign or written a line that it copied.
+The rule against talkers with one act missed them. An author often has a second message on the same subject. And where two
+versions of a group differed by a bystander, the one with more acts won. So the new rule acts after the choice: each seat compares its
+members with the group as it was judged, which needs no round. We tried the rules on saved groups, also in 100 scenes whose campaigns all copy a line.
+
+| Rule, by itself | Bystanders | True members lost | Bystanders beside copied lines |
+|---|---|---|---|
+| None | 119 | | 143 |
+| Quotations are no acts, unless the group quotes | 74 | 0 | 129 |
+| Among accounts that say nothing else, a talker needs two full acts | 100 | 8 | 72 |
+| The same among accounts with up to three other lines | 101 | 15 | 80 |
+| A member needs one act with 30% of the script (not kept) | 110 | 0 | 143 |
+| The first three together, with half of a member's acts | 56 | 14 | 42 |
+| The same with all of a member's acts, full or not (not kept) | 56 | 128 | 46 |
+
+An author who says nothing else sends just what a bot does, and stays. Leaving out whoever sent a text first would cost every flood its first account.
+
+The six bystanders had another cause. Thirteen bots' padding held a file's path that the six had also written, and the judge accepted that candidate for the
+bots' links. Its members were 68% in a better group, just under the 70% that makes a repeat. Now the seats also count the acts that two candidates
+share, and one with over half of its acts in better groups is dropped. A flood beside a group, and the lines of a playbook, had to be excepted.
+
+### Common words in any language
+
+That a range lacks a word shows nothing if it has little talk in that language. The script's other words say how much it has. We drew 300 scenes in which two
+foreign scripts share an everyday word, and 50 with campaigns whose roles share only a name.
+
+| A name is this much rarer than | Scenes with joined crews | F1 of roles |
+|---|---|---|
+| No rule | 100 | 0.834 |
+| The script's median word, 20 times | 28 | 0.831 |
+| Its median word, 100 times | 16 | 0.812 |
+| Its commonest quarter, 100 times | 23 | 0.831 |
+| Its commonest quarter, 300 times | 16 | 0.831 |
+| The same, and a blend gives way if it keeps under half of a part's fixed words | 2 | 0.832 |
+
+The last step was for scripts that share several small words. Its first form counted any shared words of the part, and lost a spun campaign of 480 accounts.
+Five roles in wholly coined words then came apart, so a word that is all that four texts share is a name too. On 300 new seeds the joins fell
+from 97 to 4, which we did not examine.
+
+### Campaigns with no keywords
+
+In 500 such campaigns, the whole loss was in the 29 whose waves the generator stretches to many minutes or hours. Their F1 fell from 0.48 to 0.07, and the other kinds did not move.
+People who merely keep the same hours go to their own rooms, so a crew that acts in four rooms each need not share seconds. That gave 0.23, and 0.750 over all
+against 0.4.0's 0.763. Those that keep to their rooms look like a gathering, and are meant to be missed. Bystanders in these groups fell from 0.4.0's 165 to 42.
+
+### All together
+
+| | 0.4.0 | Before | After |
+|---|---|---|---|
+| The 200 scenes: F1; bystanders | 0.907; 382 | 0.905; 119 | 0.905; 30 |
+| The test scenes of `training.validate`, with the shipped judge: F1; innocent groups a run | 0.889; 0.13 | 0.891; 0.12 | 0.895; 0.12 |
+| Their campaigns with no keywords | 0.74 | 0.69 | 0.71 |
+| The second generator, 30 new runs: F1; bystanders; innocent groups | 0.996; 161; 2 | | 0.996; 0; 0 |
+| A seat of 15,000 users, least of 12 replays on a busy machine | | 793 ms | 761 ms |
+
+The fits that leave out each kind were not made again.
