@@ -19,7 +19,7 @@ async def test_a_range_that_was_passed_over_comes_before_a_gap_and_a_gap_before_
     assert await review._queue(head, SimpleNamespace(retains=lambda end: True), ()) == [40, 30, 20, 10]
 
 
-async def test_a_range_that_was_passed_over_stays_ahead_of_those_that_a_refresh_unsettles():
+async def test_the_ranges_that_are_waiting_stay_ahead_of_those_that_a_refresh_unsettles():
     async def newest_versions(first, last):
         return {10: 1, 20: 2, 40: 3}
 
@@ -30,4 +30,4 @@ async def test_a_range_that_was_passed_over_stays_ahead_of_those_that_a_refresh_
         SimpleNamespace(newest_versions=newest_versions),
     )
     result = SimpleNamespace(since=30, end=50, coverage=SimpleNamespace(clock_findings=(), taken_over=1))
-    assert (await publisher.with_clocks(Head(done=40, stale=(30, 10)), result, ())).stale == (30, 40, 10)
+    assert (await publisher.with_clocks(Head(done=40, stale=(30, 10)), result, ())).stale == (30, 10, 40)

@@ -85,7 +85,7 @@ class Publisher:
         """With what the result made of the table that it was `given`, which later refreshes may have changed too.
 
         It also queues the other published ranges that may now disagree with this one on a message, newest first.
-        Only those that have no version yet stay ahead of them.
+        They go last, since each range that is waiting may change the table again.
         """
         page, end = self._calendar.page, result.end
         clocks = merged(given, result.coverage.clock_findings, head.clocks, end)
@@ -103,9 +103,8 @@ class Publisher:
             unsettled = [
                 other for other in reversed(ends) if other != end and page.retains(other) and is_unsettled(other)
             ]
-            unsettled[:0] = (other for other in head.stale if other not in ends)
         remeasured = (*head.remeasured, *[end] * bool(changed))[-MOST_QUEUED:]
-        return replace(head.with_stale(unsettled), clocks=clocks, remeasured=remeasured)
+        return replace(head.with_stale([*head.stale, *unsettled]), clocks=clocks, remeasured=remeasured)
 
     async def _store(self, pointer: Pointer, blob: bytes) -> tuple[str, ...]:
         for nodes in self._places(pointer.lane):
