@@ -44,3 +44,7 @@ a background duty instead, which asked every lane for its aliases. Look-ups, era
 | Dial the first few, and pass the rest through a corner | Chosen. It is in the links, so no caller can get round it. |
 
 Probes, appends and seats are always direct. They go only to mates and to a plan's neighbours, and eight links are left for them.
+
+With the same duty at work, the most that a node of 256 dialled fell from 255 to 52, against a limit of 60. The median stayed at 30. All were ready after 35 s.
+The benchmark had said 85 to 300 s before, but that was its own doing: it asked one node after another, from a thread that its relays starved. In that last run the machine
+had three times as much work as cores, and acknowledgements still took 20 s half a minute after the start. In an earlier run they took 1.3 s after two minutes.

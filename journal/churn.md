@@ -25,7 +25,18 @@ Leaving out nodes that have just started gains nothing in a rolling restart. It 
 otherwise learn by losing one attempt to each. The lead asks who they are during an attempt, so the next one starts no later for it. The first version left out up to half of the
 nodes. That could double the others' work after a zone's restart, and [make them dial far beyond their peers](bounded-start.md), so it is a quarter.
 
-Nodes that are killed in turn, faster than an analysis ends, still starve it. Only checkpoints would mend that.
+## Kills
+
+A node that gets SIGKILL finishes nothing. Twelve nodes on four cores were killed and started in turn, one every 2.4 s, during a refresh of 4 million messages.
+
+| Option | Outcome |
+|---|---|
+| Leave out those that have dropped out | No result in 90 s and 37 restarts |
+| Keep every message of an attempt, so that a mate can replay a lost seat | Not built. It is the only cure for kills at random, and it would change every collective. |
+| Seat the half that has started most lately | Chosen. The result came after 21 s and 8 restarts. |
+
+The nodes that seem the least steady are the safest in a sweep, since they have had their turn. A share f of the nodes takes 1/f as long, and is left alone for
+1 - f of the sweep, so half is the best share. A lost rack looks like a sweep at first, and halving the seats would only add to its lag. So the lead waits until a node that dropped out has come back.
 
 ## The lead
 
@@ -52,7 +63,7 @@ full disks. The times come from `benchmarks/faults.py`. Its first version began 
 so some faults cost almost nothing. It now waits for a fresh slot. The first trial with a bridge had three nodes on each side, and failed because the view rightly chose the other three.
 
 On 48 nodes, [every fault](../docs/performance.md#while-a-third-of-the-nodes-fail) cost under 10 s without acknowledgements and under 15 s of lag, in one run each. A silent
-third came closest, at 14.5 s. With 16 full disks, half of the batches waited 5 s and one waited 16 s, where on 12 nodes the worst was 4.4 s. We have not found out why.
+third came closest, at 14.5 s. With 16 full disks, half of the batches waited 5 s and one waited 16 s, where on 12 nodes the worst was 4.4 s. [The disks had filled one after another](the-view.md#three-later-changes).
 
 On a machine with three to seven times as much work as cores, two split trials failed: periods that had been passed over got no first version, while reissues for gaps
 went ahead of them. Those periods now come first. The split trial passed afterwards, but was not repeated under that load.
