@@ -424,20 +424,27 @@ def test_an_earlier_holder_stays_in_a_result_although_no_remembered_group_has_th
         assert match["result"]["from"] == START
 
 
-def test_a_freeing_that_there_is_no_room_for_ends_a_listing_and_is_a_doubt_for_an_erasure(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.archive.freed as f; f.MOST_BYTES = 50")
+@pytest.mark.parametrize("shards", [1024, 1])
+def test_a_freeing_that_finds_no_room_moves_to_a_shard_or_else_is_a_doubt(shards, tmp_path, monkeypatch):
+    """Each entry has room for one name."""
+    patch = f"import shoal.refresh.archive.freed as f; f.MOST_BYTES, f.SHARDS = 50, {shards}"
+    (tmp_path / "sitecustomize.py").write_text(patch)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with rig(1, clock=START, lanes=3, retain_s=1800) as cluster:
-        cluster.request("PATCH", "/v1/allowlist", json={"add": ["news", "quiz", "weather"], "reason": "ours"})
+        listed = ["news", "quiz", "sport", "weather"]
+        cluster.request("PATCH", "/v1/allowlist", json={"add": listed, "reason": "ours"})
         publish(cluster, START, acting(START, user="guest"))
-        freed = enumerate(("news", "quiz", "guest"))
+        freed = enumerate(("news", "sport", "quiz", "guest"))
         publish(cluster, END, [{"ts": END + 1 + n, "user": name, "same_as": name} for n, name in freed])
         until_noted(cluster, "quiz")
-        allowlist = cluster.call("GET", "/v1/allowlist").json()
-        assert [each["users"] for each in allowlist["entries"]] == [["quiz", "weather"]]
-        assert [(each["users"], each["by"]) for each in allowlist["removed"]] == [(["news"], "shoal")]
+        allowlist, is_full = cluster.call("GET", "/v1/allowlist").json(), shards == 1
+        assert [each["users"] for each in allowlist["entries"]] == [listed[is_full:]]
+        assert [(each["users"], each["by"]) for each in allowlist["removed"]] == [(["news"], "shoal")] * is_full
         much_later(cluster, START + 7200, "guest")
-        assert "no room to note" in shoal("erase", "guest", "--cluster", cluster.directory, status=1).stderr
+        again = publish(cluster, START + 9000, acting(START + 9000, user="sport"))
+        assert again["held_since"] == {"sport": END + 2}
+        doubt = "no room to note" if is_full else "2 people have had that name"
+        assert doubt in shoal("erase", "guest", "--cluster", cluster.directory, status=1).stderr
 
 
 def test_no_time_is_listed_for_a_nick_if_it_would_mean_the_account_of_that_name():

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -101,16 +101,16 @@ class Names:
         holders = await self._holders(set(map(founding_name, names)))
         return await asyncio.to_thread(lambda: {name: _tenure(name, now, holders) for name in names})
 
-    async def aliased_since(self, since: int, wanted: Callable[[Iterable[str]], set[str]]) -> set[str]:
-        """Those that are `wanted` of the names that have an alias in a closed window from `since` on."""
+    async def aliased_since(self, since: int) -> set[str]:
+        """At least the names that have an alias in a closed window from that time on."""
         page, room = await self._calendar.refresh(), asyncio.Semaphore(LANES_AT_ONCE)
-        earlier = list(page.opened_in(0, page.settings.slot(since)))
-        closed = replace(all_retained(page), open=OpenSlots.as_of(page, ()))
+        life, closed = page.settings.alias_life, replace(all_retained(page), open=OpenSlots.as_of(page, ()))
+        closed = replace(closed, since=max(int(life.end_of(since)), closed.since))  # a call looks a life further back
 
         async def in_lane(lane: int) -> set[str]:
             async with room:
-                excerpt = await self._excerpts.ask_crew(ReadEveryAlias(lane, closed, earlier, [], False))
-            return wanted(alias.user for alias in excerpt.aliases)
+                excerpt = await self._excerpts.ask_crew(ReadEveryAlias(lane, closed, [], [], False))
+            return {alias.user for alias in excerpt.aliases}
 
         return set[str]().union(*await together(map(in_lane, range(page.settings.lanes))))
 

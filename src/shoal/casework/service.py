@@ -236,7 +236,7 @@ class Casework:
         """The ledger has the freeings of groups' members too, so a new name can be listed while a crew is down."""
         reading = self._names.tenures(names, now)
         tenures = await (reading if again else or_none(reading)) or {}
-        freed, life = await self._refresher.archive.freeings(), self._calendar.settings.alias_life
+        freed, life = await self._refresher.archive.freeings(names), self._calendar.settings.alias_life
 
         def meant(name: str) -> Meant:
             (since, until), named_until = tenures.get(name, (-math.inf, math.inf)), held_until(name)

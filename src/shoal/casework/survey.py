@@ -9,11 +9,10 @@ from shoal.casework.speakers import WhoSpoke
 from shoal.casework.timing import TrueTiming
 from shoal.identity.events import contested
 from shoal.identity.holders import Identity
-from shoal.records.record import Alias, Stamp, stable_hash
+from shoal.records.record import Alias, Stamp
 from shoal.records.reported import plain
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.archive.freed import Freeings
 from shoal.refresh.queries import lead_measured_to
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.tasks import together
@@ -26,17 +25,16 @@ CREW_PATIENCE_S = 30.0  # for messages, which may be in every window
 class Survey:
     """Every message from `since` on is retained, and every alias from `aliases_since` on.
 
-    Older freeings may have been `noted`. `aliases` are those that have been read. Only a survey that goes `both_ways`
-    finds all of a person's names, since an alias to one of them may be in any lane.
+    It has read the `aliases` of the `names`. A caller that knows of `expired` freeings may set those. Only one that
+    goes `both_ways` finds all of a person's names, since an alias to one of them may be in any lane.
     """
 
-    def __init__(
-        self, calendar: Calendar, excerpts: Excerpts, head: Head, both_ways: bool = False, noted: Freeings | None = None
-    ) -> None:
+    def __init__(self, calendar: Calendar, excerpts: Excerpts, head: Head, both_ways: bool = False) -> None:
         self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(page := calendar.page)
         self.since, self.aliases_since = retained_since(calendar)
         self._search = AliasSearch(self._read_aliases, page.settings.alias_life, head.clocks, both_ways)
-        self.aliases, self.learn, self._noted = set[Alias](), self._search.learn, noted or {}
+        self.names, self.learn = self._search.names, self._search.learn
+        self.aliases, self.expired = set[Alias](), set[Alias]()
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
         measured_to = max(lead_measured_to(head, 0, self._scope.end, page.settings), self.since)
         self._timing, self._heard = TrueTiming(head.clocks, measured_to, self._scope.end, page.settings), set[str]()
@@ -45,8 +43,7 @@ class Survey:
     async def including(self, names: Set[str], with_messages: bool = True) -> WhoSpoke:
         """And the aliases of every name that theirs lead to."""
         aliases = await self._search.including(names)
-        noted = (Alias(name, ts, name) for name in self._search.names for ts in self._noted.get(stable_hash(name), ()))
-        aliases.update(each for each in noted if each.ts < self.aliases_since)
+        aliases.update(each for each in self.expired if each.ts < self.aliases_since)
         unheard, records = contested(aliases).union(names if with_messages else ()) - self._heard, len(self._records)
         for excerpt in await self._ask(unheard, "own", with_messages=True):
             self._records.update(excerpt.messages)

@@ -9,13 +9,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
-from shoal.casework.survey import Survey, retained_since
+from shoal.casework.survey import Survey
 from shoal.erasure.counting import VersionCounter
-from shoal.erasure.mentions import Mentions, read_mentions
+from shoal.erasure.mentions import MentionReader
 from shoal.erasure.people import People
 from shoal.identity.holders import Identity
 from shoal.identity.names import as_shown, founding_name, held_until
+from shoal.ledger.interface import Ledger
 from shoal.records.record import Alias, stable_hash, stable_hashes
+from shoal.refresh.archive.freed import freeings_of
 from shoal.refresh.archive.versions import Archive
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
@@ -57,15 +59,19 @@ class Subject(NamedTuple):
 class _Search:
     """One request's knowledge, which grows as it asks about more words."""
 
-    def __init__(self, survey: Survey, mentions: Mentions) -> None:
-        self.survey, self._mentions = survey, mentions
+    def __init__(self, survey: Survey, reader: MentionReader, ledger: Ledger) -> None:
+        self.survey, self._reader, self._ledger = survey, reader, ledger
 
     async def about(self, words: set[str]) -> People:
         """With the members who share one of the words, and whoever those were in other results."""
-        founders = {each.member.founder for each in self._mentions.under(words)}
-        members = {each.member for each in self._mentions.under(words | founders)}
-        holders = await self.survey.including(words.union(*(member.words for member in members)))
-        return People(holders, self._mentions, self.survey.since, self.survey.aliases_since)
+        survey, mentions = self.survey, await self._reader.including(words)
+        await self._reader.including(words := words | {each.founder for each in mentions.members(words)})
+        await survey.including(words := words.union(*(each.words for each in mentions.members(words))))
+        await self._reader.including(survey.names)
+        noted = (await freeings_of(self._ledger, survey.names)).names
+        survey.expired = {Alias(name, ts, name) for name in survey.names for ts in noted.get(stable_hash(name), ())}
+        survey.expired |= mentions.freeings(survey.names)
+        return People(await survey.including(words), mentions, survey.since, survey.aliases_since)
 
     async def all_of(self, who: Identity) -> People:
         holders = await self.survey.all_of(who)
@@ -78,8 +84,8 @@ class _Search:
 
 
 class Finder:
-    def __init__(self, calendar: Calendar, casework: Casework, archive: Archive) -> None:
-        self._calendar, self._casework, self._archive = calendar, casework, archive
+    def __init__(self, calendar: Calendar, casework: Casework, archive: Archive, ledger: Ledger) -> None:
+        self._calendar, self._casework, self._archive, self._ledger = calendar, casework, archive, ledger
 
     def new_survey(self) -> Survey:
         """Of the windows alone."""
@@ -87,15 +93,12 @@ class Finder:
 
     async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
-        mentions = await read_mentions(self._archive, self._casework.cases)
-        freeings = mentions.freeings(retained_since(self._calendar)[1])
-        head, noted = self._archive.head, await self._archive.freed()
-        search = _Search(Survey(self._calendar, self._casework.excerpts, head, True, noted.names), mentions)
-        search.survey.learn(freeings)
+        search = _Search(self.new_survey(), MentionReader(self._archive, self._casework.cases), self._ledger)
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
             raise InDoubt(f"nothing was erased: {doubt}")
+        noted = await freeings_of(self._ledger, [who.name])
         if asked.at is None and (doubt := await asyncio.to_thread(people.doubt_of_forgotten, who, noted)):
             raise InDoubt(f"nothing was erased: {doubt}")
         if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
@@ -186,7 +189,7 @@ class Finder:
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):
             return "some of their aliases"
-        mentions = await read_mentions(self._archive, self._casework.cases)
+        mentions = await MentionReader(self._archive, self._casework.cases).including(found.names)
         for member, place in mentions.under(found.names):
             if place.end <= erasure.until and erasure.is_member(member.label, place.end):
                 return f"their name in version {place.version} or a kept case"

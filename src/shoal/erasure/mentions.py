@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Set
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -10,12 +11,12 @@ import msgspec
 from shoal.casework.case import CaseFile
 from shoal.casework.case_store import CasePointer, CaseStore
 from shoal.identity.names import founding_name, held_until
-from shoal.records.record import Alias, fold
-from shoal.refresh.archive.entries import Pointer
+from shoal.records.record import Alias, fold, stable_hash
+from shoal.refresh.archive.entries import Pointer, Published
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import or_none, together
+from shoal.runtime.tasks import in_thread_if_large, or_none, together
 from shoal.windows.store.lost import LOST
 
 READS_AT_ONCE = 4
@@ -66,13 +67,15 @@ class Mentions:
                     self._freeings.add((member.founder, until + 1e-6))
             self._places[member].append(place)
 
-    def under(self, words: Iterable[str]) -> set[Mention]:
-        members = {member for word in words for member in self._by_word.get(word, ())}
-        return {Mention(member, place) for member in members for place in self._places[member]}
+    def members(self, words: Iterable[str]) -> set[Mentioned]:
+        return {member for word in words for member in self._by_word.get(word, ())}
 
-    def freeings(self, before: float) -> set[Alias]:
+    def under(self, words: Iterable[str]) -> set[Mention]:
+        return {Mention(member, place) for member in self.members(words) for place in self._places[member]}
+
+    def freeings(self, names: Set[str]) -> set[Alias]:
         """A result says when a member's name was freed before them, and a former holder's label when it was after."""
-        return {Alias(name, round(ts, 6), name) for name, ts in self._freeings if ts < before}
+        return {Alias(name, round(ts, 6), name) for name, ts in self._freeings if name in names}
 
 
 def members_in(result: Result, case: CaseFile | None = None) -> list[Mentioned]:
@@ -91,26 +94,45 @@ def members_in(result: Result, case: CaseFile | None = None) -> list[Mentioned]:
     ]
 
 
-async def read_mentions(archive: Archive, cases: CaseStore) -> Mentions:
-    """Raises RetryLater, with the reason, if a version or a case cannot be read: it could be the one that matters."""
-    mentions, room = Mentions(), asyncio.Semaphore(READS_AT_ONCE)
+class MentionReader:
+    """Reads every kept case, and those versions that the index says may have a word."""
 
-    async def read_version(pointer: Pointer) -> None:
-        async with room:
-            if published := await or_none(archive.load(pointer.copies[0], pointer.holders)):
-                result = await asyncio.to_thread(msgspec.json.decode, published.result, type=Result)
-                mentions.add(result, members_in(result))
-            elif pointer.version >= (await archive.fresh_head()).oldest:
-                raise RetryLater(f"version {pointer.version} cannot be read, and may name the person")
+    def __init__(self, archive: Archive, cases: CaseStore) -> None:
+        self._archive, self._cases, self.mentions = archive, cases, Mentions()
+        self._words, self._versions, self._has_cases = set[str](), set[int](), False
 
-    async def read_case(pointer: CasePointer, group: str) -> None:
-        async with room:
-            if (case := await or_none(cases.read(pointer))) is None:
-                raise RetryLater(f"a kept case of group {group} cannot be read, and may name the person")
-            mentions.add(case.report, await asyncio.to_thread(members_in, case.report, case))
+    async def including(self, words: Set[str]) -> Mentions:
+        """Raises RetryLater, with the reason, if one cannot be read: it could be the one that matters."""
+        archive, reads = self._archive, list[Callable[[], Awaitable[None]]]()
+        if new := words - self._words:
+            naming = await archive.groups.versions_naming(await archive.fresh_head(), map(stable_hash, new))
+            pointers = await archive.pointers_of([each for each in naming if each not in self._versions])
+            reads += (partial(self._read_version, each) for each in pointers if each.digest != LOST)
+        if not self._has_cases:
+            kept = await self._cases.listed()
+            reads += (partial(self._read_case, each, case.group) for each, case in kept if each.digest != LOST)
 
-    head = await archive.fresh_head()
-    pointers = await archive.pointers(range(head.oldest, head.version + 1))
-    await together(read_version(each) for each in pointers if each.digest != LOST)
-    await together(read_case(each, kept.group) for each, kept in await cases.listed() if each.digest != LOST)
-    return mentions
+        async def read_on() -> None:
+            while reads:
+                await reads.pop()()
+
+        await together(read_on() for _ in range(READS_AT_ONCE))
+        self._words, self._has_cases = self._words | new, True
+        return self.mentions
+
+    async def _read_version(self, pointer: Pointer) -> None:
+        if published := await or_none(self._archive.load(pointer.copies[0], pointer.holders)):
+            self.mentions.add(*await in_thread_if_large(len(published.result), partial(_named_in, published)))
+        elif pointer.version >= (await self._archive.fresh_head()).oldest:
+            raise RetryLater(f"version {pointer.version} cannot be read, and may name the person")
+        self._versions.add(pointer.version)
+
+    async def _read_case(self, pointer: CasePointer, group: str) -> None:
+        if (case := await or_none(self._cases.read(pointer))) is None:
+            raise RetryLater(f"a kept case of group {group} cannot be read, and may name the person")
+        self.mentions.add(case.report, await asyncio.to_thread(members_in, case.report, case))
+
+
+def _named_in(published: Published) -> tuple[Result, list[Mentioned]]:
+    result = msgspec.json.decode(published.result, type=Result)
+    return result, members_in(result)

@@ -28,6 +28,7 @@ class People:
     def __init__(self, holders: WhoSpoke, mentions: Mentions, since: int, aliases_since: int) -> None:
         self.holders, self._mentions, self._since, self._aliases_since = holders, mentions, since, aliases_since
         self._continued = dict[Identity, Identity | None]()
+        self._by_range = dict[str, dict[tuple[int, int], list[Mention]]]()
 
     def _labelled(self, mention: Mention) -> Identity:
         return self.holders.called(mention.member.label, mention.place.end)
@@ -69,11 +70,11 @@ class People:
     def _reissued(self, mention: Mention) -> Mention | None:
         """The member who has this one's name in a later version of the range, if that no longer has this one."""
         member, place = mention
-        later = [
-            each
-            for each in self._mentions.under([member.founder])
-            if each.place[:2] == place[:2] and each.place.version > place.version > 0
-        ]
+        if member.founder not in self._by_range:
+            ranges = self._by_range[member.founder] = defaultdict(list)
+            for each in self._mentions.under([member.founder]):
+                ranges[each.place[:2]].append(each)
+        later = [each for each in self._by_range[member.founder][place[:2]] if each.place.version > place.version > 0]
         if len({each.member.label for each in later} - {member.label}) != 1:
             return None
         newest = max(each.place.version for each in later)

@@ -10,12 +10,12 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from shoal.access.audit_parts import Part
 from shoal.casework.case_store import CasePointer
 from shoal.erasure import contents
+from shoal.erasure.suspects import Suspects
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import Resealed, ResealedWindows
@@ -85,12 +85,13 @@ class Rewriter:
         seals: Seals,
         sealer: Sealer,
         catalogs: Sequence[Catalog],
+        suspects: Suspects,
         pool: Pool,
         is_refreshing: Callable[[], bool],
     ) -> None:
         self.handlers: Handlers = {RewriteWindows: self._rewrite_windows, RewriteRest: self._rewrite_rest}
         self._calendar, self._ledger, self._objects = calendar, ledger, objects
-        self._seals, self._sealer, self._catalogs = seals, sealer, catalogs
+        self._seals, self._sealer, self._catalogs, self._suspects = seals, sealer, catalogs, suspects
         self._pool, self._is_refreshing, self._one_at_a_time = pool, is_refreshing, asyncio.Lock()
 
     async def _erased_at(self, step: int) -> Erased:
@@ -109,10 +110,11 @@ class Rewriter:
                 await seals.change_list(call.lane, lambda now: now.with_manifests([], now.generation + 1))
             history = await seals.history(call.lane, retained, afresh=True)
             just_sealed = [await self._sealer.settled(Window(call.lane, slot)) for slot in history.unsealed]
-            may_have_them = await self._suspects(call.lane, erased)
-            for seal in (*history.seals, *just_sealed):
+            suspects = await self._suspects.objects(call.lane, retained, erasure)
+            may_have_them, slots = suspects.include, suspects.slots
+            for seal in (each for each in (*history.seals, *just_sealed) if each.slot in slots):
                 await self._rewrite_seal(seal, erased, may_have_them)
-            for manifest in history.manifests:
+            for manifest in (each for each in history.manifests if not slots.isdisjoint(each.slots)):
                 await self._rewrite_manifest(manifest, erased, may_have_them)
         manifests, found = await seals.entries(call.lane, retained)
         for manifest in (each for each in manifests if each.erasure == erasure.number):
@@ -122,12 +124,6 @@ class Rewriter:
             for seal in found
             if seal.erasure == erasure.number and seal.slot >= page.lost_before  # a restore has emptied earlier ones
         ]
-
-    async def _suspects(self, lane: int, erased: Erased) -> Callable[[Copy], bool]:
-        """Tells which of the lane's objects may have a record of theirs."""
-        page, names = self._calendar.page, np.array(erased.each[0].names, np.uint64)
-        is_theirs = {cut: lane in cut.of(names) for cut in page.settings.lanes_between(page.alias_floor)}
-        return lambda copy: copy.kind == "aliases" or is_theirs[page.settings.lanes_in(copy.serial)]
 
     async def _rewrite_seal(self, seal: Seal, erased: Erased, may_have_them: Callable[[Copy], bool]) -> None:
         changed = dict[Copy, contents.Thinned]()
@@ -170,9 +166,11 @@ class Rewriter:
 
     async def _rewrite_rest(self, call: RewriteRest) -> list[WindowNow]:
         erased, resealed = await self._erased_at(call.step), {(lane, start): now for lane, start, now in call.resealed}
+        is_suspect = await self._suspects.versions(erased.each[0], resealed)
         for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog | GroupStorage)):
             for item in await catalog.scan(call.lane):
-                await self._rewrite_item(item, erased, resealed)
+                if not isinstance(item, Pointer) or is_suspect(item):
+                    await self._rewrite_item(item, erased, resealed)
         return []
 
     async def _rewrite_item(self, item: Stored, erased: Erased, resealed: ResealedWindows) -> None:

@@ -18,6 +18,7 @@ from shoal.erasure.late_names import LateNames
 from shoal.erasure.leftovers import LeftoverSearch
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.steps import POLL_S, Steps
+from shoal.erasure.suspects import Suspects
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
@@ -72,7 +73,7 @@ class Eraser:
         name, calendar, ledger, network = keeper.name, keeper.calendar, keeper.ledger, keeper.network
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
         self._refresher, self._casework, self.keyring = refresher, casework, keyring
-        self._finder = Finder(calendar, casework, refresher.archive)
+        self._finder = Finder(calendar, casework, refresher.archive, ledger)
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
         self._beginning = Once[Request, Subject | CannotErase]()
@@ -81,7 +82,9 @@ class Eraser:
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.storage.catalogs
-        rewriter = Rewriter(calendar, ledger, *stored, refresher.pool, lambda: keeper.load.is_refreshing)
+        rewriter = Rewriter(
+            calendar, ledger, *stored, Suspects(calendar, refresher), refresher.pool, lambda: keeper.load.is_refreshing
+        )
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers | keyring.handlers
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
@@ -192,6 +195,7 @@ class Eraser:
         # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
+        self._casework.cases.expect(await self._casework.cases.last_number())  # or the newest would be passed over
         await self._keeper.storage.drop_replaced()
         await self._keeper.derived.drop_stale()
         self._casework.forget(self._store.copies())

@@ -7,6 +7,7 @@ events if any name is among them, and a page of reports only to work an episode 
 import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -108,9 +109,9 @@ def sections_of(saved: Sequence[tuple[int, Alias]], start: int, end: int, clocks
     )
     by_target = np.argsort(events.to, kind="stable")
     by_target = by_target[(events.to != events.name)[by_target]]
-    pages = [list[tuple[int, ReportedAlias]]() for _ in range(1 + len(slot_of) // REPORTS_A_PAGE)]
-    names = stable_hashes([alias.user for alias in slot_of])
-    for page, (alias, slot) in zip(_pages_of(names, len(pages)), slot_of.items(), strict=True):
+    pages = [list[tuple[int, ReportedAlias]]() for _ in range(1 + len(saved) // REPORTS_A_PAGE)]
+    names = stable_hashes([alias.user for _, alias in saved])
+    for page, (slot, alias) in zip(_pages_of(names, len(pages)), saved, strict=True):
         pages[page].append((slot, reported(alias)))
     arrays = events.name, events.to[by_target], events.name[by_target], *of_events, *events[1:-1]
     return [
@@ -204,13 +205,19 @@ class Checkpoint:
         rows, _ = matches(np.frombuffer(self._read([_TARGETS])[0], np.uint64), names)
         return np.frombuffer(self._read([_GIVERS])[0], np.uint64)[rows] if len(rows) else names[:0]
 
-    def reports(self, names: Hashes) -> list[Alias]:
-        """All that it has of these names."""
+    def saved(self, names: Hashes) -> list[tuple[int, ReportedAlias]]:
+        """All its reports of these names, each with the slot that saved it."""
         if not len(names := distinct(self.names[self.rows_of(names)])):
             return []
         pages = self._read([_EVENTS.stop + page for page in sorted(set(_pages_of(names, self._front[1])))])
-        saved = [
-            alias for page in pages for slot, alias in _decode_page(zstandard.decompress(page)) if slot < self.stop
-        ]
-        is_wanted = np.isin(stable_hashes([alias.user for alias in saved]), names)
-        return [saved[place] for place in np.flatnonzero(is_wanted).tolist()]
+        saved = [each for page in pages for each in _decode_page(zstandard.decompress(page)) if each[0] < self.stop]
+        return list(compress(saved, np.isin(stable_hashes([alias.user for _, alias in saved]), names)))
+
+    def reports(self, names: Hashes) -> list[Alias]:
+        return [alias for _, alias in self.saved(names)]
+
+    def slots_naming(self, names: Hashes) -> set[int]:
+        """Those that saved an alias of one of these names, or to one."""
+        saved = self.saved(np.append(names, self.given_to(names)))
+        ends = stable_hashes([name for _, alias in saved for name in (alias.user, alias.same_as)])
+        return {slot for slot, _ in compress(saved, np.isin(ends, names).reshape(-1, 2).any(axis=1))}

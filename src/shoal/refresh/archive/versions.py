@@ -9,7 +9,7 @@ import zstandard
 
 from shoal.ledger.interface import Entry, Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
-from shoal.refresh.archive.freed import Freed, Freeings, read_freed
+from shoal.refresh.archive.freed import Freeings, freeings_of
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.groups.storage import GroupStorage
@@ -152,11 +152,9 @@ class Archive:
             self._cache.popitem(last=False)
         return published
 
-    async def freed(self) -> Freed:
-        return (await read_freed(self._ledger))[0]
-
-    async def freeings(self) -> Freeings:
-        return (await self.freed()).names
+    async def freeings(self, names: Iterable[str] = ()) -> Freeings:
+        """Of at least these names."""
+        return (await freeings_of(self._ledger, names)).names
 
     @property
     def erasing(self) -> Erased:

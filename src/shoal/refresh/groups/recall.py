@@ -148,14 +148,13 @@ class GroupRecall:
 
     async def _past(self, head: Head, filed: Filed | None) -> Past:
         archive = self._archive
-        versions, memory, ruled, same, freeings = await asyncio.gather(
+        versions, memory, ruled, same = await asyncio.gather(
             self._read(filed.lacking(head) if filed else head.newest(MOST_UNFILED)),
             self._relays(head),
             archive.ruled.read(),
             archive.restored.read(),
-            archive.freeings(),
         )
-        return Past(replace(memory, freeings=freeings), Pending(filed, versions, ruled, same))
+        return Past(memory, Pending(filed, versions, ruled, same))
 
     async def _relays(self, head: Head) -> Memory:
         """Each version still passes on the relays that are known, and which versions' relays it lacks."""
@@ -185,14 +184,16 @@ class GroupRecall:
         then = await self._as_published(head, result.end, pending.same)
         results = [result, *(each.result for each in pending.versions.values())]
         names, ids = await asyncio.to_thread(sought_by, results, [*pending.ruled, *then.values()], pending.same)
-        (filed, records), ruled = await asyncio.gather(
-            self._find(names, ids, PATIENCE_S if pending.filed else SECOND_TRY_S), self._archive.ruled.read()
+        (filed, records), ruled, freeings = await asyncio.gather(
+            self._find(names, ids, PATIENCE_S if pending.filed else SECOND_TRY_S),
+            self._archive.ruled.read(),
+            self._archive.freeings(name for group in result.groups for name in group.members),
         )
         versions = await self._read(head.newest(FEW_VERSIONS)) if pending.filed and not filed else {}
         pending = Pending(filed, pending.versions | versions, [*pending.ruled, *ruled], pending.same)
         found = (await self._fold(head, records, pending)).records.values()
         memory = replace(
-            memory.for_range(result.end, self._calendar.settings),
+            replace(memory, freeings=freeings).for_range(result.end, self._calendar.settings),
             groups=[each.known for each in found if each.summary.is_retained(head.oldest)],
             is_in_doubt=filed is None or not pending.versions.keys() >= set(filed.lacking(head)),
         )

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Collection, Set
 from functools import partial
 
 from shoal.identity.checkpoint import Checkpoint
+from shoal.identity.events import Hashes
 from shoal.identity.name_table import NameTable
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap
@@ -56,6 +57,11 @@ class AliasReader:
     async def table(self, lane: int, slots: range, unread: Collection[int] = ()) -> NameTable:
         """The same, but it raises RetryLater unless it has all that can ever be read."""
         return await self._table(lane, slots, unread, lambda _, read: read(), without_lost)
+
+    async def slots_naming(self, lane: int, slots: range, names: Hashes) -> set[int]:
+        """Those that may have an alias of one of these names, or to one."""
+        checkpoints, others = await self._checkpointed(lane, slots, ())
+        return await asyncio.to_thread(lambda: set(others).union(*(each.slots_naming(names) for each in checkpoints)))
 
     async def _table(
         self,
