@@ -220,4 +220,4 @@ class Checkpoint:
         """Those that saved an alias of one of these names, or to one."""
         saved = self.saved(np.append(names, self.given_to(names)))
         ends = stable_hashes([name for _, alias in saved for name in (alias.user, alias.same_as)])
-        return {slot for slot, _ in compress(saved, np.isin(ends, names).reshape(-1, 2).any(axis=1))}
+        return {saved[place // 2][0] for place in np.flatnonzero(np.isin(ends, names)).tolist()}

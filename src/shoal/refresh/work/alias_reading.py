@@ -93,8 +93,7 @@ class AliasReader:
         found, wanted, unread = list[Checkpoint](), [slots], set(unread)
         for size in LONG_RUN, SHORT_RUN:
             names, uncovered, spoilt = list[DerivedName](), list[range](), {slot // size for slot in unread}
-            for run in (run for each in wanted for run in runs_over(each, size)):
-                await asyncio.sleep(0)
+            for run in (run for each in wanted for run in runs_over(each, size, self._calendar.page)):
                 name = None if run.start // size in spoilt else await self._checkpoints.name_of(lane, run)
                 if name and self._checkpoints.is_due(name):
                     names.append(name)

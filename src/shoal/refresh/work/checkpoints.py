@@ -15,7 +15,7 @@ from shoal.identity.checkpoint import Checkpoint, Sections, sections_of
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import Clocks
 from shoal.runtime.tasks import Once, in_thread_if_large, keep_trying, or_none
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName, key_of
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.seals import Seals
@@ -30,8 +30,11 @@ LEAST_FOR_A_CHILD = 64 << 10  # bytes of alias objects
 LONGEST_PAUSE_S = 60.0
 
 
-def runs_over(slots: range, size: int) -> Iterator[range]:
-    return (range(first, first + size) for first in range(slots.start // size * size, slots.stop, size) if slots)
+def runs_over(slots: range, size: int, page: Page) -> Iterator[range]:
+    """Those in which any of these slots was opened."""
+    start = slots.start
+    while (slot := next(iter(page.opened_in(start, slots.stop)), None)) is not None:
+        yield range(first := slot // size * size, start := first + size)
 
 
 def lanes_with_names_of(lane: int, slot: int, slots: range, settings: Settings) -> dict[int, range]:
@@ -62,6 +65,8 @@ class Checkpoints:
         if page.level < CHECKPOINTS_LEVEL or run.start < page.alias_floor or run[-1] > page.closed:
             return None
         manifests, seals, unsealed = await self._seals.history(lane, run)
+        if len(seals) > SHORT_RUN:  # weeks may be waiting to be folded, as after an upgrade
+            await asyncio.sleep(0)
         fingerprints = [each.alias_fingerprint for each in seals]
         for manifest in (each for each in manifests if each.alias_fingerprint):
             if run.start <= manifest.first and manifest.stop <= run.stop:
@@ -131,16 +136,15 @@ class Checkpoints:
         retained = range(max(page.alias_floor, page.first), page.closed)
         for own in (lane for lane, crew in enumerate(crews) if node in crew):
             for lane, slots in lanes_with_names_of(own, page.closed + LONG_RUN, retained, page.settings).items():
-                for run in reversed(list(runs_over(slots, LONG_RUN))):
+                for run in reversed(list(runs_over(slots, LONG_RUN, page))):
                     if await self._ensure(lane, run):
                         held = self._derived.held(KIND, lane)
                         await self._derived.remove(*(e for e in held if e.first in run and _run_of(e) != run))
                     else:
-                        for short in runs_over(run, SHORT_RUN):
+                        for short in runs_over(run, SHORT_RUN, page):
                             await self._ensure(lane, short)
 
     async def _ensure(self, lane: int, run: range) -> bool:
-        await asyncio.sleep(0)
         if (name := await self.name_of(lane, run)) and not (_is_empty(name) or self._derived.holds(name)):
             await self._making.run(name, partial(self._make, name))
         return name is not None and (_is_empty(name) or self._derived.holds(name))
