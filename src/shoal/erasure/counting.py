@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from bisect import bisect_left
 from collections.abc import Iterable
 
@@ -14,7 +15,9 @@ from shoal.refresh.queries import NotRetained
 from shoal.runtime.network import RetryLater
 from shoal.windows.erasures import Counts, Erased, Erasure
 
+POINTERS_AT_ONCE = 1_000
 PATIENCE_S = 30.0
+BUDGET_S, LEAST_COUNTED = 8.0, 16  # somebody who spoke all month is in thousands of versions
 
 
 class VersionCounter:
@@ -28,21 +31,32 @@ class VersionCounter:
 
     async def by_version(self, since: int) -> dict[int, Counts]:
         """For the ranges from that time on, newest first. One that cannot be counted in time is left out."""
-        counts, head = dict[int, Counts](), self._archive.head
-        pointers = await self._archive.pointers(range(head.oldest, head.version + 1))
+        counts, head, counted = dict[int, Counts](), self._archive.head, list[Pointer]()
+        for run in head.runs:
+            for first in run[::POINTERS_AT_ONCE]:
+                for each in await self._archive.pointers(range(first, min(first + POINTERS_AT_ONCE, run.stop))):
+                    if each.start >= since and not each.failure:
+                        if self._spoke_near(each):
+                            counted.append(each)
+                        else:
+                            counts[each.version] = 0, 0
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S):
-                for pointer in (each for each in reversed(pointers) if each.start >= since and not each.failure):
+                until = time.monotonic() + BUDGET_S
+                for number, pointer in enumerate(reversed(counted)):
+                    if number >= LEAST_COUNTED and time.monotonic() > until:
+                        break
                     with contextlib.suppress(RetryLater, NotRetained):
                         if found := await self._in(pointer):
                             counts[pointer.version] = found
         return counts
 
+    def _spoke_near(self, pointer: Pointer) -> bool:
+        margin = pointer.end - pointer.start
+        return bisect_left(self._times, pointer.start - margin) < bisect_left(self._times, pointer.end + margin)
+
     async def _in(self, pointer: Pointer) -> Counts | None:
         """None for a version of another release, which may have counted by other rules."""
-        margin = pointer.end - pointer.start
-        if bisect_left(self._times, pointer.start - margin) == bisect_left(self._times, pointer.end + margin):
-            return 0, 0
         if (result := await self._archive.result(pointer.version)) is None or result.release != __version__:
             return None
         await self._excerpts.require_retained(result)

@@ -25,16 +25,20 @@ def lanes_to_ask(names: Iterable[str], reach: Reach, first_slot: int, settings: 
 
 
 class AliasSearch:
-    """`read` asks the crews once. Going `both_ways`, it also finds the names that were given to those asked about."""
+    """`read` asks the crews once. Going `both_ways`, it also finds the names that were given to those asked about.
+
+    The `clocks` are None if they are still to be measured.
+    """
 
     def __init__(
         self,
         read: Callable[[Set[str], Reach], Awaitable[Iterable[Alias]]],
         life: Lifetime,
-        clocks: Clocks,
+        clocks: Clocks | None,
         both_ways: bool = False,
     ) -> None:
-        self._read, self._both_ways, self._goes_by_gaps = read, both_ways, bool(possible_errors(KnownClocks(clocks)))
+        self._read, self._both_ways = read, both_ways
+        self._goes_by_gaps = clocks is None or bool(possible_errors(KnownClocks(clocks)))
         self._rounds_left = ROUNDS_A_DAY * max(life.seconds // 86_400, 1)
         self._of, self._to = defaultdict[str, set[Alias]](set), defaultdict[str, set[Alias]](set)
         self.names = set[str]()
