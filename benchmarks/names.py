@@ -30,7 +30,7 @@ KINDS = {
 class Renaming:
     def __init__(self, cluster, kind):
         self.cluster, self.kind, self.rng = cluster, kind, random.Random(1)
-        self.client, self.now = shoal.Client(cluster.urls[0], token=cluster.tokens["admin"]), START
+        self.client, self.now = shoal.Client(cluster.directory), START
         self.names = [f"user{user}" for user in range(LANES * USERS_A_LANE)]
 
     def renames(self, count):

@@ -195,7 +195,7 @@ class Eraser:
         # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
-        self._casework.cases.expect(await self._casework.cases.last_number())  # or the newest would be passed over
+        self._casework.catalog.expect(await self._casework.cases.last_number())  # or the newest would be passed over
         await self._keeper.storage.drop_replaced()
         await self._keeper.derived.drop_stale()
         self._casework.forget(self._store.copies())
