@@ -3,31 +3,46 @@
 Each node has its own connection and watches two keys. Within `--spread` seconds, every node makes three gets, scans 24
 entries and swaps its own key. Then one watched key changes. The nodes share a few processes. With `--pauses`, one more
 process writes without rest and is paused at random, and another counts how often that holds its own write up.
+
+With `--days`, it instead writes what that many lanes keep with that retention, just before a day's manifests are
+merged. It then makes two more hours of their writes, which stay as history, and prints the size of the database.
 """
 
 import argparse
 import asyncio
 import contextlib
+import itertools
 import multiprocessing
 import random
 import statistics
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from shoal.deploy.local.etcd import PORTS_NEEDED, client_tls, local_members
 from shoal.deploy.local.ports import Ports
 from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.tls import client_context
+from shoal.refresh.archive.entries import Pointer, range_key
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.tasks import few_at_a_time, keep_trying
+from shoal.windows.seal.folding import FOLDED_SLOTS
+from shoal.windows.seal.manifests import ManifestList, entries_of
+from shoal.windows.seal.seals import LatePart, Seal, fold
+from shoal.windows.settings import RESULTS_OUTLIVE_MESSAGES
 
 PROCESSES = 4
 IDLE_S = 5.0
+TODAY = 1_767_225_600 // 150  # a slot
+HOURS_OF_HISTORY = 2
 
 
 def opener(kind, folder, urls):
@@ -159,9 +174,75 @@ async def pauses(place, ledger, count):
     print(f"  held up by {held_up} of {count} pauses", flush=True)
 
 
+async def write(ledger, entries):
+    """As one write, whatever the ledger has."""
+    key = next(iter(entries))
+
+    async def once():
+        entry = await ledger.get(key)
+        await ledger.swap(key, entry.revision if entry else 0, entries[key], entries)
+
+    await keep_trying(once, "write")
+
+
+def digest():
+    return random.randbytes(16).hex()
+
+
+def crew_of(lane):
+    return tuple(f"n{lane + place}" for place in range(3))
+
+
+def seal_of(lane, slot):
+    """A full lane's, with stragglers and renames."""
+    crew, late = crew_of(lane), {"late": (slot - 1,), "parts": (LatePart(slot - 1, slot - 1, 12, digest()),)}
+    more = {"digest": digest(), "aliases": digest(), "alias_bytes": 9_000, **late}
+    return Seal(lane=lane, slot=slot, owner=crew[0], holders=crew, records=18_750, **more)
+
+
+async def write_lane(ledger, lane, days):
+    day, hour = FOLDED_SLOTS
+    edges = [*range(TODAY - 2 * days * day, TODAY, day), *range(TODAY, TODAY + day + 1, hour)]
+    model, _ = fold([seal_of(lane, slot) for slot in range(TODAY, TODAY + day)], range(TODAY, TODAY + day), 1)
+    manifests = tuple(
+        replace(model, first=first, stop=stop, generation=25 * number, digest=digest(), holders=crew_of(lane))
+        for number, (first, stop) in enumerate(itertools.pairwise(edges))
+    )
+    for count in range(len(manifests) - HOURS_OF_HISTORY, len(manifests) + 1):
+        await write(ledger, entries_of(lane, ManifestList(25 * count, manifests[:count])))
+    for slot in range(edges[-1], edges[-1] + HOURS_OF_HISTORY * hour + 12):  # the newest 12 are never folded
+        seal = seal_of(lane, slot)
+        await keep_trying(partial(ledger.swap, seal.key, 0, msgspec.json.encode(seal)), "write")
+
+
+async def write_versions(ledger, lanes, versions):
+    entries = {}
+    for version in versions:
+        end, lane = TODAY * 150 + 900 * version, version % lanes
+        span = {"start": end - 900, "end": end, "read_through": end, "signature": digest()}
+        pointer = Pointer(lane=lane, holders=crew_of(lane), version=version, digest=digest(), **span)
+        entries |= {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
+    await write(ledger, entries)
+
+
+async def retained(place, ledger, lanes, days):
+    versions = range(RESULTS_OUTLIVE_MESSAGES * days * 96)
+    await few_at_a_time(lambda lane: write_lane(ledger, lane, days), range(lanes), 32)
+    await few_at_a_time(lambda first: write_versions(ledger, lanes, versions[first : first + 50]), versions[::50], 4)
+    entries = await ledger.scan("", "~")
+    files = [*place[1].glob("**/snap/db"), *place[1].glob("ledger.db")]
+    print(
+        f"  {len(entries):,} entries with {sum(len(each.value) for each in entries.values()) / 1e6:.1f} MB of values; "
+        f"the database has {max(path.stat().st_size for path in files) / 1e6:.1f} MB"
+    )
+
+
 async def measure(place, arguments):
     ledger = await ready(opener(*place)())
-    await (pauses(place, ledger, arguments.pauses) if arguments.pauses else bursts(place, ledger, arguments))
+    if arguments.days:
+        await retained(place, ledger, arguments.nodes, arguments.days)
+    else:
+        await (pauses(place, ledger, arguments.pauses) if arguments.pauses else bursts(place, ledger, arguments))
     await ledger.close()
 
 
@@ -172,6 +253,7 @@ def main():
     parser.add_argument("--spread", type=float, default=0.0)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--pauses", type=int, default=0)
+    parser.add_argument("--days", type=int, default=0)
     arguments = parser.parse_args()
     raise_open_file_limit()
     for kind in arguments.kinds:

@@ -61,6 +61,7 @@ def examples(cluster):
         "listSeals": (span, None),
         "readBackupSeals": (f"?lane=0&closed={END // 150}", None),
         "readObject": (f"?holders={','.join(window['holders'])}", None),
+        "readObjects": ("", {"digests": [window["digest"]], "lane": window["lane"]}),
         "changeSettings": ("", {"retain_s": 90_000}),
         "moveClock": ("", {"now": END + 903}),
         "erase": ("", {"name": "user7"}),

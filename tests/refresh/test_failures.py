@@ -12,6 +12,7 @@ from shoal.refresh.archive.head import MOST_FAILED
 from shoal.refresh.lead import expiry, retention
 from shoal.refresh.lead.failures import CannotAnalyse, with_failure
 from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.simulation.disk import Disk, Platter
@@ -116,17 +117,30 @@ async def hours_pass(stage, *slots):
 @contextlib.contextmanager
 def unreadable():
     """Every disk fails on its sealed messages."""
+    disks = set()
 
     def failing(disk):
-        return {digest for digest, copy in disk.copies().items() if copy.kind == "messages"}
+        digests = {digest for digest, copy in disk.copies().items() if copy.kind == "messages"}
+        disks.add(disk)
+        for digest in sorted(digests):
+            disk.copies().doubt(digest)
+        return digests
 
     async def get(disk, digest, real=Disk.get):
         if digest in failing(disk):
             raise RetryLater("the disk failed")
         return await real(disk, digest)
 
-    with mock.patch.multiple(Disk, get=get, unreadable=failing):
+    async def get_many(disk, digests):
+        return [await or_none(disk.get(digests[0]))]
+
+    def has(disk, digest, real=Disk.has):
+        return digest not in failing(disk) and real(disk, digest)
+
+    with mock.patch.multiple(Disk, get=get, get_many=get_many, has=has):
         yield
+    for disk in disks:
+        disk.copies().unreadable.clear()
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])

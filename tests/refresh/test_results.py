@@ -127,11 +127,11 @@ def test_a_query_is_refused_before_its_range_closes_and_after_it_expires():
 def test_retention_bounds_the_ledger_and_the_disks():
     async def script(stage):
         sizes = []
-        for slots in range(1, 31):
+        for slots in range(1, 34):
             assert await stage.clients.send(stage.a.node, [stage.clients.line(stage.clients.now())])
             await refreshed(stage, slots)
             sizes.append((len(stage.world.book.entries), len(stage.a.platter.objects)))
-        assert sizes[-1] == sizes[14]
+        assert sizes[-1] == sizes[14]  # both just as far into a run that is folded
         assert await stage.on(stage.a, lambda node: node.archive.read(1)) is None
 
     perform(script, retain_s=10)

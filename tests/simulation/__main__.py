@@ -38,6 +38,8 @@ def run_seed(seed, variant, story):
         "acknowledged records": len(history.receipted),
         "batches pooled at hubs": world.answers["Gather"],
         "seals": len(history.seals),
+        "manifests": len(history.folded_runs),
+        "void seals": history.void_seals,
         "results": len(history.results),
         "reissues": len(history.results) - len(history.newest),
         "changes of settings": history.changes_of_settings,

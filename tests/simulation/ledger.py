@@ -19,8 +19,9 @@ class Database:
     def scan(self, start, stop):
         return {key: self.entries[key] for key in sorted(self.entries) if start <= key < stop}
 
-    def swap(self, key, expected, value, also):
-        if (self.entries[key].revision if key in self.entries else 0) != expected:
+    def swap(self, key, expected, value, also, given=None):
+        wanted = {**(given or {}), key: expected}
+        if any((self.entries[each].revision if each in self.entries else 0) != wanted[each] for each in wanted):
             return None
         self.revision += 1
         self._change({**(also or {}), key: value})
@@ -54,9 +55,9 @@ class LedgerLink:
     async def scan(self, start, stop):
         return await self._call(lambda: self._book.scan(start, stop))
 
-    async def swap(self, key, expected, value, also=None):
+    async def swap(self, key, expected, value, also=None, given=None):
         writes_of(key, value, also)
-        return await self._call(lambda: self._book.swap(key, expected, value, also))
+        return await self._call(lambda: self._book.swap(key, expected, value, also, given))
 
     async def delete(self, start, stop):
         await self._call(lambda: self._book.delete(start, stop))

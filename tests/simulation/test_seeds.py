@@ -25,13 +25,15 @@ LARGE_SEEDS_A_TEST = 4
 @pytest.mark.parametrize("first", range(0, 200, SEEDS_A_TEST))
 def test_the_promises_hold_and_the_cluster_converges(first):
     """To look into a failure: python -m tests.simulation --seeds SEED --story"""
-    saved = published = 0
+    saved = published = folded = 0
     for seed in range(first, first + SEEDS_A_TEST):
         print("seed", seed)
         world = world_for(seed)
         world.run(play)
         saved += len(world.promises.history.receipted)
         published += len(world.promises.history.results)
+        folded += len(world.promises.history.folded_runs)
+    assert folded > 5 * SEEDS_A_TEST
     assert saved > 50 * SEEDS_A_TEST
     assert published > 5 * SEEDS_A_TEST
 

@@ -3,6 +3,8 @@
 from functools import partial
 from unittest.mock import patch
 
+import msgspec
+
 from shoal.native.blobs import split, unlisted
 from shoal.records.lifetime import Lifetime
 from shoal.records.marks import unmarked
@@ -13,6 +15,7 @@ from shoal.windows.calendar import Page
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Settings
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.packs import PACKED_KINDS
@@ -70,6 +73,11 @@ async def _trust_the_draft(self, draft):
     pass
 
 
+async def _trust_a_free_key(self, seal):
+    is_first = await self._ledger.swap(seal.key, 0, msgspec.json.encode(seal))
+    return self.learn(seal) if is_first else await self.get(seal.window)
+
+
 def _oldest_by_the_setting_of_now(self, now):
     return now - next((seconds for until, seconds in self.earlier if now <= until), self.seconds)
 
@@ -85,6 +93,7 @@ VARIANTS = {
     "acknowledge-before-sync": partial(patch.object, CrewMember, "append", _confirm_before_sync),
     "reissue-only-the-published": partial(patch.object, review, "_owed", lambda *_: ()),
     "expire-on-time": partial(patch.object, retention, "floor", lambda head, page: page.settings.floor_at(head.done)),
+    "trust-a-free-key": partial(patch.object, Seals, "propose", _trust_a_free_key),
     "publish-the-draft": partial(patch.object, Sealer, "confirm", _trust_the_draft),
     "idleness-is-an-outage": partial(patch.object, outages, "BEAT_EVERY_S", 60.0),
     "every-rest-is-an-outage": partial(patch.object, outages, "DOWN_AFTER_S", 1.0),

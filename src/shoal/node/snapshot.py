@@ -13,7 +13,7 @@ from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
 from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import paced, together
 from shoal.windows.calendar import Calendar, Page, page_in
 from shoal.windows.erasures import ERASURES
 from shoal.windows.save.lineage import LIVES
@@ -60,7 +60,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     entries = {key: entry.value for key, entry in found.items() if not key.startswith((LIVES, MANIFESTS, FOLDED))}
     page, head = page_in(entries), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     items = list[Stored]()
-    for key, value in entries.items():
+    async for key, value in paced(entries.items()):
         if key.startswith(PARTS):
             items.append(msgspec.json.decode(value, type=Part))
         elif key == GROUPS:
@@ -69,7 +69,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
             items += [pointer] if pointer.holders else []
         elif pointer_key(head.oldest) <= key <= pointer_key(head.version):
             items.append(msgspec.json.decode(value, type=Pointer))
-    return Snapshot(entries, [_holding(item, page) for item in items], page.floor, now)
+    return Snapshot(entries, [_holding(item, page) async for item in paced(items)], page.floor, now)
 
 
 async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:

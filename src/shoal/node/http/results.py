@@ -18,7 +18,7 @@ from shoal.refresh.archive.entries import Published
 from shoal.refresh.listing_memory import ListingMemory
 from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
-from shoal.windows.seal.listing import SealedWindow
+from shoal.windows.seal.listing import listing_of
 from shoal.windows.store.objects import MOST_ASKED
 
 routes = web.RouteTableDef()
@@ -126,9 +126,9 @@ async def stream_lines(request: web.Request, pieces: AsyncIterator[bytes]) -> we
 @allow("admin")
 async def list_seals(request: web.Request) -> web.Response:
     keeper, asked = parts_of(request).keeper, read_parameters(request, Range)
-    settings = (await keeper.calendar.refresh()).settings
-    seals = await keeper.seals.scan_all(settings.lanes, settings.slots(*asked.seconds))
-    return json([SealedWindow.of(seal, settings) for seal in seals if seal.copies])
+    page = await keeper.calendar.refresh()
+    body = await listing_of(keeper.seals, page, page.settings.slots(*asked.seconds))
+    return web.Response(body=body, content_type="application/json")
 
 
 @routes.get("/v1/objects/{digest:[0-9a-f]+}")

@@ -13,9 +13,9 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from shoal.runtime.network import RetryLater
-from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar import Calendar
 from shoal.windows.save.rerouting import writable_layout
-from shoal.windows.seal.manifests import MANIFESTS_LEVEL
+from shoal.windows.seal.manifests import MANIFESTS_LEVEL, foldable
 from shoal.windows.seal.seals import LaneHistory, Seals, fold
 from shoal.windows.store.folded import retained_objects
 from shoal.windows.store.objects import Objects
@@ -25,12 +25,6 @@ MOST_OBJECTS = 8_192  # that a merged manifest names, so that opening one never 
 MOST_MANIFESTS = 4_096  # of one lane, so that its list fits in a write to the ledger
 
 log = logging.getLogger(__name__)
-
-
-def foldable(page: Page) -> range:
-    """The retained slots that are older than all that the next refresh reads but for aliases."""
-    settings = page.settings
-    return range(page.alias_floor, min(settings.floor_for(settings.end_after(page.closed_through - 1)), page.closed))
 
 
 def runs_to_fold(history: LaneHistory, size: int, stop: int) -> Iterator[range]:

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
+from shoal.windows.calendar import Page
 from shoal.windows.store.interface import Copy
 
 MANIFESTS, FOLDED = "manifests/", "folded/"
@@ -108,6 +109,12 @@ class ManifestList(msgspec.Struct, frozen=True):
 
 
 NOTHING_FOLDED = ManifestList()
+
+
+def foldable(page: Page) -> range:
+    """The retained slots that are older than all that the next refresh reads but for aliases."""
+    settings = page.settings
+    return range(page.alias_floor, min(settings.floor_for(settings.end_after(page.closed_through - 1)), page.closed))
 
 
 def list_key(lane: int) -> str:

@@ -1,5 +1,6 @@
 """The ledger's entries for stored objects. The first seal of a window wins; only an erasure changes its records."""
 
+import asyncio
 import bisect
 import itertools
 from collections import OrderedDict
@@ -18,7 +19,17 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.contents import digest_of, stored
-from shoal.windows.seal.manifests import NOTHING_FOLDED, Manifest, ManifestList, change_list, read_list, read_stop
+from shoal.windows.seal.manifests import (
+    MANIFESTS_LEVEL,
+    NOTHING_FOLDED,
+    Manifest,
+    ManifestList,
+    change_list,
+    foldable,
+    read_list,
+    read_stop,
+    stop_key,
+)
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects
@@ -28,6 +39,7 @@ MOST_LATE_RUNS = 64
 MOST_SMALL_RECORDS = 500  # so few that fetching them is all waiting
 MOST_UNFOLDED = 3_000  # seals of the manifests that were last opened
 READ_AT_ONCE = 2_000
+LOOSELY_S = 10.0
 
 
 class Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -231,6 +243,7 @@ class Seals:
         self.changed = Signal()
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
         self._lists: dict[int, tuple[ManifestList, int]] = {}  # by lane, with its revision
+        self._followed: dict[int, tuple[float, int]] = {}  # the loop's time and the erasure step of its last reading
         self._unfolded, self._unfolding = OrderedDict[Manifest, list[Seal]](), Once[Manifest, list[Seal]]()
 
     def listed(self, lane: int) -> ManifestList:
@@ -332,10 +345,6 @@ class Seals:
         entries = await self._ledger.scan(_key(lane, slots.start), _key(lane, slots.stop))
         return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
 
-    async def scan_all(self, lanes: int, slots: range) -> list[Seal]:
-        """The same for every lane. Reads that are made together share their round trips to the ledger."""
-        return [seal for seals in await together(self.scan(lane, slots) for lane in range(lanes)) for seal in seals]
-
     async def of_windows(self, windows: Set[Window]) -> list[Seal]:
         """Those that the ledger has now, in one scan for each lane. Any whose manifest cannot be read are left out."""
         spans = _spans(windows)
@@ -363,9 +372,13 @@ class Seals:
             some = slots[first : first + READ_AT_ONCE]
             if unknown := [slot for slot in some if afresh or not self.is_sealed(Window(lane, slot))]:
                 seals = await self._scan_unchecked(lane, range(unknown[0], unknown[-1] + 1))
-                await self.follow(lane)
+                if unknown[0] < foldable(self._calendar.page).stop or not all(map(self._is_known, seals)):
+                    await self.follow(lane)
                 for seal in seals:
                     self.learn(seal)
+
+    def _is_known(self, seal: Seal) -> bool:
+        return (known := self.known.get(seal.window)) is not None and replace(known, holders=seal.holders) == seal
 
     async def catch_up_on(self, windows: Iterable[Window], afresh: bool = False) -> None:
         by_lane = itertools.groupby(sorted(windows), lambda window: window.lane)
@@ -386,10 +399,20 @@ class Seals:
 
     async def follow(self, lane: int) -> ManifestList:
         """The lane's list as the ledger has it now, which is then remembered."""
+        asked = asyncio.get_running_loop().time(), self._calendar.page.erasure_step
         _, revision = await read_stop(self._ledger, lane)
         if self._lists.setdefault(lane, (NOTHING_FOLDED, 0))[1] < revision:
             self._accept(lane, *await read_list(self._ledger, lane))
+        self._followed[lane] = asked
         return self.listed(lane)
+
+    async def follow_loosely(self, lanes: Iterable[int]) -> None:
+        """Afterwards their lists are a few seconds old at most, and not from before an erasure's present step."""
+        page, since = self._calendar.page, asyncio.get_running_loop().time() - LOOSELY_S
+        followed = {lane: self._followed.get(lane, (since, 0)) for lane in lanes if page.level >= MANIFESTS_LEVEL}
+        await together(
+            self.follow(lane) for lane, (at, step) in followed.items() if at <= since or step < page.erasure_step
+        )
 
     async def change_list(self, lane: int, change: Callable[[ManifestList], ManifestList]) -> ManifestList:
         """Applies a change to the lane's newest list, and returns the outcome."""
@@ -409,12 +432,16 @@ class Seals:
             self.changed.fire()
 
     async def propose(self, seal: Seal) -> Seal | None:
-        """The window's seal, which is a rival's if that came first."""
-        if not await self._ledger.swap(seal.key, 0, msgspec.json.encode(seal)):
-            return await self.get(seal.window)
-        if (await self.follow(seal.lane)).covering(seal.slot):
-            return await self.at_hand(seal.window)
-        return self.learn(seal)
+        """The window's seal, which is a rival's if that came first.
+
+        A write that is conditional on the list that this node knows cannot be void, which saves a read.
+        """
+        value, (listed, revision) = msgspec.json.encode(seal), self._lists.get(seal.lane, (NOTHING_FOLDED, 0))
+        may_be_sure = self._calendar.page.level >= MANIFESTS_LEVEL and not listed.covering(seal.slot)
+        if may_be_sure and await self._ledger.swap(seal.key, 0, value, None, {stop_key(seal.lane): revision}):
+            return self.learn(seal)
+        await self._ledger.swap(seal.key, 0, value)
+        return await self.get(seal.window)
 
     def of_unopened(self, window: Window) -> Seal:
         """A slot that closed without being opened is empty, and needs no entry."""

@@ -3,9 +3,7 @@
 from collections.abc import Collection, Sequence
 from typing import NamedTuple, Protocol
 
-from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.seal.manifests import MANIFESTS_LEVEL
 from shoal.windows.seal.seals import Seal, Seals, Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
@@ -62,8 +60,7 @@ class SealCatalog:
         if (page := self._calendar.page).erasure_step != self._erasure_step:
             await self._seals.reread()
             self._erasure_step = max(self._erasure_step, page.erasure_step)
-        if page.level >= MANIFESTS_LEVEL:
-            await together(map(self._seals.follow, lanes))
+        await self._seals.follow_loosely(lanes)
         closed = range(max(page.alias_floor, page.first), page.closed + 1)
         gaps = dict.fromkeys(gap for lane in lanes for gap in self._seals.listed(lane).gaps(closed))
         firsts = {gap: next(iter(page.opened_in(gap.start, gap.stop)), None) for gap in gaps}

@@ -95,8 +95,14 @@ class FoldedRepair:
             return [], page.erasure_step
         held = self._disk.copies().lanes((MANIFEST, PACK, *PACKED_KINDS)).intersection(range(page.settings.lanes))
         lanes = sorted(held.union(self._calendar.placement().lanes_of(self._name)))
-        await together(map(self._seals.follow, lanes))
+        await together(map(self._seals.follow, filter(self._has_news, lanes)))
+        await self._seals.follow_loosely(lanes)
         return lanes, page.erasure_step
+
+    def _has_news(self, lane: int) -> bool:
+        """Whether this node's manifests differ from those of the list that it knows."""
+        held = self._disk.copies().between(MANIFEST, lane, range(sys.maxsize))
+        return set(held) != {each.copy for each in self._retained(lane)}
 
     def _retained(self, lane: int) -> list[Manifest]:
         return self._seals.listed(lane).overlapping(range(self._calendar.page.alias_floor, sys.maxsize))
