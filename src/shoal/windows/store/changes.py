@@ -1,6 +1,7 @@
 """Keeps track of which of a catalog's entries need looking at, so that nothing goes through them all each time."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -16,6 +17,9 @@ class Slice(NamedTuple):
 
     entries: Sequence[Stored]
     files: list[Copy]
+
+
+Look = Callable[[Slice], Awaitable[Iterable[int]]]
 
 
 class Changes:
@@ -35,18 +39,12 @@ class Changes:
 
     def add_files_of(self, kind: str) -> None:
         for lane in self._files.lanes([kind]) if kind in self._catalog.kinds else ():
-            self._due.update(copy.serial for copy in self._files.between(kind, lane, range(self._next_new)))
+            self._due.update(copy.serial for copy in self._files.between(kind, lane, range(sys.maxsize)))
 
     def _is_ours(self, copy: Copy) -> bool:
         return copy.kind in self._catalog.kinds
 
-    async def go_through(
-        self,
-        lanes: Sequence[int],
-        scope: object,
-        look: Callable[[Slice], Awaitable[Iterable[int | None]]],
-        audit: bool = False,
-    ) -> None:
+    async def go_through(self, lanes: Sequence[int], scope: object, look: Look, audit: bool = False) -> None:
         """Has `look` see what is due, newest first and a slice at a time. It returns the serials that stay due.
 
         All are due once `scope` differs from the last. An `audit` also reads the next slice in rotation, and trusts no
@@ -60,28 +58,32 @@ class Changes:
         for run in runs:
             self._due.update(range(max(run.start, first_new), run.stop))
             self._due.update(range(max(run.start, audited.start), min(run.stop, audited.stop)))
+        await self._look_at_due(lanes, look, afresh=audit)
+
+    async def go_through_files(self, lanes: Sequence[int], look: Look) -> None:
+        """Has `look` see the fresh entries of all files, even any that are newer than the catalog's serials."""
+        await self._catalog.serials(lanes)
+        for kind in self._catalog.kinds:
+            self.add_files_of(kind)
+        await self._look_at_due(lanes, look, afresh=True)
+
+    async def _look_at_due(self, lanes: Sequence[int], look: Look, afresh: bool) -> None:
         waiting = sorted(self._due)
         while waiting:
             serials = self._last_slice(waiting)
             self._due.difference_update(serials)
             left: Iterable[int] = serials
             try:
-                left = await self._look_at(lanes, serials, look, afresh=audit)
+                left = await self._look_at(lanes, serials, look, afresh)
             finally:
                 self._due.update(left)
             await asyncio.sleep(0)
 
-    async def _look_at(
-        self,
-        lanes: Sequence[int],
-        serials: range,
-        look: Callable[[Slice], Awaitable[Iterable[int | None]]],
-        afresh: bool,
-    ) -> list[int]:
+    async def _look_at(self, lanes: Sequence[int], serials: range, look: Look, afresh: bool) -> list[int]:
         kinds = self._catalog.kinds
         files = [copy for kind in kinds for lane in lanes for copy in self._files.between(kind, lane, serials)]
         found = await self._catalog.entries(lanes, serials, afresh)
-        return [serial for serial in (*await look(Slice(found.entries, files)), *found.awaited) if serial is not None]
+        return [*await look(Slice(found.entries, files)), *found.awaited]
 
     def _next_audit(self, runs: Sequence[range]) -> range:
         ahead = [max(run.start, self._next_audited) for run in runs if run.stop > self._next_audited]

@@ -100,7 +100,9 @@ class Repair:
                 if copy.serial > self._calendar.page.closed:
                     await self._disk.remove(copy.digest)
         for catalog in self._catalogs:
-            await Changes(catalog, files).go_through(self._lanes_kept(catalog), (), partial(self._drop, catalog, step))
+            await Changes(catalog, files).go_through_files(
+                self._lanes_kept(catalog), partial(self._drop, catalog, step)
+            )
             await self._drop_expired(catalog)
 
     def _lanes_kept(self, catalog: Catalog) -> list[int]:
