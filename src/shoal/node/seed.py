@@ -18,7 +18,7 @@ from shoal.ledger.encrypted import KEY_IN_USE, PLAIN_HISTORY, KeyInUse, encrypte
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.calendar import KEY, decode_page
+from shoal.windows.calendar.stored import KEY, StoredPage
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
@@ -49,7 +49,7 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None
             continue
         entries = _read_entries(file) | (_read_entries(newest) if newest.exists() else {})
         calendar = {KEY: entries.pop(KEY)}
-        if decode_page(calendar[KEY]).level >= keyring.LEVEL:
+        if StoredPage.read(calendar[KEY]).level >= keyring.LEVEL:
             entries = await keep_trying(partial(_under_a_new_key, entries, keys), "store the ledger's key")
         for batch in (*batches_of(entries.items()), calendar):
             first = next(iter(batch))  # if that is there, an earlier try wrote the whole batch

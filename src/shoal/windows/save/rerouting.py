@@ -58,10 +58,13 @@ class Rerouting:
             last = max(own_slot, page.closed + 1) + MOST_SKIPPED
         else:
             last = max(page.last_used, window.slot) + (page.openings.room_for_away > 0)
-        lanes = settings.lanes_in(window.slot)
-        for slot in range(window.slot + 1, last + 1):
+        lanes, slot = settings.lanes_in(window.slot), window.slot + 1
+        while slot <= last:
             if self._lost_lanes(slot).isdisjoint(lanes.overlapping(window.lane, settings.lanes_in(slot))):
                 return slot if own_slot >= settings.oldest_in(slot) else None
+            if not (span := page.openings.span(slot)):
+                break  # no crew is better than a new one
+            slot = span.last + 1
         return None
 
     def live_crews(self, slot: int) -> list[tuple[str, ...]]:
