@@ -64,3 +64,13 @@ A day has 10.5 million messages. DuckDB reads one Parquet file, matches plain su
 
 A word costs 5 ms for each window that has it, so it takes over half a second once it is in 100 windows. For people, DuckDB is as fast or faster: it reads one column, where we read
 and hash each whole object. Counts in the postings would mend both, for totals and timelines.
+
+Three real nodes with three lanes then replayed a month, with ten messages in each slot. The nick that was looked up is in every window of its lane.
+
+| Days kept | 1 | 10 | 20 | 30 |
+|---|---|---|---|---|
+| Look-up by nick, s | 0.03 | 0.08 | 0.10 | 0.16 |
+| A node's own process, MiB, from all causes | 126 | 137 | 144 | 149 |
+
+So a look-up still grows with the hours kept, and so does the list of files in memory, which has 2,160 names. With every `derived` folder deleted, it took 3.4 s, and all
+segments were back within 20 s.
