@@ -41,3 +41,9 @@ It checks three things less closely than the old one did, because they have no t
 - No name has two aliases within 3 s, and no copy drifts back across a rename.
 
 The old resolver is now `tests/identity/plain_names.py`, and `test_people.py` still compares those cases with it exactly.
+
+## Records that pass over a lost crew
+
+The oracle held that a late record is in a window at most one slot after its acknowledgement. That is untrue just after a crew is lost. Nodes that shed work had opened slots 6 s ahead with
+that crew, so its records went to the slot after those. One trial failed on this: a reissue that read up to those slots counted 851 messages of 1,165, and the next counted all.
+So for the first 16 s of an ordeal, which is 10 s to agree on the view and the 6 s, the oracle allows those slots too. Every other bound stands, and every message must still reach a newest version.

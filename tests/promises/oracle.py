@@ -24,6 +24,9 @@ from dataclasses import dataclass, field
 
 from tests.promises.history import RECEIPTS, periods_with
 
+# Just after a crew is lost, its records pass over the slots that were opened ahead with it. See docs/protocol.md.
+REROUTED_FOR_S, OPENED_AHEAD_S = 16, 6
+
 
 def fold(name):
     return unicodedata.normalize("NFKC", str(name)).casefold()
@@ -80,6 +83,7 @@ class Oracle:
         self.horizon_s = history.settings["horizon_s"]
         self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
         self.clock_lead_s = history.clock_lead_s()
+        self._ordeals = [each["at"] for each in history.of("fault") if "which leaves" in each["what"]]
         sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
         self.messages = [sighting for sighting in sightings if sighting.content]
         self.aliases = {sighting.id: sighting for sighting in sightings if not sighting.content}
@@ -103,6 +107,8 @@ class Oracle:
         if sighting.on_time or read_through == math.inf or sighting.acknowledged < asked:
             return sighting.acknowledged < math.inf
         open_slot = (sighting.acknowledged + self.clock_lead_s) // self.window_s
+        if any(0 <= sighting.acknowledged - began <= REROUTED_FOR_S for began in self._ordeals):
+            open_slot += math.ceil(OPENED_AHEAD_S / self.window_s)
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
     def expect(self, start, end, answered, read_through, has_gaps=False, asked=-math.inf):
