@@ -92,6 +92,7 @@ def test_each_message_with_a_watched_site_is_told_once_however_late_and_whoever_
         listed = shoal_json("watch", "list", *at)
         assert ([each["total"] for each in listed["watches"]], listed["given_up"]) == ([15], 0)
         assert "a9.evil.example" in shoal("watch", "show", id, *at).stdout
+        assert "there is no watch" in shoal("watch", "remove", id + "0", *at, status=1).stderr
 
         assert cluster.call("GET", f"/v1/watches/{id}", role="analyst").status == 403
         call(cluster.url("n0"), "GET", f"/v1/watches/{id}", token=ivy)

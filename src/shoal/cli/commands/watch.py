@@ -8,6 +8,8 @@ import msgspec
 from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRecord
 from shoal.cli import orders
 from shoal.cli.render import print_json
+from shoal.cli.sources import ask
+from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, harmless, moment, table
 
 
@@ -22,6 +24,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.action == "remove":
+        listed = msgspec.json.decode(ask(arguments.cluster, "GET", "/v1/watches"), type=WatchList)
+        if all(each.id != arguments.id for each in listed.watches):
+            raise CommandError(f"there is no watch {arguments.id}; `shoal watch list` shows their ids")
     answer = orders.answer_to(arguments, "/v1/watches", NewWatch)
     if arguments.json:
         print_json(msgspec.Raw(answer))
