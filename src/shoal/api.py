@@ -35,7 +35,7 @@ from shoal.central.pooling import saved_data
 from shoal.central.run import central_result
 from shoal.client.cluster import PATIENCE_S, Cluster, Params, Refused, Unavailable
 from shoal.client.queue import reach_of, rule_on
-from shoal.client.results import published, queried, reported
+from shoal.client.results import node_for, published, queried, reported
 from shoal.client.salvage import salvage
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
@@ -46,6 +46,7 @@ from shoal.records.readers.folders import files_in
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.times import epoch_seconds
 from shoal.records.workers import Workers
+from shoal.refresh.progress import OnQueryProgress
 from shoal.refresh.result import Result
 from shoal.runtime.children import scratch_folder
 from shoal.runtime.errors import CommandError as Error
@@ -106,12 +107,24 @@ class Client:
         return self._report(lambda cluster: published(cluster, version, wait_s))
 
     def query(
-        self, start: Time, end: Time, *, rooms: Sequence[str] = (), allow_missing: bool = False, wait_s: float = 10
+        self,
+        start: Time,
+        end: Time,
+        *,
+        rooms: Sequence[str] = (),
+        allow_missing: bool = False,
+        wait_s: float = 10,
+        short_coverage: bool = False,
+        on_progress: OnQueryProgress | None = None,
     ) -> Report:
-        """The same for any sealed range, and maybe only inside some rooms."""
+        """The same for any sealed range, and maybe only inside some rooms.
+
+        `on_progress` is told how far a long query has come, from another thread.
+        """
         rooms = [rooms] if isinstance(rooms, str) else msgspec.json.decode(_encode(rooms))  # they may be numpy's
         query = {"from": _epoch(start), "to": _epoch(end), "rooms": rooms, "allow_missing": allow_missing}
-        return self._report(lambda cluster: queried(cluster, query, wait_s))
+        query |= {"coverage": "short"} if short_coverage else {}
+        return self._report(lambda cluster: queried(cluster, query, wait_s, on_progress))
 
     def evidence(self, group: str, version: int | None = None) -> Evidence:
         """A recount of one published group's messages, with samples."""
@@ -135,7 +148,8 @@ class Client:
         if seen_in:
             new["shown"] = [name for each in seen_in.groups if each.id == group for name in each.members]
         path, source = f"/v1/verdicts/{quote(group, safe='')}", _source_of(seen_in) if seen_in else None
-        answer = self._call(lambda cluster: cluster.request("PUT", path, params=source, json=new))
+        node = node_for(seen_in.start) if seen_in else None
+        answer = self._call(lambda cluster: cluster.request("PUT", path, params=source, json=new, prefer=node))
         return msgspec.json.decode(answer, type=Verdicts)
 
     def withdraw_verdict(self, group: str) -> Verdicts:

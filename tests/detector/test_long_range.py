@@ -11,9 +11,10 @@ from shoal.collectives.threads import run_team
 from shoal.detector import long_range
 from shoal.detector.findings import Group, KeywordRate, Timeline
 from shoal.detector.long_range import detect_in_range
+from shoal.detector.parts import _spans
 from shoal.detector.stitch import stitched
 from shoal.records.question import Question
-from shoal.records.record import Message, encode, stable_hashes
+from shoal.records.record import Message, encode, fold, stable_hashes
 from shoal.records.table import Table
 from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.score import score
@@ -95,7 +96,7 @@ def test_a_period_pays_nothing():
 
 @pytest.mark.parametrize(("quarters", "each", "parts"), [(97, 500, 97), (96, 100, 19), (70_000, 30, 199), (3, 1, 0)])
 def test_parts_are_quarter_hours_unless_too_quiet_or_too_many(quarters, each, parts):
-    spans = long_range._spans(np.arange(quarters), np.full(quarters, each))
+    spans = _spans(np.arange(quarters), np.full(quarters, each))
     assert 0.8 * parts <= len(spans) <= parts + (parts > 100)
     assert not parts or spans.ravel().tolist() == [0, *np.repeat(spans[1:, 0], 2), quarters * 900]
 
@@ -153,3 +154,22 @@ def test_the_parts_decide_the_pattern():
 def test_part_of_a_crew_is_its_own_group_only_with_its_own_words():
     crew = group(range(40), "cheap watches")
     assert sizes([], [[crew], [crew], [group(range(10), "cheap")], [group(range(30, 38), "vote now")]]) == [8, 40]
+
+
+def test_a_range_that_is_too_large_to_hold_still_shows_a_slow_campaign_on_any_seats(monkeypatch):
+    scenario = replace(PRESETS["slow-campaign"].scenario, users=1000, messages=6, groups=1, sizes=(20,))
+    records, facts = generated(scenario, 6 * 3600)
+    monkeypatch.setattr(long_range, "MOST_WHOLE", len(records) // 6)
+    groups = detect_in_range(table := Table.of(records), HOURS, Team.solo()).groups
+    assert [group.members for group in groups] == [sorted(map(fold, each.members)) for each in facts.groups]
+    assert spread(table, 3, HOURS)[0].groups == groups
+
+
+@pytest.mark.parametrize("most_unsampled", [0, 10**9])
+def test_hours_in_one_room_show_its_conversations_with_all_their_messages(monkeypatch, most_unsampled):
+    monkeypatch.setattr("shoal.detector.conversations.MOST_UNSAMPLED", most_unsampled)
+    records, facts = generated(PRESETS["one-room"].scenario, 2 * 3600)
+    table, question = Table.of(records), Question(START, START + 2 * 3600, ("#any",))
+    groups = detect_in_range(table, question, Team.solo()).groups
+    assert min(match.f1 for match in score(facts, [group.members for group in groups]).matches) == 1
+    assert sum(group.messages for group in groups) == len(table)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.collectives.threads import run_team
-from shoal.identity.clock_table import Measured, changes, is_capped, merged, updated
+from shoal.identity.clock_table import Measured, changes, is_capped, merged, updated, with_room
 from shoal.identity.clocks import FOREVER, KnownClocks, WrongClock, errors_in
 from shoal.records.marks import mark_for
 from shoal.records.record import Heard, Message, Stamp, stable_hash
@@ -139,6 +139,19 @@ def test_lagging_relays_leave_room_for_a_slow_clock_and_the_cap_is_reported():
     assert (is_capped(table, 0, 900), is_capped(table, 1800, 2700)) == (True, False)
     assert len(table) < len(wrong)
     assert errors_in(table, 0, 900)["slow"] == [-9]
+
+
+def test_a_month_of_lags_takes_the_room_of_a_few_days_and_leaves_the_last_day_exact():
+    table, day = (), 86_400
+    for start in range(0, 30 * day, 3600):
+        lags = [WrongClock(f"r{(start // 450 + n) % 200}", 5, 9, start + 150, start + 300) for n in range(8)]
+        slow = [WrongClock("slow", -9, -9, start + 150, start + 300)] * (start in (day, 29 * day))
+        measured = {mark_for(each.relay): Measured(start, [each]) for each in lags + slow}
+        table = with_room(updated(table, measured, start, start + 900, 900), start + 900)
+    assert len(table) < 3 * 24 * 8
+    assert (is_capped(table, 9 * day, 10 * day), is_capped(table, 29 * day, 30 * day)) == (True, False)
+    assert [KnownClocks(table).error(mark_for("slow"), n * day + 200) for n in (1, 2, 29)] == [-9, 0, -9]
+    assert updated(table, {mark_for("r1"): Measured(9 * day, [])}, 9 * day, 9 * day + 900, 900) == table
 
 
 def test_any_team_lists_the_same_relays_when_there_are_too_many():

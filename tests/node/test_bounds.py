@@ -244,7 +244,7 @@ tables.MOST_QUERY_RECORDS, tables.MOST_KEPT_BYTES, memory.SWEEP_AFTER_BYTES = 19
         wait_for(lambda: tables() <= before, "the tables to be closed", patience_s=30)
 
 
-def test_a_query_that_would_use_up_the_files_is_refused_and_one_of_small_windows_needs_none(tmp_path, monkeypatch):
+def test_a_query_needs_no_file_for_each_window(tmp_path, monkeypatch):
     few_files = f"import resource; resource.setrlimit({resource.RLIMIT_NOFILE}, (160, 160))"
     with node_with(few_files, tmp_path, monkeypatch, lanes=1, window_s=10, every_s=100, horizon_s=100) as (cluster, _):
         cluster.save(sighting(number, START + number) for number in range(2000))
@@ -252,8 +252,8 @@ def test_a_query_that_would_use_up_the_files_is_refused_and_one_of_small_windows
         cluster.close_through(START + 2500)
         cluster.latest(lambda result: result["to"] >= START + 2500)
         assert cluster.query(START, START + 2000)["messages"] == 2000
-        answer = cluster.when_sealed("POST", "/v1/queries", {"from": START + 2000, "to": START + 2500})
-        assert (answer.status, b"open files" in answer.body) == (400, True)
+        answer = cluster.query(START + 2000, START + 2500)
+        assert (answer["messages"], "short" in answer["coverage"]) == (50 * 510, True)
         assert cluster.query(START + 2000, START + 2100)["messages"] == 5100
 
 

@@ -111,6 +111,14 @@ class Oracle:
             open_slot += math.ceil(OPENED_AHEAD_S / self.window_s)
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
+    def _is_twin(self, sighting):
+        """Whether its later copies are under its name, and from other relays. One relay's may well be a repeat."""
+        copies = self._copies[_said(sighting)]
+        relays = set(), set()
+        for each in copies:
+            relays[each.ts > sighting.ts + self.window_s].update(each.copied_by or [each.relay])
+        return all(each.name == sighting.name for each in copies) and relays[0].isdisjoint(relays[1])
+
     def expect(self, start, end, answered, read_through, has_gaps=False, asked=-math.inf):
         """By `message_key`, for an answer that came at `answered` and read from `start` to `read_through`.
 
@@ -129,9 +137,11 @@ class Oracle:
             return set(map(fold, sighting.truth["perhaps"]))
 
         def is_read(sighting):
-            """A copy from before the look-back may be missed, and so may one after the range until all is settled."""
+            """A copy after the range may be missed until all is settled, and so may a twin before the look-back."""
             if sighting.ts >= end:
                 return is_saved(sighting) and not has_gaps and read_through == math.inf
+            if read_through == math.inf and not has_gaps and not self.may_have_expired(sighting.ts, answered):
+                return is_saved(sighting) and (sighting.ts >= start - self.horizon_s or self._is_twin(sighting))
             return is_saved(sighting) and sighting.ts >= start - (0 if has_gaps else self.horizon_s)
 
         expected = {}

@@ -53,3 +53,9 @@ def test_a_slow_relays_cut_copy_counts_nowhere_once_two_right_relays_have_the_me
     assert bounds([*right, slow], read_through=math.inf) == (0, 0)
     assert bounds([slow], right) == (0, 2)
     assert bounds([each | {"ts": each["ts"] - 10} for each in (*right, slow)]) == (1, 1)
+
+
+def test_a_twin_beyond_the_horizon_must_have_been_found_once_all_is_settled():
+    assert bounds([said(70), said(110, "r1")]) == (0, 1)
+    assert bounds([said(70), said(110, "r1")], read_through=math.inf) == (0, 0)
+    assert bounds([said(70), said(110)], read_through=math.inf) == (0, 1), "it may have been said again"

@@ -6,33 +6,25 @@ import pytest
 
 from shoal.records.record import Message, encode
 from shoal.refresh.work import tables
+from shoal.refresh.work.stretch_loader import QueryMemory
 from shoal.runtime import memory
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Page
-from shoal.windows.seal.contents import Contents, pack, records_in
+from shoal.windows.seal.contents import pack, records_in
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.sources import Source, StoredObject, sources_of
 from shoal.windows.settings import Settings, Window
 
 
-async def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
-    async def loaded(seal):
-        return SimpleNamespace(file=b"", slot=seal.slot, nbytes=seal.records * (5000 if seal.slot == 9 else 300))
-
-    def seal(slot):
-        return Source(0, slot, slot, slot, 400, (StoredObject(str(slot), ("n0",)),))
-
+def test_a_query_is_refused_before_it_outgrows_the_memory(monkeypatch):
     monkeypatch.setattr(tables, "MOST_QUERY_RECORDS", 1000)
-    load = (held := tables.QueryMemory()).bounding(loaded)
-    assert [(await load(seal(slot))).slot for slot in (1, 2, 2)] == [1, 2, 2]  # a second try is not more data
-    late = Contents(encode(Message("ann", "1", 1.0, "", "")) * 150, [], [], [])
-    held.add_open([late])
+    held = QueryMemory()
+    for records in 400, 400, 150:
+        held.hold(records, 300 * records)
     with pytest.raises(tables.TooLarge, match="shorter range"):
-        held.add_open([late, late])
+        held.hold(150, 3000)
     with pytest.raises(tables.TooLarge):
-        await load(seal(3))
-    with pytest.raises(tables.TooLarge):
-        await tables.QueryMemory().bounding(loaded)(seal(9))  # few messages, but long ones
+        QueryMemory().hold(400, 400 * 5000)  # few messages, but long ones
 
 
 @pytest.mark.parametrize(

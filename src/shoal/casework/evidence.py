@@ -1,6 +1,7 @@
 """What a group's own messages show: who spoke when, with which keywords, and a few of the messages themselves."""
 
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -8,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import runs
 from shoal.casework.excerpts import is_of
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash, keywords
@@ -139,6 +141,23 @@ def is_active(table: Table, group: Group) -> bool:
     return bool(theirs.any())
 
 
+def condensed(table: Table, words: Iterable[str], start: int, end: int) -> tuple[Table, Rows]:
+    """One of each person's messages for each bin and each set of these keywords, and how many it stands for."""
+    wanted = np.unique(np.fromiter(map(keyword_hash, words), np.uint64))
+    at, kind = np.flatnonzero(np.isin(table.words, wanted)), np.zeros(len(table), np.uint64)
+    held = np.unique(_row_of_word(table)[at] * len(wanted) + np.searchsorted(wanted, table.words[at]))
+    np.add.at(kind, held // max(len(wanted), 1), mixed(wanted)[held % max(len(wanted), 1)])
+    kind += mixed((table.user.astype(np.intp) * MOST_BINS + _binned(table, start, end)[1]).view(np.uint64))
+    order = np.lexsort((table.ts, table.id, kind))
+    firsts, lengths = runs(kind[order])
+    return table.take(order[firsts]).compacted(), lengths
+
+
+def _binned(table: Table, start: int, end: int) -> tuple[int, Rows]:
+    bin_s = -((start - end) // MOST_BINS)
+    return bin_s, (table.ts.astype(np.intp) - start) // bin_s
+
+
 def _hashes(group: Group) -> NDArray[np.uint64]:
     return np.fromiter(map(keyword_hash, group.keywords), np.uint64)
 
@@ -149,7 +168,10 @@ def _row_of_word(table: Table) -> Rows:
 
 @dataclass(frozen=True)
 class EvidenceTally:
-    """`holds` is messages x the group's keywords, and `spoke` is the table's names x bins."""
+    """`holds` is messages x the group's keywords, and `spoke` is the table's names x bins.
+
+    A row may stand for several messages: see `condensed`.
+    """
 
     table: Table
     group: Group
@@ -157,18 +179,18 @@ class EvidenceTally:
     bin: Rows
     holds: NDArray[np.bool_]
     spoke: NDArray[np.bool_]
+    stands_for: Rows
 
     @classmethod
-    def of(cls, table: Table, group: Group, start: int, end: int) -> "EvidenceTally":
-        bin_s = -((start - end) // MOST_BINS)
-        bins = (table.ts.astype(np.intp) - start) // bin_s
+    def of(cls, table: Table, group: Group, start: int, end: int, stands_for: Rows | None = None) -> "EvidenceTally":
+        bin_s, bins = _binned(table, start, end)
         row_of_word = _row_of_word(table)
         holds = np.zeros((len(table), len(group.keywords)), np.bool_)
         for column, word in enumerate(_hashes(group)):
             holds[row_of_word[table.words == word], column] = True
         spoke = np.zeros((len(table.names), -((start - end) // bin_s)), np.bool_)
         spoke[table.user, bins] = True
-        return cls(table, group, bin_s, bins, holds, spoke)
+        return cls(table, group, bin_s, bins, holds, spoke, np.ones_like(bins) if stands_for is None else stands_for)
 
     @cached_property
     def marked(self) -> NDArray[np.bool_]:
@@ -188,7 +210,7 @@ class EvidenceTally:
         return used
 
     def keywords(self) -> list[KeywordEvidence]:
-        counts = self.holds.sum(axis=0).tolist(), self._used.sum(axis=0).tolist()
+        counts = (self.stands_for @ self.holds).tolist(), self._used.sum(axis=0).tolist()
         return list(map(KeywordEvidence, self.group.keywords, *counts))
 
     def members(self, result: Result) -> list[MemberEvidence]:
@@ -217,9 +239,8 @@ class EvidenceTally:
     @cached_property
     def _counts(self) -> list[NDArray[np.intp]]:
         """For each name: its messages, those with keywords, and those in bursts."""
-        user = self.table.user
-        every = user, user[self.marked], user[self.is_burst[self.bin]]
-        return [np.bincount(some, minlength=len(self.table.names)) for some in every]
+        every = (self.stands_for * some for some in (True, self.marked, self.is_burst[self.bin]))
+        return [np.bincount(self.table.user, some, len(self.table.names)).astype(np.intp) for some in every]
 
     @cached_property
     def _strengths(self) -> list[tuple[int, int, int]]:

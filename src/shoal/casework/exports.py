@@ -130,11 +130,11 @@ def _of_report(report: Report) -> Facts:
         "windows_sealed": report.coverage.sealed,
         "windows_missing": missing,
         "failure": report.failure or "",
-        "relays_silent": len({relay for slot in report.coverage.relays for relay in slot.silent}),
+        "relays_silent": len(report.coverage.silences),
         "users_hidden": len({name for hidden in report.hidden or () for name in hidden.members}),
         "query_rooms": " ".join(report.rooms or ()),
         "filter": msgspec.json.encode(report.filter).decode() if report.filter else "",
-        "windows_down": sum(window.state == "down" for window in report.coverage.windows),
+        "windows_down": report.coverage.down,
         "alias_gaps": len(report.coverage.alias_gaps),
         "outages": " ".join(f"{_utc(each.start)}/{_utc(each.end)}" for each in report.coverage.outages),
     }

@@ -1,7 +1,7 @@
 """Puts one group's evidence together, on the node that was asked for it."""
 
 import asyncio
-from collections import Counter, OrderedDict, defaultdict
+from collections import Counter, OrderedDict
 from collections.abc import Hashable, Iterable
 from operator import attrgetter
 
@@ -18,7 +18,8 @@ from shoal.casework.evidence import (
     is_active,
     marks_in,
 )
-from shoal.casework.excerpts import Excerpts, Recounted
+from shoal.casework.excerpts import Excerpts
+from shoal.casework.members_messages import MembersMessages, gathered
 from shoal.casework.reporters import Reporters, reporters_of
 from shoal.casework.sightings import SightingLog
 from shoal.detector.findings import Group
@@ -38,8 +39,8 @@ _IN_ORDER = attrgetter("ts", "user", "id")
 class Inquiry:
     def __init__(self, excerpts: Excerpts, sightings: SightingLog, calendar: Calendar) -> None:
         self._excerpts, self._sightings, self._calendar = excerpts, sightings, calendar
-        self._cache = OrderedDict[Hashable, Recounted]()
-        self._fetching = Once[Hashable, Recounted]()
+        self._cache = OrderedDict[Hashable, MembersMessages]()
+        self._fetching = Once[Hashable, MembersMessages]()
         self._room = asyncio.Semaphore(MOST_AT_ONCE)
 
     async def evidence(
@@ -56,20 +57,20 @@ class Inquiry:
         """The ids of the groups that are active in the room."""
         people = sorted({name for group in result.groups for name in group.members})
         async with self._room:
-            table, _ = await self._messages(result, people, (room,))
+            table, *_ = await self._messages(result, people, (room,))
             return await asyncio.to_thread(lambda: {group.id for group in result.groups if is_active(table, group)})
 
     async def messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> list[Said]:
-        """Every counted message of the members, oldest first."""
+        """The members' messages as they are `gathered`, oldest first."""
         async with self._room:
-            table, _ = await self._messages(result, group.members, rooms)
+            table, *_ = await self._messages(result, group.members, rooms)
             return await asyncio.to_thread(sorted, (Said.of(table, row) for row in range(len(table))), key=_IN_ORDER)
 
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
-        table, saved = await self._messages(result, group.members, rooms)
-        tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end)
+        table, saved, stands_for = await self._messages(result, group.members, rooms)
+        tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end, stands_for)
         members, (samples, carriers) = await asyncio.gather(
             asyncio.to_thread(tally.members, result), self._samples(tally, saved, result, member)
         )
@@ -78,8 +79,8 @@ class Inquiry:
             group=group.id,
             start=result.start,
             end=result.end,
-            messages=len(table),
-            with_keywords=int(tally.marked.sum()),
+            messages=int(stands_for.sum()),
+            with_keywords=int(stands_for[tally.marked].sum()),
             bin_s=tally.bin_s,
             bursts=np.flatnonzero(tally.is_burst).tolist(),
             keywords=tally.keywords(),
@@ -91,9 +92,9 @@ class Inquiry:
             outages=result.coverage.outages,
         )
 
-    async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> Recounted:
-        async def fetch() -> Recounted:
-            self._cache[key] = found = await self._excerpts.messages_of(people, result, rooms)
+    async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> MembersMessages:
+        async def fetch() -> MembersMessages:
+            self._cache[key] = found = await gathered(self._excerpts, people, result, rooms)
             if len(self._cache) > MOST_CACHED:
                 self._cache.popitem(last=False)
             return found
@@ -109,7 +110,7 @@ class Inquiry:
     ) -> tuple[list[Sample], set[str]]:
         """Also the relays that carry members, which are traced further only when some relay was silent."""
         table, rows = tally.table, tally.sampled(member).tolist()
-        traced = tally.one_each()[:MOST_TRACED].tolist() if any(slot.silent for slot in result.coverage.relays) else []
+        traced = tally.one_each()[:MOST_TRACED].tolist() if result.coverage.silences else []
         messages = [Said.of(table, row) for row in rows + traced]
         relays = await self._relays_of(await asyncio.to_thread(reporters_of, messages, saved, result))
         weakest = set() if member else set(tally.weakest.tolist())
@@ -140,8 +141,4 @@ class Inquiry:
 
 
 def _silent(result: Result, carriers: set[str]) -> list[SilentRelay]:
-    starts = defaultdict[str, list[int]](list)
-    for slot in result.coverage.relays:
-        for relay in slot.silent:
-            starts[relay].append(slot.start)
-    return [SilentRelay(relay, starts[relay], relay in carriers) for relay in sorted(starts)]
+    return [SilentRelay(relay, starts, relay in carriers) for relay, starts in result.coverage.silences.items()]

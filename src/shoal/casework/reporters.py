@@ -28,7 +28,7 @@ def reporters_of(messages: Sequence[Said], saved: Table, result: Result) -> list
 
     Relays are named as the result's coverage names them. Two that share a mark are both left out.
     """
-    names = names_by_mark(relay for slot in result.coverage.relays for relay in (*slot.heard, *slot.silent))
+    names = names_by_mark(result.coverage.relay_names)
     by_mark = {mark: some[0] for mark, some in names.items() if len(some) == 1}
     keys = mixed(stable_hashes(saved.names))[saved.user] + saved.id
     keys, found = keys[order := np.argsort(keys)], list[Reporters]()

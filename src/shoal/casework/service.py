@@ -112,6 +112,7 @@ class Casework:
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
         self._answers.clear()
+        self._refresher.queries.forget()
         self.inquiry.forget()
         self._case_search.forget()
         self.member_lists.forget()

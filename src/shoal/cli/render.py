@@ -118,7 +118,7 @@ def headline(result: Result) -> str:
 
 
 def coverage_lines(coverage: Coverage) -> Iterator[str]:
-    yield f"Coverage: {coverage.sealed:,} of {counted(len(coverage.windows), 'window')} sealed."
+    yield f"Coverage: {coverage.sealed:,} of {counted(coverage.window_count, 'window')} sealed."
     yield from (f"  {line}" for line in outage_lines(coverage.outages))
     if late := sum(window.records for window in coverage.open_windows):
         yield f"  {counted(late, 'late record')} read from windows that are still open."
@@ -126,7 +126,7 @@ def coverage_lines(coverage: Coverage) -> Iterator[str]:
     for start in sorted({start for _, start in missing}):
         lanes = [str(lane) for lane, its_start in missing if its_start == start]
         yield f"  MISSING at {moment(start)}: lanes {some(lanes, 16)}"
-    if silent := sorted({relay for slot in coverage.relays for relay in slot.silent}):
+    if silent := list(coverage.silences):
         yield harmless(f"  {counted(len(silent), 'relay')} silent in at least one slot: {some(silent, 10)}")
     yield from map(harmless, _delivery_lines(coverage))
     if coverage.relays_capped:

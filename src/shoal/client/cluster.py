@@ -18,12 +18,14 @@ import aiohttp
 import msgspec
 
 from shoal.access.revoked import PATH, refusing
+from shoal.client.answers import NodeAnswer
 from shoal.client.congestion import CongestionWindow
 from shoal.client.manifest import DEPLOYMENT_FILE, read_manifest, token_in_use
 from shoal.client.revocations import ALONE, Revocations
 from shoal.client.roster import KnownNodes, Routes
 from shoal.node.addresses import ASIDE_HEADER, Addresses
 from shoal.records.receipt import Receipt
+from shoal.refresh.progress import PROGRESS_HEADER, OnQueryProgress
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
 
@@ -41,6 +43,7 @@ LONG_ANSWER_S = 600.0  # for any other, such as a query or an erasure
 SLOWEST_BYTES_A_S = 1 << 15  # a body adds to the limit at this rate
 MOST_DOUBLINGS = 3  # of the limit, in case the node or the link is only slow
 _QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/results", "/v1/results/latest")
+_QUERY_PATHS = ("/v1/queries", "/v1/report", "/v1/evidence", "/v1/case")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 
 
@@ -96,6 +99,7 @@ class Cluster:
         self.urls = list(urls)
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
+        self.on_progress: OnQueryProgress = lambda _: None
         self._nodes = [_Node(url.rstrip("/")) for url in urls]
         self._spares: list[_Node] = []
         self._warned_at = -math.inf
@@ -323,37 +327,38 @@ class Cluster:
         self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None, limit_s: float
     ) -> bytes:
         """The limit starts again with each piece of the answer."""
-        url, data, pieces = node.url + path, None if body is None else io.BytesIO(body), list[bytes]()
+        url, data = node.url + path, None if body is None else io.BytesIO(body)
+        headers = self._headers | {PROGRESS_HEADER: "1"} if path in _QUERY_PATHS else self._headers
         limit = asyncio.timeout(limit_s)
         try:
             async with (
                 limit,
-                self._session.request(method, url, headers=self._headers, params=params, data=data) as response,
+                self._session.request(method, url, headers=headers, params=params, data=data) as response,
             ):
+                answer = NodeAnswer(response, self.on_progress)
                 async for piece in response.content.iter_any():
-                    pieces.append(piece)
+                    answer.add(piece)
                     if not limit.expired():
                         limit.reschedule(asyncio.get_running_loop().time() + limit_s)
         except TimeoutError:
             if limit.expired():
                 raise _Unanswered(f"its connection was silent for {limit_s:.0f} s") from None
             raise
-        answer = b"".join(pieces)
         node.heard_at = time.monotonic()
-        if ASIDE_HEADER in response.headers:
+        if ASIDE_HEADER in answer.headers:
             node.shunned_until = time.monotonic() + SHUN_S
-        if not response.ok:
-            raise _refusal(response, answer)
-        if ASIDE_HEADER in response.headers:
-            raise _Aside(answer)
-        return answer
+        if answer.status >= 400:
+            raise _refusal(answer, answer.body())
+        if ASIDE_HEADER in answer.headers:
+            raise _Aside(answer.body())
+        return answer.body()
 
 
 class _ErrorBody(msgspec.Struct):
     error: str
 
 
-def _refusal(response: aiohttp.ClientResponse, body: bytes) -> Refused:
+def _refusal(response: aiohttp.ClientResponse | NodeAnswer, body: bytes) -> Refused:
     try:
         reason = msgspec.json.decode(body, type=_ErrorBody).error
     except msgspec.DecodeError:

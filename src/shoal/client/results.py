@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
+from typing import Any
 
 import msgspec
 
@@ -13,6 +14,8 @@ from shoal.casework.decisions import Allowlist, Verdicts
 from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report, report_of, with_covers
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused
+from shoal.records.record import stable_hash
+from shoal.refresh.progress import OnQueryProgress, QueryProgress
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import progress
 
@@ -27,10 +30,23 @@ async def published(cluster: Cluster, version: int | None, wait_s: float) -> byt
     return await _when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
 
 
-async def queried(cluster: Cluster, query: Mapping[str, object], wait_s: float) -> bytes:
-    """The answer to a query, as JSON."""
-    ask = partial(cluster.request, "POST", "/v1/queries", json=query, patience_s=max(PATIENCE_S, wait_s))
-    return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s)
+async def queried(
+    cluster: Cluster, query: Mapping[str, Any], wait_s: float, on_progress: OnQueryProgress | None = None
+) -> bytes:
+    """The answer to a query, as JSON. A long one's progress goes to `on_progress`, or else to the terminal."""
+    steps = list[QueryProgress]()
+    cluster.on_progress, node, patience_s = (
+        on_progress or steps.append,
+        node_for(query["from"]),
+        max(PATIENCE_S, wait_s),
+    )
+    ask = partial(cluster.request, "POST", "/v1/queries", json=query, prefer=node, patience_s=patience_s)
+    return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s, steps)
+
+
+def node_for(start: float) -> int:
+    """Calls about one range go to one node first, since it keeps a long query's answer."""
+    return stable_hash(str(start // 1.0))
 
 
 async def reported(cluster: Cluster, encoded: bytes) -> bytes:
@@ -72,9 +88,11 @@ def _unless_too_old() -> Iterator[None]:
             raise
 
 
-async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float) -> bytes:
+async def _when_ready(
+    ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float, steps: Sequence[QueryProgress] = ()
+) -> bytes:
     started = time.monotonic()
-    ticker = asyncio.create_task(_show_waiting())
+    ticker = asyncio.create_task(_show_waiting(steps))
     try:
         while True:
             try:
@@ -90,9 +108,11 @@ async def _when_ready(ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, 
         await asyncio.wait([ticker])
 
 
-async def _show_waiting() -> None:
+async def _show_waiting(steps: Sequence[QueryProgress]) -> None:
     await asyncio.sleep(0.5)
     with progress("waiting for the result") as bar:
         while True:
             await asyncio.sleep(0.5)
+            if steps:
+                bar.set_description_str(f"{steps[-1].step}, {steps[-1].done:,} of {steps[-1].of:,}", refresh=False)
             bar.update()

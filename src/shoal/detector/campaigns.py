@@ -13,7 +13,7 @@ from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
 from shoal.detector.confirm.match import MatchedMessages, Matcher
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
-from shoal.detector.confirm.rounds import confirm
+from shoal.detector.confirm.rounds import NO_RIDER, confirm
 from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.split import parts_of
 from shoal.detector.confirm.tally import Tallies, Tally
@@ -115,7 +115,7 @@ def judged(index: Index, model: Judge, team: Team) -> Judged:
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
         candidates = Campaigns(index, entries, talk, model)
-        rider = candidates.rhythms.rider(explained=_in_waves(index, entries))
+        rider = candidates.rhythms.rider(explained=_in_waves(index, entries)) if index.seeks_moments else NO_RIDER
         return Judged(*confirm(candidates, seeds, team, rider), fit)
 
 

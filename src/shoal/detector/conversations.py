@@ -4,6 +4,7 @@ Here all that a member says counts, so a user belongs where their words fit the 
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -19,10 +20,14 @@ from shoal.detector.confirm.rounds import confirm
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tally
 from shoal.detector.confirm.verdict import Found, Verdict
+from shoal.detector.index.bins import FINEST_S
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.propose import Seed, propose
 from shoal.detector.scale import FAINT
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
+from shoal.detector.screen.strongest import is_among_heaviest
+from shoal.records.question import Question
+from shoal.records.record import mixed
 
 FEWEST_TALKERS = 3
 FEWEST_SAYERS, LEAST_SIGMAS = 2, 2.0
@@ -33,6 +38,10 @@ score alone, which charges a campaign half as much and for few words, would call
 LEAST_EVIDENCE = 2.0
 OWN_RATIO = 6
 """Those who say only what everyone says also differ from the rest, but their words are not this much their own."""
+WORDS_IN_A_LONG_RANGE = 64
+"""Of each user, that propose conversations. A day's talk has thousands, and Tucker3's memory goes by their square."""
+MOST_UNSAMPLED, SAMPLED_OF_A_USER = 100_000, 100
+"""In a long range of more messages, each user is judged by about so many. Every candidate holds all of its members'."""
 
 
 class _Conversations:
@@ -88,8 +97,19 @@ def _score_beyond_chance(profile: Profile) -> float:
     return profile.score - (SUBJECT_WORD_COST * words - WORD_COST * min(words, COSTLY_WORDS)) / math.log(10)
 
 
-def conversations(index: Index, team: Team) -> tuple[list[Found], float]:
+def conversations(index: Index, question: Question, team: Team) -> tuple[list[Found], float]:
     """The subgroups, and the model's fit."""
+    if index.bins.length_s <= FINEST_S or index.totals.messages <= MOST_UNSAMPLED:
+        return _subgroups(index, team)
+    draw = mixed(index.table.id[index.row] + index.table.text[index.row]) % index.activity[index.user].astype(np.uint64)
+    with team.phase("index", "counts"):
+        sample = Index.of(index.table.take(index.row[kept := np.flatnonzero(draw < SAMPLED_OF_A_USER)]), question, team)
+    subgroups, fit = _subgroups(sample, team)
+    theirs = (np.isin(index.user, distinct(index.user[kept[sample.row[one.acts]]])) for one in subgroups)
+    return [replace(one, acts=np.flatnonzero(acts)) for one, acts in zip(subgroups, theirs, strict=True)], fit
+
+
+def _subgroups(index: Index, team: Team) -> tuple[list[Found], float]:
     entries = _distinctive(index)
     seeds, fit = propose(index, entries, team, FAINT)
     with team.phase("confirm", "evidence"):
@@ -105,6 +125,9 @@ def _distinctive(index: Index) -> Entries:
     times = np.diff(starts, append=len(word))
     expected = index.volume[user[starts]] * index.uses_of(word[starts]) / index.totals.messages
     weight = np.repeat(np.clip(FULL_WEIGHT * (1 - expected / times), 0, FULL_WEIGHT).astype(np.uint8), times)
+    if index.bins.length_s > FINEST_S:
+        surprise = (times * np.log(times / expected) - times + expected) * (times > expected)
+        weight *= np.repeat(is_among_heaviest(user[starts], fixed(surprise), WORDS_IN_A_LONG_RANGE), times)
     never = np.zeros(len(word), bool)
     return Entries(word, message, weight, timed=never, phrased=never).take(weight > 0)
 

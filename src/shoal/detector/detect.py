@@ -67,7 +67,7 @@ def _candidates(index: Index, question: Question, team: Team, searches: int) -> 
         return _with_the_rest(index, floods, fit, question, team, searches - 1)
     if question.rooms is None:
         return _Candidates(found, rejected, fit)
-    subgroups, fit = conversations(index, team)
+    subgroups, fit = conversations(index, question, team)
     return _Candidates(found + subgroups, rejected, fit)
 
 

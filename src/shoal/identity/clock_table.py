@@ -1,5 +1,6 @@
 """Puts a range's measurements into the stored table of wrong clocks, and says which times that changes."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, pairwise
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from shoal.identity.clocks import ANY_RELAY, Clocks, WrongClock, by_mark, spanni
 
 MOST_BYTES = 128 << 10  # of the table, which goes into the head and each result, and to every seat
 ENTRY_BYTES = 128  # beyond its relays' names
+EXACT_FOR_S = 86_400
 
 
 class Measured(NamedTuple):
@@ -23,10 +25,12 @@ def updated(table: Clocks, measured: Mapping[int, Measured], start: int, end: in
     """The table with these relays' measurements, by mark, in place of what it had for the same times.
 
     A clock that is newly wrong at the start is taken to have been so for `lead_in_s`, until that time is measured.
+    A merged entry stays, or one late record would have all the ranges that it spans made again.
     """
     entries = by_mark(table)
     for mark, found in measured.items():
-        entries[mark] = _replaced(entries.get(mark, []), found, start, end, lead_in_s)
+        if not any(each.is_merged and each.since < end and start < each.until for each in entries.get(mark, ())):
+            entries[mark] = _replaced(entries.get(mark, []), found, start, end, lead_in_s)
     return _fitting(list(chain.from_iterable(entries.values())), table)
 
 
@@ -92,14 +96,33 @@ def _fitting(entries: list[WrongClock], table: Clocks) -> Clocks:
     left_out = [each for each in entries if each.relay == ANY_RELAY]
     for each in sorted(entries, key=lambda each: ((_timeless(each), each.since) not in known, each.most > 0, each)):
         if each.relay != ANY_RELAY:
-            room -= ENTRY_BYTES + len(each.relay.encode()) + len(each.against.encode())
+            room -= _size(each)
             (kept if room >= 0 else left_out).append(each)
     rest = [spanning(left_out)] if left_out else []
     return tuple(sorted(kept + [WrongClock(ANY_RELAY, e.least, e.most, e.since, e.until, e.alters) for e in rest]))
 
 
+def _size(entry: WrongClock) -> int:
+    return ENTRY_BYTES + len(entry.relay.encode()) + len(entry.against.encode())
+
+
+def with_room(table: Clocks, now: int) -> Clocks:
+    """Once it is half full, each relay's lags of over a day ago become one entry, by which it lagged at times.
+
+    So weeks of lags take no more room than a day's. A slow clock's entries stay, since only they move messages.
+    """
+    if sum(map(_size, table)) <= MOST_BYTES / 2:
+        return table
+    kept, lags = list[WrongClock](), defaultdict[tuple[str, bool], list[WrongClock]](list)
+    for each in table:
+        is_old_lag = each.least > 0 and each.holds_until <= now - EXACT_FOR_S and each.relay != ANY_RELAY
+        (lags[each.relay, not each.against] if is_old_lag else kept).append(each)
+    kept += (replace(spanning(own), at_times=True, is_merged=True) if own[1:] else own[0] for own in lags.values())
+    return tuple(sorted(kept))
+
+
 def is_capped(table: Clocks, start: int, end: int) -> bool:
-    return any(each.relay == ANY_RELAY and each.touches(start, end) for each in table)
+    return any((each.relay == ANY_RELAY or each.is_merged) and each.touches(start, end) for each in table)
 
 
 def changes(before: Clocks, after: Clocks) -> list[WrongClock]:

@@ -30,6 +30,7 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     An entry that `stands` is the relay's last measurement, and so holds for later times too.
     The relay `alters` texts if some of its mistimed ones were cut or restyled, and errs only `at_times` if most of its
     sightings were in time, or too few show the gap. Its times then still count.
+    One that `is_merged` stands for several old ones, for want of room.
     """
 
     relay: str
@@ -41,6 +42,7 @@ class WrongClock(msgspec.Struct, frozen=True, order=True):
     against: str = ""
     at_times: bool = False
     stands: bool = False
+    is_merged: bool = False
 
     @property
     def holds_until(self) -> int:

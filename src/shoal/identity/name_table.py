@@ -60,6 +60,12 @@ class NameTable:
             found += each.reports(distinct(np.append(hashes, each.given_to(hashes))) if both_ways else hashes)
         return [each for each in found if each.user in wanted or (both_ways and each.same_as in wanted)]
 
+    def names_with(self, hashes: Hashes) -> set[str]:
+        """Those that have any alias."""
+        wanted = set(hashes.tolist())
+        found = (self.aliases, *(each.reports(distinct(hashes)) for each in self.checkpoints)) if wanted else ()
+        return {alias.user for some in found for alias in some if stable_hash(alias.user) in wanted}
+
 
 Saved = NameTable | Sequence[Alias]
 
@@ -136,7 +142,8 @@ class NameHistory:
             if each.ts < (bounds.end if each.user == each.same_as else bounds.until):
                 by_name[each.user].append(each)
         self._fresh = NameEvents.of([event for own in by_name.values() for event in events_of(own)])
-        self.contested_names = self._count_contested()
+        self.contested = self._contested()
+        self.contested_names = len(distinct(self.contested.name))
         self.size = len(self._fresh.name) + sum(each.checkpoint.header.events for each in self._parts)
         if table.keepers_of:
             self._share_out()
@@ -184,10 +191,10 @@ class NameHistory:
         names = stable_hashes(each.user for each in newest if since <= each.ts <= until and not packed_relays(each))
         return distinct(np.concatenate([names, *(part.unnamed(since, until) for part in self._parts)]))
 
-    def _count_contested(self) -> int:
+    def _contested(self) -> NameEvents:
         listed = np.array([name for part in self._parts for name in part.checkpoint.header.contested], np.uint64)
         events = NameEvents.joined([self.events(listed), self._fresh]) if len(listed) else self._fresh
-        return len(distinct(events.name[events.is_contested]))
+        return events.take(np.flatnonzero(events.is_contested))
 
     def _share_out(self) -> None:
         """Hands the events of each name that this seat keeps for another to that one."""

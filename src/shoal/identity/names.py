@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from collections import defaultdict
 from datetime import UTC, datetime
 
 import numpy as np
@@ -38,12 +39,22 @@ def as_shown(typed: str) -> str:
     return fold(former[1]) + former[2] if (former := _FORMER.fullmatch(typed)) else fold(typed)
 
 
-def nicks_of(people: set[str], table: Table) -> dict[str, list[str]]:
-    """The latest nicks of those of these people who showed any, sorted."""
-    rows = np.flatnonzero(np.array([name in people for name in table.names], np.bool_)[table.user])
-    messages = zip(table.user[rows].tolist(), map(decode_message, table.records(rows)), strict=True)
-    nicks: dict[str, set[str]] = {}
-    for _, user, nick in sorted(((each.ts, user, each.nick) for user, each in messages if each.nick), reverse=True):
-        if len(shown := nicks.setdefault(table.names[user], set())) < MOST_NICKS:
-            shown.add(nick)
-    return {person: sorted(shown) for person, shown in nicks.items()}
+class LatestNicks:
+    """Of some people, from their messages in any order."""
+
+    def __init__(self) -> None:
+        self._shown_at = defaultdict[str, dict[str, float]](dict)
+
+    def add(self, table: Table) -> None:
+        for user, each in zip(
+            table.user.tolist(), map(decode_message, table.records(np.arange(len(table)))), strict=True
+        ):
+            if each.nick:
+                own = self._shown_at[table.names[user]]
+                own[each.nick] = max(each.ts, own.get(each.nick, each.ts))
+                if len(own) > MOST_NICKS:
+                    del own[min(zip(own.values(), own, strict=True))[1]]
+
+    def by_person(self) -> dict[str, list[str]]:
+        """Sorted, for those who showed any."""
+        return {person: sorted(own) for person, own in self._shown_at.items()}

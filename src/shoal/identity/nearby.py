@@ -8,6 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.identity.clocks import Clocks, Spans
+from shoal.identity.name_table import Bounds
+from shoal.identity.timeline import Spoken
+from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Stamp
 from shoal.records.stubs import Stubs
@@ -17,6 +20,26 @@ from shoal.records.table import Stack
 def reaches(ts: NDArray[np.float64], last: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
     """Whether each row, with sightings from `ts` to `last`, may have one in the range."""
     return (last >= question.start) & (ts < question.end)
+
+
+class WholeRange(NamedTuple):
+    """A range, which reads copies from `since` and aliases up to `until`. Its stretches all resolve names by these.
+
+    `spoken` is what its contested names said, if that is not all in the rows at hand.
+    """
+
+    start: int
+    end: int
+    since: int
+    until: int
+    spoken: Spoken | None = None
+
+    @classmethod
+    def of(cls, question: Question, nearby: "Nearby") -> "WholeRange":
+        return nearby.whole or cls(question.start, question.end, nearby.since, nearby.aliases_until)
+
+    def bounds(self, life: Lifetime | int) -> Bounds:
+        return Bounds(Lifetime.of(life).oldest_at(self.since), self.end, self.until)
 
 
 class Nearby(NamedTuple):
@@ -33,6 +56,7 @@ class Nearby(NamedTuple):
     elsewhere: Spans = ()
     stamps: Sequence[Stamp] = ()  # beyond those of the stubs
     is_measured: bool = True
+    whole: WholeRange | None = None  # if what is counted is only a stretch of it
 
     def all_stamps(self) -> list[Stamp]:
         return list(chain(self.stamps, *(each.stamps for each in self.stubs)))

@@ -1,6 +1,6 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
@@ -157,16 +157,17 @@ class _Doubtful:
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""
         seat, (start, end) = self._seat, (self._seat.question.start, self._seat.question.end)
-        now, around, names = self._now, self._around, list(seat.stack.numbers)
+        now, around, names, whole = self._now, self._around, list(seat.stack.numbers), seat.whole
         first = np.append(self._ts[now], seat.outside.ts[around])
         chosen, times, flags, helping = [now[:0]], [first[:0]], [np.empty((3, 0), np.bool_)], [now[:0]]
         counted_earlier = taken_over = 0
         for places, copies in self._turns:
-            messages, is_now, is_early = copies.messages(seat.known), places < len(now), first[places] < start
+            messages, is_now, is_early = copies.messages(seat.known), places < len(now), first[places] < whole.start
             (message, row), is_in = messages.copies, (messages.ts >= start) & (messages.ts < end)
             is_touched = np.bincount(message, is_now[row], len(is_in)) > 0
             is_in &= is_touched
-            counted_earlier += int(np.count_nonzero(is_touched & (messages.ts < start)))
+            was_touched = np.bincount(message, ((first[places] < start) & ~is_early)[row], len(is_in)) > 0
+            counted_earlier += int(np.count_nonzero(is_touched & ~was_touched & (messages.ts < whole.start)))
             taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[messages.row[is_in]]))
             chosen.append(places[messages.row[is_in]])
             times.append(messages.ts[is_in])
@@ -198,12 +199,7 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
     held_since = {person: seat.aliases.held_since[person] for person in seat.aliases.held_since.keys() & table.names}
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     others = {person: names for person, names in others.items() if names}
-    # A result shows both, and a tenure changes a group's id.
-    about = stable_hashes(f"{value} {person}" for person, value in chain(held_since.items(), others.items()))
-    fingerprint = (_hash(table) + int(about.sum(dtype=np.uint64))) % 2**64
-
-    summary, own = table.summary(), [each for each in aliases if question.start <= each.ts < question.end]
-    unnamed = {(each.user, each.ts, each.same_as) for each in own if not packed_relays(each)}
+    fingerprint, summary = (_hash(table) + names_hash(held_since, others)) % 2**64, table.summary()
     joined, again, disputed = settled.flags[:, is_kept].sum(axis=1).tolist()
     doubts = Doubts(
         joined=joined,
@@ -211,11 +207,22 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
         disputed=disputed,
         without_relay=int(np.count_nonzero(summary.is_unnamed)),
         with_one_relay=int(np.count_nonzero(summary.is_old & ~summary.is_unnamed)),
-        aliases_without_relay=len(unnamed),
+        aliases_without_relay=unnamed_aliases(aliases, question.start, question.end),
         contested_names=seat.contested_names,
     )
     totals = len(table), len(table.names), settled.counted_earlier, fingerprint, settled.taken_over
     return Counted(table, others, *totals, held_since, doubts, clocks, word)
+
+
+def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[str]]) -> int:
+    """Their part of a fingerprint. A result shows both, and a tenure changes a group's id."""
+    about = stable_hashes(f"{value} {person}" for person, value in chain(held_since.items(), other_names.items()))
+    return int(about.sum(dtype=np.uint64))
+
+
+def unnamed_aliases(aliases: Iterable[Alias], start: int, end: int) -> int:
+    """How many of this time name no relay."""
+    return len({(e.user, e.ts, e.same_as) for e in aliases if start <= e.ts < end and not packed_relays(e)})
 
 
 def _hash(table: Table) -> int:

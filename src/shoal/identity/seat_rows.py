@@ -21,8 +21,8 @@ from shoal.identity.chains import Holder
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Copies, Rows, among, in_turns, message_keys, repeated
 from shoal.identity.events import NameLink
-from shoal.identity.name_table import Bounds, NameHistory, NameTable, Saved
-from shoal.identity.nearby import Nearby, Outside, reaches
+from shoal.identity.name_table import NameHistory, NameTable, Saved
+from shoal.identity.nearby import Nearby, Outside, WholeRange, reaches
 from shoal.identity.timeline import Spoken
 from shoal.records.lifetime import Lifetime
 from shoal.records.marks import NO_RELAY
@@ -78,12 +78,16 @@ class SeatRows:
         self.outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], self.stack, nearby, question)
         self.other_names, self.claims = defaultdict[str, set[str]](set), list[Claim]()
 
-        bounds = Bounds(Lifetime.of(life).oldest_at(nearby.since), question.end, nearby.aliases_until)
-        history, names = NameHistory(NameTable.of(aliases), self.known, bounds, team), list(self.stack.numbers)
+        whole = self.whole = WholeRange.of(question, nearby)
+        history, names = (
+            NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team),
+            list(self.stack.numbers),
+        )
         events = history.events(hashes := stable_hashes(names if history.size else ()))
         self.aliased, self.contested_names = self._said(among(hashes, events.name)), history.contested_names
         contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
-        self.aliases = Aliases(history, life, question.end, self._spoken(contested))
+        self.spoken = self._spoken(contested)
+        self.aliases = Aliases(history, life, whole.end, whole.spoken or self.spoken)
         self._put_under_people(team)
 
     def witnesses(self) -> Witnesses:

@@ -47,6 +47,7 @@ from shoal.node.http import webhooks as api_webhooks
 from shoal.node.http.aside import unless_aside
 from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
+from shoal.node.http.progress import showing_progress
 from shoal.node.http.rooms import ROOMS, RequestRooms
 from shoal.node.http.web import HttpProtocol, errors_as_json, runner_of
 from shoal.node.locks import LastHolder, sole_use
@@ -107,7 +108,7 @@ async def _finish_after(stop: asyncio.Event, readiness: Readiness) -> None:
 
 
 def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
-    app = web.Application(middlewares=[connections.in_use, errors_as_json, audited, unless_aside])
+    app = web.Application(middlewares=[connections.in_use, errors_as_json, showing_progress, audited, unless_aside])
     app[ROOMS] = RequestRooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token

@@ -1,7 +1,7 @@
 """Messages as columns, which is how the analysis reads them."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, compress, count, pairwise
@@ -195,6 +195,18 @@ class Table:
             places=self.places[rows],
             stores=self.stores,
         )
+
+    def is_of(self, people: Set[str]) -> NDArray[np.bool_]:
+        """Which rows are these people's."""
+        return np.array([name in people for name in self.names], np.bool_)[self.user]
+
+    def compacted(self) -> "Table":
+        """The same rows, which keep no other records in memory. Where those are few, it is not worth a copy."""
+        if sum(len(store.digests) for store in self.stores) <= 2 * len(self):
+            return self
+        order = np.argsort(self.places)
+        store = Columns.of(blob_at(self.stores, self.places[order])).store
+        return replace(self, places=np.argsort(order), stores=[store])
 
     def record(self, row: int) -> bytes:
         store, number = divmod(int(self.places[row]), _STORE)

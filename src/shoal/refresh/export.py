@@ -149,7 +149,7 @@ async def lines(
             await _in_thread(partial(measure, *each))
         await _in_thread(lambda: observe(*arguments(waiting, aliases), nearby(waiting), readings))
         clocks = await _in_thread(lambda: readings.table(scope.clocks, readings.first_word, Team.solo()))
-        around = around._replace(clocks=clocks)
+        around = around._replace(clocks=clocks, is_measured=False)
         waiting.clear()
     async for each in in_turn():
         memory.need(memory_for(*each) + kept)

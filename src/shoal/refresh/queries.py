@@ -2,27 +2,35 @@
 
 import asyncio
 import math
+from collections.abc import Hashable
 
-from shoal.identity.twins import are_capped
+import msgspec
+from msgspec.structs import replace
+
+from shoal.identity.twins import TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
+from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WithDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look_elsewhere
+from shoal.runtime.network import RetryLater
 from shoal.runtime.terminal import counted, moment
 from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import Erased
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.settings import Settings
 
 MISSING_RETRY_S = 5
+MOST_KEPT = 4
 
 
 class NotSealed(Exception):
@@ -50,27 +58,35 @@ class Queries:
         self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
         self._with_delivery, self._recall = with_delivery, recall
+        self.progress, self._long = ProgressBoard(), dict[Hashable, bytes]()
 
     async def answer(
-        self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool, last: Result | None = None
+        self,
+        start: int,
+        end: int,
+        rooms: tuple[str, ...] | None,
+        allow_missing: bool,
+        last: Result | None = None,
+        *,
+        is_short: bool = False,
     ) -> Result:
-        """With the `last` answer to the question, the range is read again, but analysed only if it has changed."""
-        scope, started = await self.scope(start, end), asyncio.get_running_loop().time()
-        question, unless = Question(start, end, rooms), last.signature if last else None
-        job = Job(
-            question,
-            scope.read_through,
-            "query",
-            unless,
-            None,
-            scope.open,
-            scope.elsewhere,
-            scope.clocks,
-            scope.measured_to,
-        )
+        """With the `last` answer to the question, the range is read again, but analysed only if it has changed.
+
+        A long query's answer is kept here, and serves until what it read has changed. Its coverage is then as it was.
+        """
+        (scope, links), started = await self._scope(start, end), asyncio.get_running_loop().time()
+        question, unless, erased = Question(start, end, rooms), last.signature if last else None, self._calendar.erased
+        key = question, is_short, self._calendar.page.erasure_step
+        kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
+        read = scope.open, scope.elsewhere, scope.clocks, scope.measured_to
+        job = Job(question, scope.read_through, "query", unless, None, *read, links=links, is_short=is_short)
 
         async def run(job: Job) -> Result | None:
-            return await self._run_job(job) or last
+            with self.progress.watching(question):
+                made = await self._run_job(replace(job, unless_inputs=(kept and kept.inputs) or None))
+            if made and made.inputs:
+                self._keep(key, made, erased)
+            return made or kept or last
 
         result = await self._with_delivery(run)(job)
         assert result
@@ -91,8 +107,24 @@ class Queries:
         coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)
         return result
 
+    def _keep(self, key: Hashable, result: Result, erased_before: Erased) -> None:
+        """A long query may well outlast an erasure, and must not then name the person."""
+        erased = Erased([each for each in self._calendar.erased.each if each not in erased_before.each])
+        members = (member for group in result.groups for member in group.members)
+        if any(erased.after(result.start).is_member(member, result.end) for member in erased.maybe_members(members)):
+            raise RetryLater("a member of a group was erased while the range was being read")
+        if not result.coverage.unread and erased_before.each == self._calendar.erased.each:
+            self._long[key] = msgspec.msgpack.encode(result)
+            self._long = dict(list(self._long.items())[-MOST_KEPT:])
+
+    def forget(self) -> None:
+        self._long.clear()
+
     async def scope(self, start: int, end: int) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
+        return (await self._scope(start, end))[0]
+
+    async def _scope(self, start: int, end: int) -> tuple[Scope, TwinLinks]:
         self._overload.admit_query()
         page = await self._calendar.refresh()
         settings = page.settings
@@ -116,7 +148,8 @@ class Queries:
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
-        return Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
+        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
+        return scope, tuple(link for link in links if any(link.across(start, end)))
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

@@ -1,5 +1,6 @@
 """A result, as clients read it."""
 
+from collections import defaultdict
 from typing import Literal
 
 import msgspec
@@ -45,6 +46,29 @@ class AliasGap(msgspec.Struct, frozen=True, order=True):
     start: int
 
 
+class WindowRun(msgspec.Struct):
+    """The windows of lanes 0 to `lanes` - 1 in each slot of this time, less those that are listed as missing.
+
+    So many are `sealed` and so many `down`. `digest` is the exclusive or of theirs.
+    """
+
+    start: int = msgspec.field(name="from")
+    end: int = msgspec.field(name="to")
+    lanes: int
+    sealed: int
+    down: int
+    records: int
+    digest: str
+
+
+class ShortCoverage(msgspec.Struct):
+    """`holders` have the windows of the `runs`. `relays` has each relay, with the times in which it was silent."""
+
+    runs: list[WindowRun]
+    holders: list[str]
+    relays: dict[str, list[tuple[int, int]]]
+
+
 class Coverage(msgspec.Struct):
     """Earlier copies were looked for back to `copies_from`, and `counted_earlier` messages left out for having one.
 
@@ -60,6 +84,8 @@ class Coverage(msgspec.Struct):
     are those from which a query took late records, or could not.
 
     `delivery` says of each relay whether the result has all its records, going by its sender's watermarks.
+
+    In the `short` form, `windows` has only those that are missing or lie after the runs, and `relays` is empty.
     """
 
     windows: list[CoveredWindow]
@@ -78,6 +104,7 @@ class Coverage(msgspec.Struct):
     delivery: list[RelayDelivery] = []
     doubts: Doubts = Doubts()
     unmeasured: list[str] = []
+    short: ShortCoverage | UnsetType = UNSET
 
     @property
     def clocks(self) -> Clocks:
@@ -88,7 +115,34 @@ class Coverage(msgspec.Struct):
 
     @property
     def sealed(self) -> int:
-        return sum(window.state == "sealed" for window in self.windows)
+        in_runs = sum(run.sealed for run in self.short.runs) if self.short else 0
+        return in_runs + sum(window.state == "sealed" for window in self.windows)
+
+    @property
+    def down(self) -> int:
+        in_runs = sum(run.down for run in self.short.runs) if self.short else 0
+        return in_runs + sum(window.state == "down" for window in self.windows)
+
+    @property
+    def window_count(self) -> int:
+        return len(self.windows) + (sum(run.sealed + run.down for run in self.short.runs) if self.short else 0)
+
+    @property
+    def relay_names(self) -> set[str]:
+        """Whether heard or silent."""
+        named = {relay for slot in self.relays for relay in (*slot.heard, *slot.silent)}
+        return named.union(self.short.relays if self.short else ())
+
+    @property
+    def silences(self) -> dict[str, list[int]]:
+        """By relay, in order: the start of each slot in which it was silent, or in the short form of each run."""
+        starts = defaultdict[str, list[int]](list)
+        for slot in self.relays:
+            for relay in slot.silent:
+                starts[relay].append(slot.start)
+        if self.short:
+            starts |= {relay: [start for start, _ in spans] for relay, spans in self.short.relays.items() if spans}
+        return dict(sorted(starts.items()))
 
     @property
     def missing(self) -> list[tuple[int, int]]:
@@ -152,7 +206,8 @@ class Result(msgspec.Struct, kw_only=True):
     theirs, or 0. A query's groups got their ids from the versions up to `ids_from`.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
-    inside some rooms has `rooms`: the messages in each that was asked for.
+    inside some rooms has `rooms`: the messages in each that was asked for. Only a long query has `inputs`, which is a
+    hash of all that it read.
 
     `failure` says why the range could not be analysed. The rest is then its last version's; without one, every window
     is missing.
@@ -177,6 +232,7 @@ class Result(msgspec.Struct, kw_only=True):
     coverage: Coverage
     capped: Capped = msgspec.field(default_factory=Capped)
     signature: str = ""
+    inputs: str | UnsetType = UNSET
     cost: Cost | None = None
     failure: str | None = None
     erased: Erasures | UnsetType = UNSET

@@ -109,6 +109,7 @@ class Refresher(Results):
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
+        self.lead.in_use_since = lambda: precedence.long_queries_since
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         self.handlers |= Worker(
             name,
@@ -122,6 +123,7 @@ class Refresher(Results):
             self.pool,
             precedence,
             self.churn,
+            self.queries.progress,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:

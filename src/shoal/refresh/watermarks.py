@@ -96,7 +96,7 @@ class WatermarkBoard:
                 settings = self._calendar.settings
                 first_unread = math.inf if is_query else settings.slot(result.read_through)
                 missed_to = max((start + settings.window_s for _, start in result.coverage.missing), default=0)
-                named = (relay for slot in result.coverage.relays for relay in (*slot.heard, *slot.silent))
+                named = result.coverage.relay_names
                 result.coverage.delivery = with_unknown(
                     deliveries(heard, result.start, result.end, first_unread, missed_to), named
                 )

@@ -22,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--rooms", nargs="+", action="extend", metavar="ROOM", help="find the subgroups inside these rooms only"
     )
     parser.add_argument("--allow-missing", action="store_true", help="answer even if some windows are missing")
+    parser.add_argument("--short-coverage", action="store_true", help="give the JSON runs of windows, and not each one")
     parser.add_argument(
         "--wait",
         type=options.seconds,
@@ -38,6 +39,8 @@ def run(arguments: argparse.Namespace) -> int:
     query = {"from": _plain(arguments.start), "to": _plain(arguments.end), "allow_missing": arguments.allow_missing}
     if arguments.rooms:
         query["rooms"] = arguments.rooms
+    if arguments.short_coverage:
+        query["coverage"] = "short"
     render.print_result(asyncio.run(_ask(arguments.cluster, query, arguments.wait)), arguments)
     return 0
 

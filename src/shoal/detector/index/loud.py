@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from shoal.arrays import Array
 from shoal.records.keywords import MOST_KEYWORDS
 from shoal.records.table import Table
 
@@ -29,13 +30,20 @@ class Capped(msgspec.Struct):
 
 
 def capped_in(table: Table) -> Capped:
+    return capped_among(table.names, counts_in(table))
+
+
+def counts_in(table: Table) -> Array:
+    """A row for each name: its messages, those that are left out, and those that are shortened."""
     keep, lengths = table.within_caps, np.diff(table.word_starts)
-    messages, left_out, shortened = (
-        np.bincount(user, minlength=len(table.names))
-        for user in (table.user, table.user[~keep], table.user[keep & (lengths == MOST_KEYWORDS)])
-    )
+    users = table.user, table.user[~keep], table.user[keep & (lengths == MOST_KEYWORDS)]
+    return np.column_stack([np.bincount(user, minlength=len(table.names)) for user in users])
+
+
+def capped_among(names: list[str], counts: Array) -> Capped:
+    messages, left_out, shortened = counts.T
     users = [
-        CappedUser(table.names[user], int(messages[user]), int(messages[user] - left_out[user]), int(shortened[user]))
+        CappedUser(names[user], int(messages[user]), int(messages[user] - left_out[user]), int(shortened[user]))
         for user in np.flatnonzero(left_out + shortened)
     ]
     return merged([Capped(len(users), int(left_out.sum()), users)])

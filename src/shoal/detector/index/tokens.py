@@ -103,6 +103,7 @@ class Index:
     [0, 1), depends only on their name.
     `uses` is the team's messages with each of this seat's sorted `words`, whose tokens lie between `starts`.
     `row` is a message's row in the `table`, which also has the rows that were `left_out`.
+    Unless it `seeks_moments`, it is not searched for groups that share only their timing.
     """
 
     table: Table
@@ -125,6 +126,7 @@ class Index:
     words: Array
     starts: Array
     uses: Array
+    seeks_moments: bool = True
 
     @classmethod
     def of(cls, table: Table, question: Question, team: Team) -> "Index":

@@ -15,13 +15,13 @@ def within_bounds(word: Array, message: Array, user: Array, weight: Array) -> Ar
 
     The heaviest stay. Of equals it is those of lowest hash, so that all who paste one text keep the same words.
     """
-    kept = np.flatnonzero(_is_among_heaviest(message, weight, WORDS_A_MESSAGE))
+    kept = np.flatnonzero(is_among_heaviest(message, weight, WORDS_A_MESSAGE))
     starts, lengths = runs(np.cumsum(firsts(word[kept]) | firsts(user[kept])))
     heaviest = np.maximum.reduceat(weight[kept], starts).astype(np.int32) * np.minimum(lengths, 2)
-    return np.compress(np.repeat(_is_among_heaviest(user[kept[starts]], heaviest, WORDS_A_USER), lengths), kept)
+    return np.compress(np.repeat(is_among_heaviest(user[kept[starts]], heaviest, WORDS_A_USER), lengths), kept)
 
 
-def _is_among_heaviest(owner: Array, weight: Array, most: int) -> Array:
+def is_among_heaviest(owner: Array, weight: Array, most: int) -> Array:
     crowded = np.flatnonzero(np.bincount(owner)[owner] > most)
     crowded = crowded[np.lexsort((-weight[crowded].astype(np.int32), owner[crowded]))]
     starts, lengths = runs(owner[crowded])

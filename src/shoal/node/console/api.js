@@ -2,6 +2,7 @@
 
 import { el, search } from "./dom.js";
 import { token } from "./identity.js";
+import { afterProgress, PROGRESS } from "./progress.js";
 
 /** A `status` of 0 means that the node did not answer. */
 export class Refusal extends Error {
@@ -17,7 +18,9 @@ function silent() {
 
 async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${(token.get() ?? "").replace(/[^ -~]/g, "?")}` };
-  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal }).catch(silent);
+  if (/^(report|evidence|case)\?/.test(path)) headers[PROGRESS] = "1";
+  let response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal }).catch(silent);
+  if (response.headers.has(PROGRESS)) response = await afterProgress(response).catch(silent);
   if (response.ok) return response;
   const answer = await response.json().catch(() => ({}));
   throw new Refusal(response.status, answer.error || `the node answered with status ${response.status}`);

@@ -2,7 +2,7 @@
 
 import { badge, el, link, said, section, some, spelled, table } from "./dom.js";
 import { count, counted, moment, span, sum } from "./format.js";
-import { heading, outages, readReport, titleOf, wholeness } from "./report.js";
+import { heading, missingWindows, outages, readReport, silentRelays, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
 
 const cell = (state, title) => el(`i.cell.${state}`, { title: `${spelled(title)}: ${state}` });
@@ -14,7 +14,7 @@ export async function coveragePage(parameters, view) {
   return [
     report ? [heading(report, `${titleOf(report)}: coverage`), wholeness(report, back)] : el("h1", "No result yet"),
     live("div", troubles),
-    report && section("In this result", legend("sealed", "missing", "down", "heard", "silent"), resultGrid(report)),
+    report && section("In this result", report.coverage.short ? resultRuns(report) : resultGrid(report)),
     report?.coverage.delivery.length > 0 && section("How far each relay had been delivered", delivery(report)),
     section("Since the latest result", legend("sealed", "unsealed", "open"), live("div", liveGrid)),
     section("Late and rejected records", live("div", intake)),
@@ -36,7 +36,21 @@ function resultGrid({ coverage }) {
     ["Windows, by lane", (start) => windowCells(slots.get(start)), "wide"],
     ["Relays", (start) => relayCells(relaysAt.get(start)), "wide"],
   ];
-  return table(columns, [...slots.keys()], 30);
+  return [legend("sealed", "missing", "down", "heard", "silent"), table(columns, [...slots.keys()], 30)];
+}
+
+/** The short form, of a long range. */
+function resultRuns(report) {
+  const { runs, relays } = report.coverage.short;
+  const [missing, silent] = [Map.groupBy(missingWindows(report), (window) => window.start), silentRelays(report)];
+  const figure = (name) => [name, (run) => count(run[name.toLowerCase()]), "number"];
+  const lanes = (start) => some(missing.get(start).map((window) => String(window.lane)), 12);
+  const times = (relay) => some(relays[relay], 4, ([from, to]) => el("span", span({ from, to })));
+  return [
+    table([["Windows (UTC)", span, "wide"], ...["Lanes", "Sealed", "Down", "Records"].map(figure)], runs, 30),
+    missing.size > 0 && table([["Slot (UTC)", moment, "tight"], ["Missing lanes", lanes, "wide"]], [...missing.keys()], 30),
+    silent.length > 0 && table([["Relay", (relay) => said(relay), "tight"], ["Silent (UTC)", times, "wide"]], silent, 30),
+  ];
 }
 
 function windowCells(windows) {

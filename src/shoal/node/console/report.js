@@ -2,7 +2,7 @@
 
 import { download, getReport } from "./api.js";
 import { action, address, el, joined, link, named, place, said, some, visit } from "./dom.js";
-import { clock, count, counted, duration, span } from "./format.js";
+import { clock, count, counted, duration, span, sum } from "./format.js";
 import { live } from "./status.js";
 
 const FILTERS = ["in_room", "keyword", "user", "status", "verdict", "min_size", "min_growth", "sort"];
@@ -36,7 +36,13 @@ export const titleOf = (report) => (report.version ? `Version ${report.version}`
 export const missingWindows = ({ coverage }) =>
   [...coverage.windows, ...coverage.open_windows].filter((window) => window.state === "missing");
 
-export const silentRelays = (report) => [...new Set(report.coverage.relays.flatMap((slot) => slot.silent))].sort();
+export function silentRelays({ coverage: { relays, short } }) {
+  if (short) return Object.keys(short.relays).filter((relay) => short.relays[relay].length > 0).sort();
+  return [...new Set(relays.flatMap((slot) => slot.silent))].sort();
+}
+
+/** How many windows the short form of coverage has in this state, beyond those that it lists. */
+const inRuns = ({ coverage }, state) => sum(coverage.short?.runs.map((run) => run[state]) ?? []);
 
 export function nextRefresh({ now, next_refresh: next }) {
   return `next refresh at ${clock(next)}, ${next > now ? `in ${duration(next - now)}` : "under way"}`;
@@ -87,17 +93,19 @@ export const outages = (stretches) =>
 export function hasGaps(report) {
   const { windows, alias_gaps: gaps, outages: down } = report.coverage;
   const isShort = windows.some((window) => window.state !== "sealed") || missingWindows(report).length > 0;
-  return isShort || gaps.length > 0 || down.length > 0 || Boolean(report.failure);
+  return isShort || inRuns(report, "down") > 0 || gaps.length > 0 || down.length > 0 || Boolean(report.failure);
 }
 
 /** Whether the picture is whole. */
 export function wholeness(report, ...more) {
   const { windows, alias_gaps: gaps, outages: down, wrong_clocks: clocks } = report.coverage;
-  const [missing, silent, all] = [missingWindows(report), silentRelays(report), counted(windows.length, "window")];
-  const sealed = windows.filter((window) => window.state === "sealed").length;
+  const [missing, silent] = [missingWindows(report), silentRelays(report)];
+  const total = windows.length + inRuns(report, "sealed") + inRuns(report, "down");
+  const sealed = windows.filter((window) => window.state === "sealed").length + inRuns(report, "sealed");
+  const all = counted(total, "window");
   const behind = report.coverage.delivery.filter(({ state }) => state === "behind").map(({ relay }) => relay);
   const kind = hasGaps(report) ? "bad" : silent.length || behind.length ? "warn" : "good";
-  const whole = sealed < windows.length ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
+  const whole = sealed < total ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
   const stale = report.messages > 0 && ". This is what its last version found.";
   const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
   return [

@@ -28,6 +28,7 @@ from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_pa
 from shoal.node.parts import parts_of
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
+from shoal.refresh.short_coverage import with_short_coverage
 from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
@@ -90,6 +91,7 @@ class ExportAsked(ResultAsked, kw_only=True):
 class ReportAsked(ExportAsked, kw_only=True):
     group: GroupId | None = None
     format: Literal["json", "csv", "graphml"] = "json"
+    coverage: Literal["short"] | None = None
 
 
 class CaseAsked(ExportAsked, kw_only=True):
@@ -229,6 +231,8 @@ async def read_report(request: web.Request) -> web.Response:
     else:
         report = await casework.report(await _result(request, asked), None)
     report = await casework.filtered(report, asked.filter)
+    if asked.coverage:
+        report = with_short_coverage(report, parts_of(request).keeper.calendar.settings)
     ending = f"{f'-{asked.group}' if asked.group else ''}.{asked.format}"
     return await _file(asked, report, partial(write, report), content_type, ending)
 

@@ -39,7 +39,7 @@ from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
 from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked
 from shoal.node.http.records import Clock
-from shoal.node.http.results import Export, ObjectsAsked, Query, Range
+from shoal.node.http.results import Export, ObjectsAsked, Query, Range, VersionAsked
 from shoal.node.listeners import ListenerReport
 from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
@@ -100,7 +100,7 @@ OPERATIONS = [
     Operation("listVersions", "GET /v1/results", "List the retained versions",
               READERS, Versions, query=Paging),
     Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",
-              READERS, Result, errors=(404,)),
+              READERS, Result, query=VersionAsked, errors=(404,)),
     Operation("runQuery", "POST /v1/queries", "Find the groups in a sealed range, maybe inside some rooms",
               READERS, Result, body=Query, errors=(409, 410, 422)),
     Operation("readReport", "GET /v1/report", "Read or export a version or a query, with the allowlist and verdicts",

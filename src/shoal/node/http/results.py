@@ -4,7 +4,7 @@ import logging
 import math
 from collections.abc import AsyncIterator
 from contextlib import aclosing
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import web
@@ -16,6 +16,8 @@ from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.listing_memory import ListingMemory
+from shoal.refresh.result import Result
+from shoal.refresh.short_coverage import with_short_coverage
 from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
 from shoal.windows.seal.listing import listing_of
@@ -56,6 +58,11 @@ class Query(Range):
 
     rooms: tuple[str | int, ...] | None = None
     allow_missing: bool = False
+    coverage: Literal["short"] | None = None
+
+
+class VersionAsked(msgspec.Struct):
+    coverage: Literal["short"] | None = None
 
 
 class Export(Range):
@@ -74,7 +81,12 @@ async def published(request: web.Request, name: str) -> Published:
 @routes.get("/v1/results/{version:latest|[0-9]{1,12}}")
 @allow("analyst", "admin")
 async def read_result(request: web.Request) -> web.Response:
-    return json((await published(request, request.match_info["version"])).result)
+    encoded = (await published(request, request.match_info["version"])).result
+    if not read_parameters(request, VersionAsked).coverage:
+        return json(encoded)
+    return json(
+        with_short_coverage(msgspec.json.decode(encoded, type=Result), parts_of(request).keeper.calendar.settings)
+    )
 
 
 @routes.post("/v1/queries")
@@ -82,7 +94,7 @@ async def read_result(request: web.Request) -> web.Response:
 async def run_query(request: web.Request) -> web.Response:
     queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
     rooms = tuple(map(str, query.rooms)) if query.rooms else None
-    return json(await queries.answer(*query.seconds, rooms, query.allow_missing))
+    return json(await queries.answer(*query.seconds, rooms, query.allow_missing, is_short=bool(query.coverage)))
 
 
 @routes.get("/v1/messages")

@@ -68,7 +68,13 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))
             for slot in result.coverage.relays
         ]
-        result.coverage.delivery = with_unknown(result.coverage.delivery, known if result.coverage.relays else ())
+        if short := result.coverage.short:
+            short.relays = dict(
+                sorted(({relay: [(result.start, result.end)] for relay in known} | short.relays).items())
+            )
+        result.coverage.delivery = with_unknown(
+            result.coverage.delivery, known if short or result.coverage.relays else ()
+        )
 
     def after(self, result: Result, settings: Settings, *, with_groups: bool = True) -> "Memory":
         """Completes a numbered result that is about to be published, and returns what to pass on."""

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from shoal.identity.clocks import FOREVER
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive, Replaced
 from shoal.refresh.churn import Churn
@@ -56,6 +57,7 @@ class Lead:
         self._archive, self._churn = archive, churn
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._next_result = NextResult(calendar, archive)
+        self.in_use_since: Callable[[], int] = lambda: FOREVER  # by the long queries that are under way
         self._term: int | None = None
         self._gives_way = False  # while it would leave a refresh that falls due to another lead
         self._setback: tuple[object, str] | None = None
@@ -227,7 +229,7 @@ class Lead:
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""
         page, settings = self._calendar.page, self._calendar.settings
-        if (floor := retention.floor(head, page)) <= page.floor:
+        if (floor := min(retention.floor(head, page), settings.slot(self.in_use_since()))) <= page.floor:
             return head
         await self._calendar.forget_below(floor)
         before = min(int(settings.result_life.oldest_at(head.done)), floor * settings.window_s)

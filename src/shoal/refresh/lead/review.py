@@ -7,6 +7,7 @@ from itertools import compress
 
 from msgspec.structs import replace
 
+from shoal.identity.clock_table import with_room
 from shoal.identity.twins import gained, joined
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.head import MOST_QUEUED, MOST_UNSEALED, Failure
@@ -67,7 +68,7 @@ class Review:
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
             remeasured=(),
-            clocks=tuple(each for each in head.clocks if settings.slot(each.until) >= page.alias_floor),
+            clocks=with_room(tuple(e for e in head.clocks if settings.slot(e.until) >= page.alias_floor), head.done),
         )
         touched = [*await self._touched_by(seals, head, page), *linked]
         if not head.has_clocks:

@@ -17,11 +17,22 @@ from shoal.records.marks import mark_for
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
 from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
+from shoal.refresh.short_coverage import WindowSums
 from shoal.refresh.work.hearing import Relays
+from shoal.windows.settings import Settings
+
+MOST_SPELT_SLOTS = 1024  # of a range whose signature goes by each slot's list of relays, as every release's has
+
+
+def slot_starts(question: Question, settings: Settings) -> list[int]:
+    return [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
 
 
 class Census(msgspec.Struct, array_like=True):
-    """Of one seat, or of several. `in_rooms` is the messages in each room that was asked for."""
+    """Of one seat, or of several. `in_rooms` is the messages in each room that was asked for.
+
+    For the short form of coverage, most windows are in the `sums`.
+    """
 
     messages: int
     users: int
@@ -34,6 +45,7 @@ class Census(msgspec.Struct, array_like=True):
     capped: loud.Capped
     taken_over: int
     doubts: Doubts
+    sums: WindowSums | None
 
     @classmethod
     def of(
@@ -43,24 +55,44 @@ class Census(msgspec.Struct, array_like=True):
         alias_gaps: Sequence[AliasGap],
         relays: Relays,
         rooms: Sequence[str],
+        runs_until: int,
     ) -> "Census":
         said_in, wanted = np.sort(people.table.room if rooms else people.table.room[:0]), stable_hashes(rooms)
         in_rooms = (np.searchsorted(said_in, wanted, "right") - np.searchsorted(said_in, wanted)).tolist()
         counts = people.messages, people.users, people.counted_earlier, people.fingerprint
-        read = list(windows), list(alias_gaps), relays
-        return cls(*counts, in_rooms, *read, loud.capped_in(people.table), people.taken_over, people.doubts)
+        sums = WindowSums() if runs_until else None
+        read = sums.take(windows, runs_until) if sums else list(windows), list(alias_gaps), relays
+        return cls(*counts, in_rooms, *read, loud.capped_in(people.table), people.taken_over, people.doubts, sums)
+
+    @classmethod
+    def merged(cls, parts: Sequence["Census"]) -> "Census":
+        return cls(
+            sum(part.messages for part in parts),
+            sum(part.users for part in parts),
+            sum(part.counted_earlier for part in parts),
+            sum(part.fingerprint for part in parts) % 2**64,
+            [sum(counts) for counts in zip(*(part.in_rooms for part in parts), strict=True)],
+            [window for part in parts for window in part.windows],
+            [gap for part in parts for gap in part.alias_gaps],
+            Relays.merged([part.relays for part in parts]),
+            loud.merged([part.capped for part in parts]),
+            sum(part.taken_over for part in parts),
+            Doubts.summed([part.doubts for part in parts]),
+            WindowSums.merged(sums) if (sums := [part.sums for part in parts if part.sums]) else None,
+        )
 
     def collected(self, team: Team) -> "Census | None":
         """The whole team's, on the root."""
-        whole = team.collect(_encode(self), lambda parts: _encode(_merged(list(map(_decode, parts)))))
+        whole = team.collect(_encode(self), lambda parts: _encode(Census.merged(list(map(_decode, parts)))))
         return None if whole is None else _decode(whole)
 
-    def coverage(self, starts: Sequence[int], question: Question, nearby: Nearby, people: Counted) -> Coverage:
+    def coverage(self, question: Question, settings: Settings, nearby: Nearby, people: Counted) -> Coverage:
         """Any seat's `people` have what the team knows of clocks."""
         heard, compared = {relay: mark_for(relay) for relay in self.relays.slots}, set(people.word.compared.tolist())
+        slots = settings.slots(question.start, question.end)
         return Coverage(
             sorted(self.windows, key=lambda window: (window.start, window.lane)),
-            self.relays.covered(starts),
+            [] if self.sums else self.relays.covered(slot_starts(question, settings)),
             sorted(set(self.alias_gaps)),
             nearby.since,
             self.counted_earlier,
@@ -72,27 +104,15 @@ class Census(msgspec.Struct, array_like=True):
             taken_over=self.taken_over,
             doubts=self.doubts,
             unmeasured=sorted(relay for relay, mark in heard.items() if mark not in compared),
+            short=self.sums.short(self.relays.slots, slots, settings) if self.sums else msgspec.UNSET,
         )
 
-    def signature(self, coverage: Coverage) -> str:
-        parts = self.fingerprint, [slot.heard for slot in coverage.relays], coverage.missing, coverage.alias_gaps
+    def signature(self, coverage: Coverage, starts: Sequence[int]) -> str:
+        """The same for either form of coverage."""
+        is_long = len(starts) > MOST_SPELT_SLOTS
+        heard = sorted(self.relays.slots.items()) if is_long else [slot.heard for slot in self.relays.covered(starts)]
+        parts = self.fingerprint, heard, coverage.missing, coverage.alias_gaps
         return xxhash.xxh3_64_hexdigest(msgspec.json.encode(parts))
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Census).decode
-
-
-def _merged(parts: list[Census]) -> Census:
-    return Census(
-        sum(part.messages for part in parts),
-        sum(part.users for part in parts),
-        sum(part.counted_earlier for part in parts),
-        sum(part.fingerprint for part in parts) % 2**64,
-        [sum(counts) for counts in zip(*(part.in_rooms for part in parts), strict=True)],
-        [window for part in parts for window in part.windows],
-        [gap for part in parts for gap in part.alias_gaps],
-        Relays.merged([part.relays for part in parts]),
-        loud.merged([part.capped for part in parts]),
-        sum(part.taken_over for part in parts),
-        Doubts.summed([part.doubts for part in parts]),
-    )

@@ -9,19 +9,23 @@ import xxhash
 
 from shoal import __version__
 from shoal.collectives.team import Team
+from shoal.detector.findings import Findings
 from shoal.detector.long_range import detect_in_range
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.name_table import Saved
-from shoal.identity.names import nicks_of
+from shoal.identity.names import LatestNicks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
 from shoal.records.question import Question
 from shoal.records.record import Heard, Stamp, fold
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
-from shoal.refresh.work.census import Census
+from shoal.refresh.work.census import Census, slot_starts
 from shoal.refresh.work.hearing import RelayHearing
 from shoal.windows.settings import Settings
+
+MemberNames = tuple[str, list[str], list[str], float | None]
+"""A person with their other names, folded, their nicks as spelt, and `held_since`."""
 
 
 @dataclass(frozen=True)
@@ -29,7 +33,7 @@ class Holdings:
     """What a seat read from its lanes, and which windows that was.
 
     The clocks are measured from `measures_from` to the range's end, and the result lists the table of `nearby` with
-    that added. None leaves the table as it is.
+    that added. None leaves the table as it is. With `runs_until`, coverage has its short form up to that time.
     """
 
     tables: Sequence[Table]
@@ -40,6 +44,8 @@ class Holdings:
     windows: Sequence[CoveredWindow] = ()
     alias_gaps: Sequence[AliasGap] = ()
     measures_from: int | None = 0
+    runs_until: int = 0
+    unnamed_aliases: int | None = None  # of the range, if those are in checkpoints
 
 
 def measuring(question: Question, since: int | None, settings: Settings) -> Measuring:
@@ -54,7 +60,7 @@ def examine(
 
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
     """
-    starts = [slot * settings.window_s for slot in settings.slots(question.start, question.end)]
+    starts = slot_starts(question, settings)
     nearby, hearing = holdings.nearby._replace(stamps=holdings.stamps), RelayHearing(holdings.heard, starts, team)
     readings = ClockReadings(
         measuring(question, holdings.measures_from, settings), (each.relay for each in holdings.heard)
@@ -63,15 +69,34 @@ def examine(
         holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby, readings, hearing.agree
     )
     with team.phase("coverage", "counts"):
-        own = Census.of(people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or ())
+        own = Census.of(
+            people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or (), holdings.runs_until
+        )
+        if holdings.unnamed_aliases is not None:
+            own.doubts = msgspec.structs.replace(own.doubts, aliases_without_relay=holdings.unnamed_aliases)
         if unless is not None and people.clocks == nearby.clocks:  # only a result can take a new table to the lead
             census = own.collected(team)
-            if team.broadcast(census and census.signature(census.coverage(starts, question, nearby, people)) == unless):
+            signature = census and census.signature(census.coverage(question, settings, nearby, people), starts)
+            if team.broadcast(signature == unless):
                 return None
     members = set[str]()
     findings = detect_in_range(people.table, question, team, members)
     with team.phase("names", "evidence"):
-        other_names = _other_names(people, members)
+        (nicks := LatestNicks()).add(people.table.take(people.table.is_of(members)))
+    return concluded(findings, own, people, names_of(members, people, nicks), question, nearby, settings, team)
+
+
+def concluded(
+    findings: Findings | None,
+    own: Census,
+    people: Counted,
+    other_names: list[MemberNames],
+    question: Question,
+    nearby: Nearby,
+    settings: Settings,
+    team: Team,
+) -> Result | None:
+    """Brings each seat's counts and names to the root, which has the findings, and makes the result there."""
     with team.phase("coverage", "counts"):  # these climb the tree right behind the groups, so they add no hop
         census = own.collected(team)
         endings = team.collect([(other_names, team.received)], lambda parts: list(chain.from_iterable(parts)))
@@ -81,7 +106,7 @@ def examine(
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
     reported = {name for group in findings.groups for name in group.members}
     named = sorted(each for some, _ in endings for each in some if each[0] in reported)
-    coverage = census.coverage(starts, question, nearby, people)
+    coverage = census.coverage(question, settings, nearby, people)
     return Result(
         version=None,
         release=__version__,
@@ -99,14 +124,14 @@ def examine(
         held_since={person: since for person, *_, since in named if since is not None},
         coverage=coverage,
         capped=census.capped,
-        signature=census.signature(coverage),
+        signature=census.signature(coverage, slot_starts(question, settings)),
         cost=_cost(team, [received for _, received in endings]),
     )
 
 
-def _other_names(people: Counted, members: set[str]) -> list[tuple[str, list[str], list[str], float | None]]:
-    """This seat's members who have any, with their other names, folded, their nicks as spelt, and `held_since`."""
-    nicks = nicks_of(members, people.table)
+def names_of(members: set[str], people: Counted, latest: LatestNicks) -> list[MemberNames]:
+    """Of those of this seat's members who have any."""
+    nicks = latest.by_person()
     return [
         (
             person,

@@ -25,6 +25,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import Contents, unpack
 from shoal.windows.seal.shares import shares_of
+from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 
 
@@ -57,10 +58,15 @@ class Seating:
         scope = plan.job.scope
         self.lanes = settings.lanes_in(settings.slots(scope.start, scope.end)[-1])
         self.by_lane = [plan.split.get(lane) or [plan.lanes[lane]] for lane in self.lanes.all]
+        self._split, self._settings = set(plan.split), settings
         self._cores, self._readers = plan.cores, np.array(plan.lanes, np.int64)
         self._seats = np.array([seat for seats in self.by_lane for seat in seats], np.int64)
         self._widths = np.array(list(map(len, self.by_lane)), np.int64)
         self._firsts = np.cumsum(self._widths) - self._widths
+
+    def is_dealt(self, source: Source) -> bool:
+        """Whether some of its users are other seats' than its reader's."""
+        return source.lane in self._split or self._settings.lanes_in(source.slot) != self.lanes
 
     def members_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
         lanes, (draws, processes) = self.lanes.of(name_hashes), np.divmod(draws_of(name_hashes), self._cores)

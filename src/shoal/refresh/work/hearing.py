@@ -47,11 +47,13 @@ class RelayHearing:
 
     def __init__(self, heard: Iterable[Heard], starts: Sequence[int], team: Team) -> None:
         self._own, self._size, self._team = defaultdict[str, int](int), -(-len(starts) // 8), team
-        bits = {float(start): 1 << place for place, start in enumerate(starts)}
+        self._places, self.relays = {float(start): place for place, start in enumerate(starts)}, Relays({})
+        self.add(heard)
+
+    def add(self, heard: Iterable[Heard]) -> None:
         for each in heard:
-            if each.ts in bits:
-                self._own[each.relay] |= bits[each.ts]
-        self.relays = Relays({})
+            if each.ts in self._places:
+                self._own[each.relay] |= 1 << self._places[each.ts]
 
     def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
         """As `Team.agree`, and in the same hops."""

@@ -6,7 +6,9 @@ address, and passes the rest on as it is.
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+import pickle
+from collections.abc import Awaitable, Callable, Collection, Iterator
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -36,6 +38,7 @@ class SeatPost:
     def __init__(self, notes: Notes, attempt: str, member: int) -> None:
         self._notes, self._attempt, self._member = notes, attempt, member
         self._letters: dict[tuple[int, int], memoryview] = {}
+        self._asked = 0
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
         self._notes.send(_encode(_Letter(self._attempt, self._member, seat, step, memoryview(payload))))
@@ -50,6 +53,12 @@ class SeatPost:
         """Until the node calls `Box.release`."""
         self.receive(_NODE, 0)
 
+    def ask_node(self, question: object) -> Any:
+        """Every member of a seat must ask the same, in the same order."""
+        self._asked += 1
+        self.send(_NODE, self._asked, pickle.dumps(question))
+        return pickle.loads(self.receive(_NODE, self._asked))
+
 
 class Box:
     """One member's letters, on its node. They wait here until its process has started, or while it is held."""
@@ -60,6 +69,7 @@ class Box:
         self._tell: Callable[[bytes], None] | None = None
         self._is_held = False
         self.is_at_work = True  # as opposed to waiting for a letter, or done
+        self.questions = asyncio.Queue[bytes]()
 
     def note_waiting(self, is_waiting: bool) -> None:
         self.is_at_work = not is_waiting
@@ -78,13 +88,27 @@ class Box:
         self._pass_on()
 
     def release(self) -> None:
-        self.put(_encode(_Letter(self._attempt, _NODE, self._member, 0, memoryview(b""))))
+        self.answer(0, b"")
+
+    def answer(self, number: int, payload: bytes) -> None:
+        self.put(_encode(_Letter(self._attempt, _NODE, self._member, number, memoryview(payload))))
 
     def _pass_on(self) -> None:
         if self._tell and not self._is_held:
             for note in self._waiting:
                 self._tell(note)
             self._waiting.clear()
+
+
+async def answer_questions(boxes: Collection[Box], answer: Callable[[Any], Awaitable[object]]) -> NoReturn:
+    """A seat's members all get one answer, once each has asked, so they agree on what could be read."""
+    number = 0
+    while True:
+        number += 1
+        question, *_ = [await box.questions.get() for box in boxes]
+        payload = pickle.dumps(await answer(pickle.loads(question)), 5)
+        for box in boxes:
+            box.answer(number, payload)
 
 
 class Mail:
@@ -110,11 +134,14 @@ class Mail:
 
     def send(self, plan: Plan, lost: asyncio.Future[str], note: bytes) -> None:
         """`lost` gets the name of a node that a payload could not reach by any route."""
-        self._network.tell(plan.hosts[_decode(note).target // plan.cores], note, lost)
+        if (letter := _decode(note)).target == _NODE:
+            self._box((letter.attempt, letter.source)).questions.put_nowait(bytes(letter.payload))
+        else:
+            self._network.tell(plan.hosts[letter.target // plan.cores], note, lost)
 
     def _accept(self, note: bytes) -> None:
-        letter = _decode(note)
-        self._box((letter.attempt, letter.target)).put(note)
+        if (letter := _decode(note)).source != _NODE:
+            self._box((letter.attempt, letter.target)).put(note)
 
     def _box(self, key: tuple[str, int]) -> Box:
         if key not in self._boxes:

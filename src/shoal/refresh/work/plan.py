@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER, Clocks, Spans
+from shoal.identity.twins import TwinLinks
 from shoal.records.question import Question
 from shoal.refresh.work.scope import Scope, look_back_retained
 from shoal.runtime.grid import Grid
@@ -25,7 +26,8 @@ JobKind = Literal["refresh", "reissue", "query"]
 class Job(msgspec.Struct, frozen=True):
     """`unless` is the signature of a result that need not be made again. The next five are as in `Scope`.
 
-    It measures the clocks from `measures_from` on, if that is not None.
+    It measures the clocks from `measures_from` on, if that is not None. A query's stretches find their far copies by
+    the `links`. Its coverage `is_short` if that was asked for. `unless_inputs` is as `unless`, for a result's `inputs`.
     """
 
     question: Question
@@ -38,6 +40,9 @@ class Job(msgspec.Struct, frozen=True):
     clocks: Clocks = ()
     measured_to: int = FOREVER
     measures_from: int | None = 0
+    links: TwinLinks = ()
+    is_short: bool = False
+    unless_inputs: str | None = None
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""

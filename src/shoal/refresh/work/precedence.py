@@ -14,6 +14,8 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
 
+from shoal.detector.long_range import LONGEST_WHOLE_S
+from shoal.identity.clocks import FOREVER
 from shoal.refresh.work.plan import JobKind, Plan
 from shoal.runtime.tasks import Signal
 
@@ -37,6 +39,12 @@ class Precedence:
     def must_give_way(self, kind: JobKind) -> bool:
         """A reissue does only when CPU is short, since between regions it would lose much and save nothing."""
         return kind == "query" or (kind == "reissue" and self.is_shedding)
+
+    @property
+    def long_queries_since(self) -> int:
+        """The earliest time that a long query here still reads. It reads its range more than once."""
+        queries = (plan.job.scope for plan in self._seated if plan.job.kind == "query")
+        return min((each.since for each in queries if each.end - each.start > LONGEST_WHOLE_S), default=FOREVER)
 
     def has_room_for(self, query: Plan) -> bool:
         others = (plan.attempt for plan in self._seated if plan.job.kind == "query")

@@ -1,7 +1,7 @@
 """Reads one lane for a range: its windows, the late records after them, the aliases and copies around them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
@@ -96,15 +96,35 @@ class Reader:
         load_nearby: Callable[[Source], Awaitable[E]],
         from_drafts: bool = False,
         with_history: bool = True,
+        lost: Container[Window] = (),
     ) -> Reading[T, E]:
-        """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`."""
+        """With `from_drafts` the last window is read while its seal is being written, and the caller must `confirm`.
+
+        The windows that the caller has found `lost` are not tried again.
+        """
         calendar, last = self.calendar, self.calendar.settings.slot(scope.read_through - 1)
         if from_drafts:
             await self.until_readable(scope, from_drafts)
         else:
             await calendar.require(lambda page: page.closed >= last, "the range is not closed")
         await calendar.require(lambda page: page.roster >= scope.open.roster, "the roster is not known")
-        return await _LaneRead(self, lane, scope, load, load_nearby, last if from_drafts else None).run(with_history)
+        reading = _LaneRead(self, lane, scope, load, load_nearby, last if from_drafts else None, lost)
+        return await reading.run(with_history)
+
+    async def add_open(self, reading: Reading[T, E], lane: int, scope: Scope) -> None:
+        """Adds what the lane's open windows have for the scope."""
+
+        async def add(window: Window) -> None:
+            if (late := await self.open.unless_lost(window, scope)) is None:
+                reading.windows.append(_covered(self.calendar, window, None))
+            elif any(late):
+                reading.late.append(late)
+                reading.is_unmeasured = True
+                reading.aliases += late.aliases
+                records = blobs.count([late.blob]) + len(late.aliases)
+                reading.windows.append(replace(_covered(self.calendar, window, None), state="open", records=records))
+
+        await together(add(Window(lane, slot)) for slot in self.calendar.settings.slots_with(lane, scope.open.slots))
 
     async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
         """Raises RetryLater unless what was read is what was sealed."""
@@ -122,9 +142,10 @@ class _LaneRead(Generic[T, E]):
         load: Callable[[Source], Awaitable[T]],
         load_nearby: Callable[[Source], Awaitable[E]],
         drafted: int | None,
+        lost: Container[Window],
     ) -> None:
         self._reader, self._lane, self._scope, self._drafted = reader, lane, scope, drafted
-        self._load, self._load_nearby = load, load_nearby
+        self._load, self._load_nearby, self._lost = load, load_nearby, lost
         self._own = reader.calendar.settings.slots(scope.start, scope.end)
         self._stretches = scope.stretches(reader.calendar.settings)
         self._reading, self._late_sources = Reading[T, E](), list[Source]()
@@ -138,7 +159,7 @@ class _LaneRead(Generic[T, E]):
                 *(self._read_covered(slot, is_listed=True) for slot in slots.listed),
                 *(self._read_covered(slot, is_listed=False) for slot in slots.later),
                 self._read_before(slots.earlier, with_history),
-                *map(self._read_open, calendar.settings.slots_with(self._lane, self._scope.open.slots)),
+                self._reader.add_open(self._reading, self._lane, self._scope),
             ]
         )
         await together(map(self._take, merged(self._late_sources, calendar.settings)))
@@ -165,20 +186,10 @@ class _LaneRead(Generic[T, E]):
             reading.history = NameTable.joined([reading.history, table])
             reading.alias_gaps += gaps
 
-    async def _read_open(self, slot: int) -> None:
-        window, reading = Window(self._lane, slot), self._reading
-        if (late := await self._reader.open.unless_lost(window, self._scope)) is None:
-            reading.windows.append(_covered(self._reader.calendar, window, None))
-        elif any(late):
-            reading.late.append(late)
-            reading.is_unmeasured = True
-            reading.aliases += late.aliases
-            unsealed = _covered(self._reader.calendar, window, None)
-            records = blobs.count([late.blob]) + len(late.aliases)
-            reading.windows.append(replace(unsealed, state="open", records=records))
-
     async def _unless_lost(self, slot: int, patience_s: float, with_messages: bool) -> Seal | None:
         question = CanRead(Window(self._lane, slot), with_messages)
+        if question.window in self._lost:
+            return None
         return await self._reader.patience.unless_lost(question, patience_s, partial(self._read, slot))
 
     async def _read(self, slot: int) -> Seal:

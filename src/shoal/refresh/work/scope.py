@@ -1,6 +1,6 @@
 """What a range reads: its own slots, the later ones with its late records, and those that may hold copies."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from itertools import groupby
 
 import msgspec
@@ -67,12 +67,17 @@ def look_elsewhere(
 ) -> Spans:
     """Where a range's far copies are: whole slots, which it would not otherwise read in full."""
     settings = page.settings
-    since, until = look_back(start, end, settings), look_ahead(end, read_through, settings)
-    readable = range(max(page.floor, settings.first_alias_slot(since)), settings.slot(read_through))
-    usual = range(-(-since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
-    spans = (settings.slots(*span) for span in far_spans(start, end, links, clocks, settings.at(end).horizon_s))
-    found = {slot for span in spans for slot in span if slot in readable or slot in open_slots}
-    slots = sorted(found.difference(usual))
+    scope = Scope(start, end, read_through, look_back(start, end, settings), clocks=clocks)
+    readable = range(max(page.floor, settings.first_alias_slot(scope.since)), settings.slot(read_through))
+    return far_slots(scope, links, settings, lambda slot: slot in readable or slot in open_slots)
+
+
+def far_slots(scope: Scope, links: TwinLinks, settings: Settings, is_readable: Callable[[int], bool]) -> Spans:
+    """The same, among the slots that can be read."""
+    until, horizon_s = look_ahead(scope.end, scope.read_through, settings), settings.at(scope.end).horizon_s
+    usual = range(-(-scope.since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
+    spans = (settings.slots(*span) for span in far_spans(scope.start, scope.end, links, scope.clocks, horizon_s))
+    slots = sorted({slot for span in spans for slot in span if slot not in usual and is_readable(slot)})
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 

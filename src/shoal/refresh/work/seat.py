@@ -1,14 +1,25 @@
 """What one process of a seat does: it takes its users' records from the windows that were read, and analyses them."""
 
+from dataclasses import replace
+
+import msgspec
+import xxhash
+
 from shoal.identity.nearby import Nearby
 from shoal.refresh.result import Result
+from shoal.refresh.short_coverage import runs_until
 from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.handover import Handover, SeatReading
+from shoal.refresh.work.long_query import LongQuery
 from shoal.refresh.work.mail import SeatPost
-from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.scope import look_ahead
+from shoal.refresh.work.stretch_loader import StretchLoader
+from shoal.refresh.work.stretches import MOST_LISTED_WINDOWS, stretches_of
+from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.processes.child import Notes
 from shoal.windows.erasures import Erased
+from shoal.windows.seal.contents import ALL
 from shoal.windows.settings import Settings
 
 
@@ -27,9 +38,6 @@ def sit(
     team.seconds["seal and read"] = reading_s
     own = team.hand_over(readings)
     scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
-    # What a query finds is stored nowhere, so it measures only until the lead has, and then agrees with the versions.
-    with team.phase("coverage", "counts"):
-        measures = job.kind != "query" or settings.single_use or team.agree(any(r.is_unmeasured for r in readings), any)
     holdings = Holdings(
         tables=[erased.from_table(part.table) for part in own.parts],
         aliases=own.names,
@@ -38,10 +46,45 @@ def sit(
         nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
-        measures_from=job.measures_from if measures else None,
+        measures_from=job.measures_from,
     )
     result = examine(holdings, job.question, settings, team, job.unless)
     if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed
         post.await_release()
         team.collect(True, all)  # this follows each seat's last payload up the tree, so the root hardly waits for it
     return result
+
+
+def sit_in_query(plan: Plan, member: int, settings: Settings, erased: Erased, notes: Notes) -> Result | TooLarge | None:
+    """It asks its node for the records as it needs them."""
+    post = SeatPost(notes, plan.attempt, member)
+    team = Handover(post, member, plan, settings)
+    try:
+        return _answer(plan.job, StretchLoader(post.ask_node, team, plan, settings, erased), settings, team)
+    except TooLarge as error:
+        return error
+
+
+def _answer(job: Job, loader: StretchLoader, settings: Settings, team: Handover) -> Result | None:
+    scope, survey = job.scope, loader.survey
+    windows = len(settings.slots(scope.start, scope.end)) * len(team.lanes)
+    is_short = job.is_short or survey.is_large or windows > MOST_LISTED_WINDOWS
+    until = runs_until(scope.start, scope.end, scope.read_through, settings) if is_short else 0
+    if len(stretches := stretches_of(scope, survey, job.links, settings)) > 1:
+        if (inputs := _inputs(job, survey.inputs, settings)) == job.unless_inputs:
+            return None
+        result = LongQuery(job, stretches, loader, settings, team, until).result()
+        return result and msgspec.structs.replace(result, inputs=inputs)
+    # What a query finds is stored nowhere, so it measures only until the lead has, and then agrees with the versions.
+    holdings, measures = loader.load(scope, ALL, None), settings.single_use or bool(survey.unmeasured)
+    nearby = holdings.nearby._replace(is_measured=not measures)
+    holdings = replace(holdings, nearby=nearby, measures_from=job.measures_from if measures else None, runs_until=until)
+    return examine(holdings, job.question, settings, team, job.unless)
+
+
+def _inputs(job: Job, of_windows: int, settings: Settings) -> str:
+    """It stays the same as time passes, until something comes to bear on the range."""
+    until = max(slots.stop for slots in job.scope.stretches(settings)) * settings.window_s
+    earlier = (each for each in job.clocks if each.since < until)
+    clocks = [msgspec.structs.replace(each, until=min(each.holds_until, until), stands=False) for each in earlier]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode([of_windows, job.since, job.elsewhere, clocks]))

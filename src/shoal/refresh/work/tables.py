@@ -2,25 +2,21 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Iterator, Set
+from collections.abc import Callable, Coroutine, Hashable, Iterator, Set
 from functools import partial
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple
 
-from shoal.native import blobs
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.cores import cores_for
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.scope import look_back_retained
-from shoal.runtime.children import open_file_limit
-from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import memory_limit, share_of_machine
-from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import Once, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.quota import ROW_BYTES
-from shoal.windows.seal.contents import ALL, Contents, Only
+from shoal.windows.seal.contents import ALL, Only
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source, sources_of
@@ -30,20 +26,8 @@ from shoal.windows.store.objects import Objects
 QUERY_SLACK = 4  # times what the analysis needs, since a node has other work
 QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
-QUERY_FILES, QUERIES_FILES = 1 / 4, 3 / 8  # shares of the open files. Connections may have half
 SHARD_SLACK = 2  # tables are cut for more cores than they should get, since cutting them again costs far more
 MOST_KEPT_BYTES = memory_limit() // 2
-
-
-class _InMemory(Protocol):
-    @property
-    def nbytes(self) -> int: ...
-
-    @property
-    def file(self) -> object: ...
-
-
-T = TypeVar("T", bound=_InMemory)
 
 
 class TooLarge(Exception):
@@ -54,41 +38,6 @@ class _Kept(NamedTuple):
     source: Source
     prepared: Prepared
     nbytes: int
-
-
-class QueryMemory:
-    """What one seat has read for one query, whose range is the asker's choice. Long messages count as several."""
-
-    def __init__(self) -> None:
-        self._records, self._files = dict[Hashable, int](), set[Hashable]()
-
-    def bounding(self, load: Callable[[Source], Awaitable[T]]) -> Callable[[Source], Awaitable[T]]:
-        async def bounded(source: Source) -> T:
-            self._hold(source.key, source.records, 0)
-            loaded = await load(source)
-            self._hold(source.key, source.records, loaded.nbytes)
-            if isinstance(loaded.file, MemoryFile):
-                self._hold_file(source.key)
-            return loaded
-
-        return bounded
-
-    def add_open(self, windows: Iterable[Contents]) -> None:
-        """The late records of open windows, before any table is made of them."""
-        for number, late in enumerate(windows):
-            self._hold(number, blobs.count([late.blob]) + len(late.aliases), len(late.blob))
-
-    def _hold_file(self, key: Hashable) -> None:
-        self._files.add(key)
-        if len(self._files) > (most := int(QUERY_FILES * open_file_limit())):
-            raise TooLarge(f"may open files for {most:,} windows of one query; ask for a shorter range")
-        if MemoryFile.number_open() > QUERIES_FILES * open_file_limit():
-            raise RetryLater("other work has this node's files")
-
-    def _hold(self, key: Hashable, records: int, nbytes: int) -> None:
-        self._records[key] = max(records, QUERY_SLACK * nbytes // QUERY_BYTES_A_RECORD)
-        if sum(self._records.values()) > MOST_QUERY_RECORDS:
-            raise TooLarge(f"has memory for {MOST_QUERY_RECORDS:,} messages of one query; ask for a shorter range")
 
 
 class Tables:

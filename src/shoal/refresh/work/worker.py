@@ -10,29 +10,32 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal.refresh.churn import Churn
 from shoal.refresh.everyone import branches
+from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
-from shoal.refresh.work.mail import Box, Mail
+from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.prepared import Prepared
+from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.releases import own_release
 from shoal.refresh.work.scope import Scope
-from shoal.refresh.work.seat import sit
-from shoal.refresh.work.tables import QueryMemory, Tables, TooLarge
+from shoal.refresh.work.seat import sit, sit_in_query
+from shoal.refresh.work.tables import Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import Sweeper
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.processes.child import TaskFailed
+from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.pool import Correspondent, Pool
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.calendar import Calendar
@@ -41,6 +44,8 @@ from shoal.windows.seal.seals import Seals
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
+
+T = TypeVar("T")
 
 LEAST_FILE_BYTES = 1 << 20  # what an open file counts as for the sweeper, since files run short too
 
@@ -82,12 +87,13 @@ class Worker:
         pool: Pool,
         precedence: Precedence,
         churn: Churn,
+        progress: ProgressBoard,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
         self._mail, self._sweeper = Mail(self._network), Sweeper()
-        self._precedence, self._churn = precedence, churn
+        self._precedence, self._churn, self._progress = precedence, churn, progress
         self.handlers: Handlers = {TakeSeat: self._take_seat}
 
     async def _take_seat(self, call: TakeSeat) -> Outcome:
@@ -149,6 +155,8 @@ class Worker:
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
+        if job.kind == "query":
+            return await self._run_query(plan, lanes, boxes, lost)
         closing = asyncio.ensure_future(self._await_close(lanes, job.scope, plan.cores))
         reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
         await together([closing, reading])
@@ -157,11 +165,7 @@ class Worker:
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(job.scope.start)
             work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s)
-            box = boxes[member]
-            correspondent = Correspondent(box.connect, partial(self._mail.send, plan, lost), box.note_waiting)
-            result = await self._pool.converse(work, correspondent, NICENESS[job.kind])
-            box.is_at_work = False
-            return result
+            return await self._in_child(work, plan, boxes[member], lost)
 
         async def confirm() -> None:
             await self._reader.confirm(readings)
@@ -170,15 +174,34 @@ class Worker:
 
         return (await together([*map(run, boxes), confirm()]))[0]
 
+    async def _run_query(
+        self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
+    ) -> Result | None:
+        calendar, question = self._calendar, plan.job.question
+
+        async def run(member: int) -> Result | None:
+            work = partial(sit_in_query, plan, member, calendar.settings, calendar.erased.after(question.start))
+            if isinstance(result := await self._in_child(work, plan, boxes[member], lost), TooLarge):
+                raise result
+            return result
+
+        reading = QueryReading(self._reader, self._tables, plan, lanes, partial(self._progress.tell, question))
+        return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
+
+    async def _in_child(self, work: Callable[[Notes], T], plan: Plan, box: Box, lost: asyncio.Future[str]) -> T:
+        correspondent = Correspondent(box.connect, partial(self._mail.send, plan, lost), box.note_waiting)
+        result = await self._pool.converse(work, correspondent, NICENESS[plan.job.kind])
+        box.is_at_work = False
+        return result
+
     async def _read(self, plan: Plan, seat: int, lanes: list[int], sizes: list[int]) -> list[SeatReading]:
-        job, settings, memory = plan.job, self._calendar.settings, QueryMemory()
+        job, settings = plan.job, self._calendar.settings
         seating, niceness = Seating(plan, settings), NICENESS[job.kind]
 
         async def load_or_deal(
             load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source
         ) -> Prepared | Dealt:
-            """A source is dealt if some of its users are other seats'."""
-            if source.lane not in plan.split and settings.lanes_in(source.slot) == seating.lanes:
+            if not seating.is_dealt(source):
                 return await load(source, plan.cores, niceness)
             async with self._tables.room(niceness):
                 stored = await source.fetch(self._objects)
@@ -190,12 +213,9 @@ class Worker:
             return loaded
 
         load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)
-        bounded = memory.bounding(load) if job.kind == "query" else load
-        readings = await together(
-            self._reader.lane(lane, job.scope, bounded, load_nearby, job.kind == "refresh") for lane in lanes
+        return await together(
+            self._reader.lane(lane, job.scope, load, load_nearby, job.kind == "refresh") for lane in lanes
         )
-        memory.add_open(late for each in readings for late in each.late)
-        return readings
 
     async def _await_close(self, lanes: list[int], scope: Scope, cores: int) -> float:
         """Returns the time of the close, from which a result's seconds count."""
