@@ -131,7 +131,7 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
 
 
-def test_a_query_says_so_once_the_twins_of_its_messages_have_expired():
+def test_far_copies_count_nowhere_once_their_twins_have_expired():
     talk, later = chatter(20, NOON, NOON + 900), NOON + 3600
     with rig(1, clock=float(NOON), retain_s=5400) as cluster:
         cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
@@ -144,10 +144,16 @@ def test_a_query_says_so_once_the_twins_of_its_messages_have_expired():
         assert (whole["messages"], whole["coverage"]["clocks_capped"]) == (0, False)
         cluster.save([sighting("new", later + 4400)])
         cluster.close_through(later + 4500)
-        wait_for(lambda: cluster.query(later, later + 900)["messages"] == len(talk), "the first copies to expire")
-        assert cluster.query(later, later + 900)["coverage"]["clocks_capped"]
+        wait_for(lambda: cluster.query(later, later + 900)["coverage"]["clocks_capped"], "the first copies to expire")
+        assert (cluster.query(later, later + 900)["messages"], cluster.messages(later, later + 900)) == (0, [])
         refusal = shoal("verify", "--cluster", cluster.directory, "--version", version, status=1).stderr
         assert "no longer retained" in refusal
+        cluster.save([sighting("its own", later + 1, relay="held")])
+        cluster.close_through(later + 5400)
+        assert wait_for(lambda: newest(cluster)[later]["messages"], "the range to be made again") == 1
+        assert shoal_json("verify", "--cluster", cluster.directory, "--version", newest(cluster)[later]["version"])[
+            "ok"
+        ]
 
 
 @pytest.mark.parametrize("held_until", [2000, 9000])

@@ -137,6 +137,7 @@ class Excerpts:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             until = look_ahead(result.end, result.read_through, settings)
             nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere, stamps)
+            nearby = nearby._replace(twinned=result.coverage.given_twinned)
             return counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
 
         return await asyncio.to_thread(Table.of, records), count

@@ -47,6 +47,7 @@ class RecountScope(NamedTuple):
         until = look_ahead(result.end, result.read_through, settings)
         lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
         nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere)
+        nearby = nearby._replace(twinned=result.coverage.given_twinned)
         return cls(Question(result.start, result.end), nearby, settings, lanes, folder)
 
 

@@ -57,6 +57,7 @@ class Nearby(NamedTuple):
     stamps: Sequence[Stamp] = ()  # beyond those of the stubs
     is_measured: bool = True
     whole: WholeRange | None = None  # if what is counted is only a stretch of it
+    twinned: bytes = b""  # rows that are known to count far before the range
 
     def all_stamps(self) -> list[Stamp]:
         return list(chain(self.stamps, *(each.stamps for each in self.stubs)))

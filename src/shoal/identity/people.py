@@ -21,6 +21,7 @@ from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
 from shoal.identity.seat_rows import SeatRows
+from shoal.identity.twinned import row_keys, united, unpacked
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Alias, decode_stub, mixed, stable_hashes
@@ -55,6 +56,7 @@ class Counted:
     doubts: Doubts
     clocks: Clocks
     word: FirstWord
+    twinned: bytes
 
 
 def counted(
@@ -124,6 +126,7 @@ class _Settled(NamedTuple):
     flags: NDArray[np.bool_]
     counted_earlier: int
     taken_over: int
+    twinned: bytes
 
 
 class _Doubtful:
@@ -131,6 +134,10 @@ class _Doubtful:
 
     def __init__(self, seat: SeatRows) -> None:
         stack, outside, inside = seat.stack, seat.outside, np.flatnonzero(seat.inside)
+        known = (
+            among(stack.each(row_keys)[inside], unpacked(seat.nearby.twinned)) if seat.nearby.twinned else inside[:0]
+        )
+        self._twinned, inside = inside[known], np.delete(inside, known) if len(known) else inside
         self._seat, self._ts, self._summary = seat, stack.each(lambda part: part.ts), stack.summary()
         ours = message_keys(stack.user, stack.each(lambda part: part.id))[inside]
         theirs, ts = message_keys(outside.user, outside.id), self._ts[inside]
@@ -160,7 +167,7 @@ class _Doubtful:
         now, around, names, whole = self._now, self._around, list(seat.stack.numbers), seat.whole
         first = np.append(self._ts[now], seat.outside.ts[around])
         chosen, times, flags, helping = [now[:0]], [first[:0]], [np.empty((3, 0), np.bool_)], [now[:0]]
-        counted_earlier = taken_over = 0
+        twinned, counted_earlier, taken_over = [self._twinned], len(self._twinned), 0
         for places, copies in self._turns:
             messages, is_now, is_early = copies.messages(seat.known), places < len(now), first[places] < whole.start
             (message, row), is_in = messages.copies, (messages.ts >= start) & (messages.ts < end)
@@ -169,6 +176,7 @@ class _Doubtful:
             was_touched = np.bincount(message, ((first[places] < start) & ~is_early)[row], len(is_in)) > 0
             counted_earlier += int(np.count_nonzero(is_touched & ~was_touched & (messages.ts < whole.start)))
             taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[messages.row[is_in]]))
+            twinned.append(now[places[row[is_now[row] & (messages.ts < seat.nearby.since)[message]]]])
             chosen.append(places[messages.row[is_in]])
             times.append(messages.ts[is_in])
             flags.append(np.array([messages.is_joined, messages.is_repeated, messages.is_disputed])[:, is_in])
@@ -180,9 +188,10 @@ class _Doubtful:
 
         order = np.argsort(places := np.concatenate(chosen))
         own, others = np.split(places[order], [np.count_nonzero(places < len(now))])
-        seat.inside[now], seat.inside[now[own]] = False, True
+        seat.inside[self._twinned], seat.inside[now], seat.inside[now[own]] = False, False, True
+        keys = seat.stack.each(row_keys)[np.concatenate(twinned)].tobytes() if any(map(len, twinned)) else b""
         rows = np.append(now[own], seat.add(seat.records(now, around, others), self._user[others]))
-        counts = counted_earlier, taken_over
+        counts = counted_earlier, taken_over, united([keys], most=None)
         return _Settled(rows, np.concatenate(times)[order], np.concatenate(flags, axis=1)[:, order], *counts)
 
 
@@ -211,7 +220,7 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
         contested_names=seat.contested_names,
     )
     totals = len(table), len(table.names), settled.counted_earlier, fingerprint, settled.taken_over
-    return Counted(table, others, *totals, held_since, doubts, clocks, word)
+    return Counted(table, others, *totals, held_since, doubts, clocks, word, settled.twinned)
 
 
 def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[str]]) -> int:

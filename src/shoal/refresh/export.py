@@ -75,7 +75,7 @@ async def lines(
     aliases = await _in_thread(lambda: NameTable.joined([lane.names for lane in lanes]).reports(None))
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
     question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
-    around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)
+    around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere, twinned=scope.twinned)
     aliased_hashes, waiting = stable_hashes(aliased), list[Contents]()
     readings = ClockReadings(measuring(question, scope.start, settings))
 

@@ -11,6 +11,7 @@ from shoal.identity.twins import TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.expired_twins import twinned_in
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
@@ -148,7 +149,8 @@ class Queries:
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
-        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
+        twinned = await twinned_in(start, end, head.links, page, self._archive)
+        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to, twinned)
         return scope, tuple(link for link in links if any(link.across(start, end)))
 
     async def confirm(self, scope: Scope, missing: int) -> None:

@@ -78,7 +78,8 @@ class Coverage(msgspec.Struct):
 
     `clock_findings` is the table of wrong clocks, which a recount goes by. `clocks_capped` says that more wrong clocks
     or far copies were found than can be kept. `taken_over` messages count here, though what may be a copy lies before
-    the range. `doubts` counts the input that has two readings.
+    the range. `doubts` counts the input that has two readings. `twinned` has a hash of each copy in the range whose
+    message counts over a horizon before it.
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
@@ -104,11 +105,17 @@ class Coverage(msgspec.Struct):
     delivery: list[RelayDelivery] = []
     doubts: Doubts = Doubts()
     unmeasured: list[str] = []
+    twinned: bytes | UnsetType = UNSET
     short: ShortCoverage | UnsetType = UNSET
 
     @property
     def clocks(self) -> Clocks:
         return self.clock_findings or from_errors(self.wrong_clocks)
+
+    @property
+    def given_twinned(self) -> bytes:
+        """What a recount must take on trust, since the twins may have expired before this result was made."""
+        return self.twinned if self.twinned and self.clocks_capped else b""
 
     def relays_that_are(self, state: str) -> list[RelayDelivery]:
         return [each for each in self.delivery if each.state == state]

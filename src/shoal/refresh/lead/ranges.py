@@ -11,6 +11,7 @@ from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.expired_twins import twinned_in
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
@@ -130,6 +131,8 @@ class Ranges:
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
+        asked, links = (job.question.start, job.question.end), self._archive.head.links if job.kind == "reissue" else ()
+        job = replace(job, twinned=await twinned_in(*asked, links, self._calendar.page, self._archive))
         if result := await self._run_job(job):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)

@@ -13,6 +13,7 @@ from shoal.identity.clocks import errors_in
 from shoal.identity.doubts import Doubts
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted
+from shoal.identity.twinned import united
 from shoal.records.marks import mark_for
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
@@ -46,6 +47,7 @@ class Census(msgspec.Struct, array_like=True):
     taken_over: int
     doubts: Doubts
     sums: WindowSums | None
+    twinned: bytes
 
     @classmethod
     def of(
@@ -62,7 +64,16 @@ class Census(msgspec.Struct, array_like=True):
         counts = people.messages, people.users, people.counted_earlier, people.fingerprint
         sums = WindowSums() if runs_until else None
         read = sums.take(windows, runs_until) if sums else list(windows), list(alias_gaps), relays
-        return cls(*counts, in_rooms, *read, loud.capped_in(people.table), people.taken_over, people.doubts, sums)
+        return cls(
+            *counts,
+            in_rooms,
+            *read,
+            loud.capped_in(people.table),
+            people.taken_over,
+            people.doubts,
+            sums,
+            united([people.twinned]),
+        )
 
     @classmethod
     def merged(cls, parts: Sequence["Census"]) -> "Census":
@@ -79,6 +90,7 @@ class Census(msgspec.Struct, array_like=True):
             sum(part.taken_over for part in parts),
             Doubts.summed([part.doubts for part in parts]),
             WindowSums.merged(sums) if (sums := [part.sums for part in parts if part.sums]) else None,
+            united(part.twinned for part in parts),
         )
 
     def collected(self, team: Team) -> "Census | None":
@@ -104,6 +116,7 @@ class Census(msgspec.Struct, array_like=True):
             taken_over=self.taken_over,
             doubts=self.doubts,
             unmeasured=sorted(relay for relay, mark in heard.items() if mark not in compared),
+            twinned=self.twinned or msgspec.UNSET,
             short=self.sums.short(self.relays.slots, slots, settings) if self.sums else msgspec.UNSET,
         )
 
@@ -111,7 +124,7 @@ class Census(msgspec.Struct, array_like=True):
         """The same for either form of coverage."""
         is_long = len(starts) > MOST_SPELT_SLOTS
         heard = sorted(self.relays.slots.items()) if is_long else [slot.heard for slot in self.relays.covered(starts)]
-        parts = self.fingerprint, heard, coverage.missing, coverage.alias_gaps
+        parts = self.fingerprint, heard, coverage.missing, coverage.alias_gaps, *filter(None, [self.twinned])
         return xxhash.xxh3_64_hexdigest(msgspec.json.encode(parts))
 
 

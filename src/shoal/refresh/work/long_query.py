@@ -188,6 +188,7 @@ class _RangeSums:
         census.doubts = msgspec.structs.replace(
             people.doubts, aliases_without_relay=holdings.unnamed_aliases or 0, contested_names=contested
         )
+        census.twinned = holdings.nearby.twinned  # a stretch's own may well count in another
         self._census.append(census)
 
         numbers = np.fromiter(map(self._numbers.__getitem__, table.names), np.intp, len(table.names))

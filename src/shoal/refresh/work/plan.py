@@ -43,6 +43,7 @@ class Job(msgspec.Struct, frozen=True):
     links: TwinLinks = ()
     is_short: bool = False
     unless_inputs: str | None = None
+    twinned: bytes = b""
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""
@@ -52,7 +53,8 @@ class Job(msgspec.Struct, frozen=True):
     def scope(self) -> Scope:
         start, end = self.question.start, self.question.end
         since = start if self.since is None else self.since
-        return Scope(start, end, self.read_through, since, self.open, self.elsewhere, self.clocks, self.measured_to)
+        known = self.elsewhere, self.clocks, self.measured_to, self.twinned
+        return Scope(start, end, self.read_through, since, self.open, *known)
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -29,6 +29,7 @@ class Scope(msgspec.Struct, frozen=True):
     elsewhere: Spans = ()
     clocks: Clocks = ()
     measured_to: int = FOREVER
+    twinned: bytes = b""  # as in `Nearby`
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""

@@ -43,7 +43,7 @@ def sit(
         aliases=own.names,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],
-        nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere),
+        nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere, twinned=scope.twinned),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
         measures_from=job.measures_from,

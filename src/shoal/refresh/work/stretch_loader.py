@@ -81,7 +81,7 @@ class StretchLoader:
             aliases=self.names,
             heard=[heard for part in parts for heard in part.heard],
             stamps=[stamp for part in parts for stamp in part.stamps],
-            nearby=around,
+            nearby=around._replace(twinned=scope.twinned),
             windows=[*reading.windows * is_first, *shared.windows],
             alias_gaps=[*reading.alias_gaps * is_first, *shared.alias_gaps],
             unnamed_aliases=unnamed * is_first,
