@@ -51,6 +51,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Renames within a second](quick-renames.md)
 - [Five ways in which coverage is not exact](coverage-is-not-exact.md)
 - [Counting by who reported each message](five-rules.md)
+- [Counting under load, and over weeks](counting-under-load.md)
 - [Watermarks: which relays had been delivered](watermarks.md)
 
 ## The detector
@@ -62,6 +63,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Ranges that slide, and groups with the same words](detection-ranges.md)
 - [Hard groups in large networks](detection-large.md)
 - [Long ranges](long-ranges.md)
+- [Queries in parts](queries-in-parts.md)
 - [Loud senders](loud-senders.md)
 - [A fitted judge in place of the rules](judge.md)
 - [Teaching the judge real floods and busy rooms](judge-history-and-rooms.md)
