@@ -8,12 +8,15 @@ from functools import reduce
 from operator import xor
 
 import pytest
+from playwright.sync_api import expect
 
 import shoal
+from shoal.client.cluster import Refused
 from shoal.records.keywords import keywords
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 from tests.identity.test_on_cluster import rename
+from tests.support.browser import browser_page, cells, part
 from tests.support.cluster import PATIENCE_S, json_lines, rig, shoal_json, wait_for
 from tests.support.scripted import START, sighting
 
@@ -22,7 +25,7 @@ TINY = """
 import shoal.detector.long_range as long_range
 long_range.MOST_WHOLE = 20_000
 import shoal.refresh.work.stretches as stretches, shoal.casework.members_messages as members
-stretches.STRETCH_RECORDS, members.MOST_IN_FULL = 1, 1500
+stretches.STRETCH_RECORDS, members.MOST_IN_FULL = 1, 600
 """
 TWO_CORES = "import shoal.refresh.work.cores as cores; cores._power_of_two = lambda _: 2\n"
 SAME = "messages", "users", "other_names", "nicks", "held_since", "capped", "signature"
@@ -130,7 +133,7 @@ def test_it_shows_its_progress_and_its_groups_have_evidence_verdicts_and_exports
     report = client.query(START + 150, END, wait_s=PATIENCE_S, short_coverage=True, on_progress=steps.append)
     assert (steps[0].done, {each.of for each in steps}) == (0, {5})
     group = max(report.groups, key=lambda each: len(each.members))
-    assert client.verdict(group.id, "confirmed", "a test", seen_in=report).group == group.id
+    assert client.verdict(group.id, "coordinated", "a test", seen_in=report).group == group.id
 
     theirs = [each for each in cluster.messages(START + 150, END) if each["user"] in group.members]
     case = cluster.when_sealed("GET", f"/v1/case?{source}&group={group.id}").json()
@@ -143,6 +146,16 @@ def test_it_shows_its_progress_and_its_groups_have_evidence_verdicts_and_exports
     assert all(each["relays"] for each in evidence["samples"])
     rows = cluster.when_sealed("GET", f"/v1/report?{source}&format=csv").body.decode()
     assert all(member in rows for member in group.members)
+
+
+def test_the_console_shows_its_progress_and_the_short_form_of_its_coverage(cluster):
+    with browser_page() as page:
+        page.route("**/v1/report?*", lambda route: route.continue_(url=route.request.url + "&coverage=short"))
+        page.goto(f"{cluster.url('n1')}/#/coverage?from={START + 300}&to={END}&token={cluster.local.tokens['admin']}")
+        expect(page.get_by_role("progressbar")).to_be_visible()
+        assert cells(part(page, "In this result").locator("tbody tr"))[0][1:4] == ["12", "408", "0"]
+        expect(page.get_by_text("All 408 windows sealed")).to_be_visible()
+        expect(page.get_by_role("progressbar")).to_have_count(0)
 
 
 def test_an_answer_serves_until_a_record_bears_on_it_and_its_range_does_not_expire_under_it(
@@ -178,3 +191,20 @@ q.QueryReading._stretch = held
         (tmp_path / "hold").unlink()
         assert asking.result()["messages"] == first["messages"] + 1 == 4
         assert cluster.call("POST", "/v1/queries", {"from": START, "to": START + 2700}).status == 410
+
+
+def test_a_lost_crews_windows_are_each_listed_once_and_refuse_it_unless_they_are_allowed(site):
+    end, asked = START + 1900, {"from": START, "to": START + 1900}
+    with rig(7, clock=float(START), window_s=900) as cluster:
+        cluster.save(sighting(n, START + 9 * n, f"user{n}") for n in range(200))
+        cluster.close_through(START + 2700)
+        cluster.latest(lambda result: result["to"] == START + 2700)
+        for name in "n2", "n3", "n4":
+            cluster.kill(name)
+        answer = cluster.query(START, end, allow_missing=True, coverage="short")
+        missing, [run] = answer["coverage"]["windows"], answer["coverage"]["short"]["runs"]
+        assert {each["state"] for each in missing} == {"missing"}
+        assert len({(each["lane"], each["start"]) for each in missing}) == len(missing) == 3 * 12 - run["sealed"]
+        assert 0 < answer["messages"] == run["records"] < 200
+        with pytest.raises(Refused, match=rf"{len(missing)} windows .* 409"):
+            cluster.request("POST", "/v1/queries", json=asked)

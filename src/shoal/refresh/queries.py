@@ -17,6 +17,7 @@ from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
+from shoal.refresh.short_coverage import with_short_coverage
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WithDelivery
 from shoal.refresh.work.patience import doubt_gaps
@@ -80,7 +81,17 @@ class Queries:
         key = question, is_short, self._calendar.page.erasure_step
         kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
         read = scope.open, scope.elsewhere, scope.clocks, scope.measured_to
-        job = Job(question, scope.read_through, "query", unless, None, *read, links=links, is_short=is_short)
+        job = Job(
+            question,
+            scope.read_through,
+            "query",
+            unless,
+            None,
+            *read,
+            links=links,
+            is_short=is_short,
+            twinned=scope.twinned,
+        )
 
         async def run(job: Job) -> Result | None:
             with self.progress.watching(question):
@@ -106,7 +117,7 @@ class Queries:
         result.ids_from = head.version
         kept_from = self._calendar.page.floor * self._calendar.settings.window_s
         coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)
-        return result
+        return with_short_coverage(result, self._calendar.settings) if is_short else result  # 0.4.0 may have made it
 
     def _keep(self, key: Hashable, result: Result, erased_before: Erased) -> None:
         """A long query may well outlast an erasure, and must not then name the person."""

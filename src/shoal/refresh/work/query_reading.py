@@ -19,7 +19,7 @@ from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope
-from shoal.refresh.work.stretches import Survey, quarters_of
+from shoal.refresh.work.stretches import RangeSurvey, quarters_of
 from shoal.refresh.work.tables import MOST_QUERY_RECORDS, Tables
 from shoal.runtime.children import open_file_limit
 from shoal.runtime.tasks import or_none, together
@@ -30,7 +30,7 @@ from shoal.windows.settings import Window
 
 
 class AskSurvey(NamedTuple):
-    """For the seat's `Survey`, and a `Reading` of what every stretch needs: all the aliases, and the open windows."""
+    """For the seat's `RangeSurvey`, and a `Reading` of all the aliases and the open windows."""
 
 
 class AskStretch(NamedTuple):
@@ -68,16 +68,16 @@ class QueryReading:
             return await self._stretch(ask)
         surveys = await together(map(self._survey, self._lanes))
         self._opened += await together(map(self._shared, self._lanes))
-        survey = Survey.merged([each for each, _ in surveys])
+        survey = RangeSurvey.merged([each for each, _ in surveys])
         files = sum(count for _, count in surveys)  # as release 0.4.0 would have needed, which refused a large range
         is_large = sum(survey.records.values()) > MOST_QUERY_RECORDS or files > open_file_limit() // 4
         return replace(survey, is_large=is_large), self._opened
 
-    async def _survey(self, lane: int) -> tuple[Survey, int]:
+    async def _survey(self, lane: int) -> tuple[RangeSurvey, int]:
         """With the number of the range's large objects."""
         scope, settings = self._plan.job.scope, self._reader.calendar.settings
         own, sought, window_s = settings.slots(scope.start, scope.end), scope.stretches(settings), settings.window_s
-        survey, large = Survey(), 0
+        survey, large = RangeSurvey(), 0
         async for slot, seal in self._seals(lane, sought):
             sources = {source for slots in sought for source in sources_in(seal, slots, settings)} if seal else ()
             is_in_time = slot < max(slots.stop for slots in sought)

@@ -20,7 +20,7 @@ from shoal.refresh.work.prepared import Loaded, Prepared, unmade
 from shoal.refresh.work.query_reading import AskStretch, AskSurvey, Fetched
 from shoal.refresh.work.reading import Reading
 from shoal.refresh.work.scope import Scope, look_ahead
-from shoal.refresh.work.stretches import Survey
+from shoal.refresh.work.stretches import RangeSurvey
 from shoal.windows.erasures import Erased
 from shoal.windows.rows import times_of
 from shoal.windows.save.quota import ROW_BYTES
@@ -57,7 +57,7 @@ class StretchLoader:
                 survey.inputs += xxhash.xxh3_64_intdigest(late.blob + msgspec.json.encode(aliases))
                 survey.unmeasured.update((times_of(late.blob) // QUARTER_S).astype(int).tolist())
                 survey.unmeasured.update(int(ts // QUARTER_S) for ts, *_ in aliases)
-            self.survey = _decode(team.agree(_encode(Survey.merged([survey])), _merged))
+            self.survey = _decode(team.agree(_encode(RangeSurvey.merged([survey])), _merged))
         self._shared = team.hand_over(shared)
         self.names = self._shared.names
 
@@ -112,8 +112,8 @@ def _narrowed(late: Loaded, around: Nearby, only: Only) -> Loaded:
     return late._replace(table=table.take(is_near & only.passes(stable_hashes(table.names)[table.user], table.room)))
 
 
-_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Survey).decode
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(RangeSurvey).decode
 
 
 def _merged(parts: list[bytes]) -> bytes:
-    return _encode(Survey.merged(list(map(_decode, parts))))
+    return _encode(RangeSurvey.merged(list(map(_decode, parts))))

@@ -22,7 +22,7 @@ STRETCH_RECORDS, STRETCH_SLOTS = 1 << 18, 640
 MOST_LISTED_WINDOWS = 600_000  # a day of 1,000 lanes, which is 90 MB of JSON
 
 
-class Survey(msgspec.Struct, array_like=True):
+class RangeSurvey(msgspec.Struct, array_like=True):
     """What some lanes' seals say of a range: the `records` in each quarter hour, and those that are `unmeasured`.
 
     `inputs` is a sum of hashes of all that the range would read. It `is_large` if a seat could not hold it all at once.
@@ -34,7 +34,7 @@ class Survey(msgspec.Struct, array_like=True):
     is_large: bool = False
 
     @classmethod
-    def merged(cls, parts: Sequence["Survey"]) -> "Survey":
+    def merged(cls, parts: Sequence["RangeSurvey"]) -> "RangeSurvey":
         records = Counter[int]()
         for part in parts:
             records.update(part.records)
@@ -53,7 +53,7 @@ def quarters_of(start: int, end: int) -> range:
     return range(start // QUARTER_S, -(-end // QUARTER_S))
 
 
-def stretches_of(whole: Scope, survey: Survey, links: TwinLinks, settings: Settings) -> list[Scope]:
+def stretches_of(whole: Scope, survey: RangeSurvey, links: TwinLinks, settings: Settings) -> list[Scope]:
     """None but the last is shorter than a horizon, since each also reads that far to either side."""
     edges, records = [whole.start], 0
     for quarter in quarters_of(whole.start, whole.end) if whole.end - whole.start > LONGEST_WHOLE_S else ():
