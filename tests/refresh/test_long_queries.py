@@ -132,7 +132,7 @@ def test_it_shows_its_progress_and_its_groups_have_evidence_verdicts_and_exports
     client, steps, source = shoal.Client(cluster.directory), [], f"from={START + 150}&to={END}"
     report = client.query(START + 150, END, wait_s=PATIENCE_S, short_coverage=True, on_progress=steps.append)
     assert (steps[0].done, {each.of for each in steps}) == (0, {5})
-    group = max(report.groups, key=lambda each: len(each.members))
+    group = min(report.groups, key=lambda each: each.rates[0].members)  # its members also chat
     assert client.verdict(group.id, "coordinated", "a test", seen_in=report).group == group.id
 
     theirs = [each for each in cluster.messages(START + 150, END) if each["user"] in group.members]

@@ -12,7 +12,7 @@ import zstandard
 from shoal.identity.twins import Keys, Stray, keys_of
 from shoal.refresh.work.prepared import unmade
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.tasks import in_thread_if_large, or_none
+from shoal.runtime.tasks import Once, in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName
 from shoal.windows.seal.seals import Seals
@@ -50,6 +50,7 @@ class TwinKeys:
         self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
         self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
         self._small, self._keys_in_memory = dict[DerivedName, ObjectKeys](), 0
+        self._making = Once[DerivedName, ObjectKeys | None]()
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
 
     async def of(self, source: Source) -> ObjectKeys | None:
@@ -57,6 +58,9 @@ class TwinKeys:
         name = DerivedName(KIND, source.lane, source.first, source.slot, source.objects[0].digest)
         if name in self._small:
             return self._small[name]
+        return await self._making.run(name, partial(self._read_or_make, name, source))
+
+    async def _read_or_make(self, name: DerivedName, source: Source) -> ObjectKeys | None:
         if sections := await self._derived.read(name):
             return ObjectKeys.of_sections(*sections)
         if (stored := await or_none(source.fetch(self._objects))) is None:

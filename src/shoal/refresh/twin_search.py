@@ -113,7 +113,7 @@ class TwinSearch:
 
         crews = self._calendar.placement().crews
         lanes = [lane for lane, crew in enumerate(crews) if self._searcher(crew, call) == self._name]
-        rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
+        rest = ask_the_rest(self._network, call.route, onward, {*self._calendar.page.away, *call.passed_over})
         answers = await together([rest, *(self._of_lane(lane, call) for lane in lanes)])
         return [each for some in answers for each in some]
 
@@ -122,9 +122,8 @@ class TwinSearch:
         if (sources := await or_none(self._sources(lane, self._calendar.page, call))) is None:
             return []
         asked, searches = set(call.slots), self._searches.setdefault(lane, {})
-        question = tuple(call.slots), tuple(call.strays), hash(tuple(each.key for each in sources))
-        if question not in searches:
-            new = [each for each in sources if each.slot in asked]
+        new = [each for each in sources if each.slot in asked]
+        if (question := (*(each.key for each in new), *call.strays)) not in searches:
             searches[question] = spawn(_LaneSearch(self.keys, self._calendar.page).run(lane, new, sources, call.strays))
             for older in list(searches)[:-SEARCHES_KEPT]:
                 del searches[older]

@@ -1,5 +1,6 @@
 """Finds the ranges that late records or recovered windows give a first version, or may change."""
 
+import asyncio
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -25,6 +26,7 @@ from shoal.windows.store.objects import Objects
 
 WINDOWS_A_STEP = 20_000  # a few seconds' reading from a distant ledger
 GAPS_AT_ONCE = 8
+TWINS_WAIT_SHARE = 0.1  # of a period, for which reissues wait for a slow lane's search
 
 
 class Review:
@@ -154,7 +156,12 @@ class Review:
         slots = {seal.slot for seal in seals}
         if head.unsearched is not None:
             slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
-        found = await self._twins.links(sorted(slots), False, lambda: not schedule.due(head.done, self._calendar.page))
+        give_up_at = (now := asyncio.get_running_loop().time)() + TWINS_WAIT_SHARE * page.timing.every_s
+
+        def may_wait() -> bool:
+            return now() < give_up_at and not schedule.due(head.done, self._calendar.page)
+
+        found = await self._twins.links(sorted(slots), False, may_wait)
         unknown = [each for each in found.links if not any(link.covers(each) for link in head.links)]
         retained = (each for each in head.links if settings.slot(each.until) > page.floor)
         links = joined([*retained, *unknown], settings.window_s)
