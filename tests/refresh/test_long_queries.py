@@ -33,7 +33,7 @@ SAME = "messages", "users", "other_names", "nicks", "held_since", "capped", "sig
 
 def chat():
     """With netsplits, and around the cuts some copies, edits and renames that only the whole range explains."""
-    network = Network(Scenario(users=300, relays=3, seen_by=0.7, groups=3, kinds=("lockstep", "slow"), seed=4))
+    network = Network(Scenario(users=300, relays=3, seen_by=0.7, groups=3, kinds=("chatty", "slow"), seed=4))
     parcels = network.parcels(START, END, range(3), 60_000, opening=True)
     lines = [each for parcel in parcels for each in map(json.loads, parcel.body.splitlines()) if each["ts"] < END]
     for cut in range(START + 900, END, 900):
