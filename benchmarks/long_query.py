@@ -63,7 +63,7 @@ def measured(node, work):
     sizes, done = [0], threading.Event()
 
     def sample():
-        while not done.wait(0.1):
+        while not done.wait(1):
             sizes.append(sum(private_bytes(each.pid) for each in (node, *node.children(recursive=True))))
 
     threading.Thread(target=sample, daemon=True).start()

@@ -21,7 +21,7 @@ from shoal.detector.index.tokens import Index
 from shoal.detector.parts import MOST_PARTS, Piece, parts_as_read, parts_of_whole
 from shoal.detector.recount import Acts, Recount
 from shoal.detector.stitch import stitched
-from shoal.detector.suspects import Suspects
+from shoal.detector.suspects import SuspectNotes
 from shoal.records.caps import QUARTER_S
 from shoal.records.question import Question
 from shoal.records.table import Table
@@ -124,7 +124,7 @@ class _Searches:
     def of_large(self, pieces: Iterator[Piece], messages: RangeMessages) -> None:
         parts, start = parts_as_read(pieces, MOST_WHOLE // MOST_PARTS), self._question.start
         while True:
-            suspects, weight, busiest = Suspects(), 0, 0
+            suspects, weight, busiest = SuspectNotes(), 0, 0
             while weight < SAMPLED_ONE_IN * _most_searched(busiest) and (part := next(parts, None)):
                 index = self._search_part(part.table, part.start, part.end)
                 with self._team.phase("suspects", "counts"):

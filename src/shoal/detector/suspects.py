@@ -42,7 +42,7 @@ def weights_of(table: Table) -> Array:
     return np.asarray(1 + np.diff(table.word_starts) // _WORDS_A_WEIGHT)
 
 
-class Suspects:
+class SuspectNotes:
     """One seat's. A note is a word, a user and a room in 64 bits, and the last two are a visit."""
 
     def __init__(self) -> None:
