@@ -38,6 +38,14 @@ async def test_a_query_goes_on_beside_a_refresh_that_never_ends(monkeypatch):
     assert (held[0], held[-1]) == (True, False)
 
 
+async def test_a_reissue_waits_for_only_part_of_a_short_period(monkeypatch):
+    monkeypatch.setattr(precedence, "LONGEST_WAIT_S", 3600)
+    order, held = Precedence(lambda _: None), []
+    with order.seated(plan("refresh")):
+        await order.give_way(held.append, period_s=1)
+    assert (held[0], held[-1]) == (True, False)
+
+
 def test_a_full_node_still_takes_a_second_seat_of_a_running_query():
     order = Precedence(lambda _: None)
     with contextlib.ExitStack() as seats:

@@ -190,7 +190,7 @@ class Lead:
         must_reissue = bool(passed_over) or self._must_reissue(head)
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             self._gives_way = not must_reissue
-            if head.reviewed < head.done:
+            if head.reviewed < head.done and not self._mends_first(head):
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
                 self._gives_way = not (must_reissue or self._must_finish(head))
@@ -216,6 +216,10 @@ class Lead:
             else:
                 await first_done(asyncio.wait([examining]), self._any_change())
         return head
+
+    def _mends_first(self, head: Head) -> bool:
+        """While CPU is short, no review comes between the reissues of gaps. All that it found would go behind them."""
+        return self._is_shedding() and any(end in head.gapped for end in head.stale[:1])
 
     def _must_finish(self, head: Head) -> bool:
         """A cluster that is short of CPU cannot afford to throw away a reissue that it has begun."""

@@ -12,6 +12,7 @@ Where that is not enough for the result to be on time, `refresh/overload.py` she
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterator
 
 from shoal.detector.long_range import LONGEST_WHOLE_S
@@ -22,6 +23,7 @@ from shoal.runtime.tasks import Signal
 NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5}
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
+MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
 
 
 class Precedence:
@@ -60,9 +62,9 @@ class Precedence:
             self._seated.remove(plan)
             self._announce()
 
-    async def give_way(self, hold: Callable[[bool], None]) -> None:
+    async def give_way(self, hold: Callable[[bool], None], period_s: float = math.inf) -> None:
         """Holds a query or a reissue whenever a refresh runs, until it has waited long enough."""
-        loop, left_s = asyncio.get_running_loop(), LONGEST_WAIT_S
+        loop, left_s = asyncio.get_running_loop(), min(LONGEST_WAIT_S, MOST_OF_A_PERIOD * period_s)
         while left_s > 0:
             hold(is_held := self.is_refreshing)
             began = loop.time()

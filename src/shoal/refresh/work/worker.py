@@ -7,6 +7,7 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
@@ -111,7 +112,8 @@ class Worker:
         with finishing, self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
             giving_way = boxes.values() if self._precedence.must_give_way(plan.job.kind) else ()
-            holds = [spawn(self._precedence.give_way(box.hold)) for box in giving_way]
+            period_s = self._calendar.page.timing.every_s if plan.job.kind == "reissue" else math.inf
+            holds = [spawn(self._precedence.give_way(box.hold, period_s)) for box in giving_way]
             try:
                 own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
                 return await first_value(*own, *others)
