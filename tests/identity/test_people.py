@@ -16,6 +16,7 @@ from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, encode, fold, stable_hash
+from shoal.records.reported import ReportedAlias, plain
 from shoal.records.stamps import stamp_key
 from shoal.records.stubs import Stubs
 from shoal.records.table import UNREAD, Table
@@ -131,6 +132,14 @@ def test_the_alias_rules(aliases, expected, seats):
 
 def until(name, second):
     return f"{name} (until 1970-01-01T00:{second // 60:02}:{second % 60:02}Z)"
+
+
+def by(relay, aliases, error=0):
+    """To `count`, the one that is called "relay" has the wrong clock."""
+    return [ReportedAlias(each.user, each.ts + error, each.same_as, f"{relay}\0") for each in aliases]
+
+
+NAMING = pytest.mark.parametrize("by", [by, lambda *each: plain(by(*each))], ids=["named", "unnamed"])
 
 
 def renames(ts, old, new):
@@ -318,10 +327,11 @@ def test_copies_count_once_and_other_messages_under_their_id_count_too(sightings
 @pytest.mark.parametrize("seats", [1, 5])
 @pytest.mark.parametrize("error", [-25, 25])
 @pytest.mark.parametrize("renames_too", [False, True])
-def test_a_wrong_clock_moves_no_message_across_a_rename(seats, error, renames_too):
+@NAMING
+def test_a_wrong_clock_moves_no_message_across_a_rename(seats, error, renames_too, by):
     messages = [said("a", 140.0, "1"), said("b", 160.0, "2"), said("a", 165.0, "3")]
     copies = [said(each.user, each.ts + error, each.id) for each in messages]
-    aliases = renames(150, "a", "b") + renames(150 + error, "a", "b") * renames_too
+    aliases = renames(150, "a", "b") + by("relay", renames(150, "a", "b"), error) * renames_too
     found = sorted(row[:3] for row in rows(count(messages + copies, aliases, seats, clocks=[error])))
     assert found == [("a", "3", 165), (until("a", 150), "1", 140), (until("a", 150), "2", 160)]
 
@@ -343,9 +353,10 @@ def test_one_rename_in_different_whole_seconds_keeps_one_person(stamps, seats):
     assert who_spoke(aliases, "a110 b130 a131", seats) == "PPQ"
 
 
-def test_a_slow_clock_gives_nobody_the_messages_of_a_names_last_holder():
+@NAMING
+def test_a_slow_clock_gives_nobody_the_messages_of_a_names_last_holder(by):
     true = renames(150, "a", "b") + renames(155, "x", "a")
-    aliases = true + [Alias(each.user, each.ts - 25, each.same_as) for each in true]
+    aliases = true + by("relay", true, -25)
     messages = [said(name, float(ts), name + str(ts)) for name, ts in (("a", 140), ("x", 141), ("b", 160), ("a", 161))]
     people = {row[1]: row[0] for row in rows(count(messages, aliases, clocks=[-25]))}
     assert people["a140"] == people["b160"] != people["x141"] == people["a161"]
@@ -370,14 +381,23 @@ def test_a_copy_gives_way_to_one_under_a_name_that_is_given_just_after_the_range
     assert [row[:2] for row in rows(count(messages, aliases, seats, clocks=[-5]))] == [("guest", "n")]
 
 
-def test_a_far_clocks_rename_splits_nobody():
-    aliases, messages = renames(20_150, "a", "b") + renames(150, "a", "b"), [said("a", 140.0, "1"), said("a", 160.0)]
+@NAMING
+def test_a_far_clocks_rename_splits_nobody(by):
+    aliases, messages = (
+        renames(20_150, "a", "b") + by("relay", renames(150, "a", "b")),
+        [said("a", 140.0, "1"), said("a", 160.0)],
+    )
     found = rows(count(messages, aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)))
     assert [row[0] for row in found] == ["a", "a"]
 
 
-def test_hundreds_of_lagging_relays_cost_no_more_than_a_few():
-    aliases = [alias for n in range(200) for ts in (120, 125 + n % 7) for alias in renames(ts, f"a{n}", f"b{n}")]
+@pytest.mark.parametrize("is_named", [True, False])
+def test_hundreds_of_lagging_relays_cost_no_more_than_a_few(is_named):
+    lags = 4 if is_named else 7
+    late = [alias for n in range(200) for alias in by(f"r{n}", renames(125 + n % lags, f"a{n}", f"b{n}"))]
+    aliases = [alias for n in range(200) for alias in renames(120, f"a{n}", f"b{n}")] + (
+        late if is_named else plain(late)
+    )
     messages = [said(f"b{n}", ts, str(id)) for n in range(200) for id in range(10) for ts in (150.0, 157.0)]
     clocks = tuple(WrongClock(f"r{n}", 3 + n % 4, 8 + n % 5) for n in range(600))
     began, nearby = time.process_time(), Nearby(100, 200, clocks=clocks)

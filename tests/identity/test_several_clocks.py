@@ -6,8 +6,7 @@ import pytest
 
 import shoal
 from shoal.records.record import Alias
-from shoal.records.reported import ReportedAlias
-from tests.identity.test_people import count, renames, rows, said, until
+from tests.identity.test_people import NAMING, by, count, renames, rows, said, until
 from tests.support.scripted import START, sighting
 
 
@@ -44,11 +43,6 @@ def test_an_edit_that_two_wrong_clocks_do_not_account_for_counts():
     assert shoal.analyze(lines).messages == 60
 
 
-def by(relay, aliases, error=0):
-    """To `count`, the one that is called "relay" has the wrong clock."""
-    return [ReportedAlias(each.user, each.ts + error, each.same_as, f"{relay}\0") for each in aliases]
-
-
 def people(messages, aliases, *options, **more):
     return [row[0] for row in sorted(rows(count(messages, aliases, *options, **more)), key=lambda row: row[1])]
 
@@ -82,13 +76,16 @@ def test_a_rename_that_only_a_slow_and_a_fast_relay_saw_is_one_rename():
 
 
 @pytest.mark.parametrize("error", [-60, 60])
-def test_a_wrong_clocks_copy_of_a_rename_is_dropped_though_no_alias_names_its_relay(error):
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_wrong_clocks_copy_of_a_rename_is_dropped_though_the_right_one_names_no_relay(error, is_named):
     lines = [
         sighting(name + str(at), START + at, name) for name, at in (("a", 270), ("b", 330), ("a", 330), ("a", 400))
     ]
     lines = [each | {"relay": relay} for each in lines for relay in "abc"]
     lines += [{"ts": START + 300, "user": name, "same_as": "a"} for name in "ab"]
-    wrong = [each | {"ts": each["ts"] + error} | ({"relay": "wrong"} if "id" in each else {}) for each in lines]
+    wrong = [
+        each | {"ts": each["ts"] + error} | ({"relay": "wrong"} if is_named or "id" in each else {}) for each in lines
+    ]
     assert shoal.analyze(lines + wrong).users == 2
 
 
@@ -112,6 +109,7 @@ def test_a_slow_clock_takes_a_name_from_nobody_to_whom_it_is_lent():
     assert people(messages, aliases, clocks=[-40]) == ["x", "y"]
 
 
-def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name():
-    aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + renames(50, "a", "b")
+@NAMING
+def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name(by):
+    aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + by("relay", renames(50, "a", "b"))
     assert people([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)) == ["b"]

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays import Array
 from shoal.arrays.runs import distinct, matches
 from shoal.collectives.team import Team
 from shoal.identity.chains import Chains, Holder, ends_of, onward_from
@@ -50,12 +51,14 @@ class Aliases:
         It is that of the link which gives the message to another name, or else of the name's next freeing. If the
         name has been freed before, there is one at infinity.
         """
-        numbers, places = np.unique(user, return_inverse=True)
+        numbers, places = _ranked(user)
         timeline = self._timeline(hashes := stable_hashes([names[number] for number in numbers.tolist()]))
-        rows, beyond = timeline.applying(hashes[places], ts), len(timeline.frees)
+        rows, beyond = timeline.applying(hashes, places, ts), len(timeline.frees)
         rows = np.where((rows == NONE) & timeline.were_freed(hashes)[places], beyond + places, rows)
-        used, first, which = np.unique(np.append(NONE, rows), return_index=True, return_inverse=True)
-        owners, real = [names[number] for number in user[first[1:] - 1].tolist()], used[1:][used[1:] < beyond]
+        used, which = _ranked(np.append(NONE, rows) + 1)
+        owner, used = np.empty(len(used), np.int32), used[1:] - 1
+        owner[which[1:]] = user
+        owners, real = [names[number] for number in owner[1:].tolist()], used[used < beyond]
         last = [NameLink(name, math.inf, name, math.inf) for name in owners[len(real) :]]
         return [*_links(timeline, owners, real), *last], which[1:] - 1
 
@@ -110,6 +113,12 @@ class Aliases:
             if since > -math.inf or (place in retaken and people[place] == holders[place].name):
                 self.held_since[people[place]] = max(since, 0.0)
         return people
+
+
+def _ranked(numbers: Array) -> tuple[Places, Places]:
+    """The distinct ones in order, and each one's place among those. They are small, so nothing need be sorted."""
+    is_there = np.bincount(numbers) > 0
+    return np.flatnonzero(is_there), (np.cumsum(is_there) - 1)[numbers]
 
 
 def _tenures(timeline: NameTimeline, holders: Sequence[Holder]) -> list[Tenure]:

@@ -8,7 +8,7 @@ which takes log(length) rounds. When few pointers are left, the root finishes th
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from itertools import chain, count
+from itertools import count
 from typing import NamedTuple
 
 import msgspec
@@ -25,7 +25,7 @@ from shoal.records.record import stable_hashes
 LEAST_ROUNDS = 4
 # What a round costs a team of one, and what each walk adds, in aliases that could be followed together in that time.
 ROUND_COST, WALK_COST = 2_000, 20
-MOST_AT_ROOT = 100_000  # pointers, which take the root about as long as a round takes a large team
+MOST_AT_ROOT = 50_000  # pointers, which take the root about as long as a round takes a large team
 
 _Pointers = NDArray[np.int64]
 """Each is a node's address: its row times the team's size, plus its seat. That of a chain's last node is inverted."""
@@ -118,18 +118,18 @@ def by_seat(seats: Array) -> dict[int, Places]:
 
 
 class _Unfinished(NamedTuple):
-    """Nodes, by address, with each one's parent, its pointer, the name that it leads to and whether it is a start."""
+    """Nodes, with the name that each leads to, by address, if it may be on a loop."""
 
     address: _Pointers
     parent: _Pointers
     pointer: _Pointers
     is_start: NDArray[np.bool_]
-    same_as: list[str]
+    same_as: dict[int, str]
 
     @classmethod
     def joined(cls, parts: Sequence["_Unfinished"]) -> "_Unfinished":
         *columns, names = zip(*parts, strict=True)
-        return cls._make([*map(np.concatenate, columns), list(chain.from_iterable(names))])
+        return cls._make([*map(np.concatenate, columns), dict(each for some in names for each in some.items())])
 
     def finished(self) -> tuple[_Pointers, _Pointers]:
         """The starts, and the last node of each. A loop ends at the node that leads to its smallest name.
@@ -150,7 +150,8 @@ class _Unfinished(NamedTuple):
                 loop = [first]
                 while (following := int(place_of(self.parent[loop[-1]]))) != first:
                     loop.append(following)
-                last_of |= dict.fromkeys(loop, min(loop, key=self.same_as.__getitem__))
+                _, last = min((self.same_as[int(self.address[each])], each) for each in loop)
+                last_of |= dict.fromkeys(loop, last)
             pointer[place] = ~self.address[last_of[first]]
         return self.address[self.is_start], ~pointer[self.is_start]
 
@@ -162,6 +163,7 @@ class _Forest:
         self._timeline, self._starts, self._team = timeline, starts, team
         self._first_start = len(timeline.frees)
         self._address = np.arange(self._first_start + len(starts)) * team.size + team.seat
+        self._may_loop = np.zeros(len(self._address), np.bool_)
 
     def ends(self) -> list[Holder]:
         """Of the starts."""
@@ -189,6 +191,7 @@ class _Forest:
         def in_force(names: Hashes, ts: Times) -> _Pointers:
             rows = timeline.in_force(names, ts)
             is_parent[rows[rows != NONE]] = True
+            self._may_loop[rows[events.ts[rows] == ts]] = True  # time never rises along a chain
             return np.where(rows == NONE, NONE, self._address[rows])
 
         nodes = np.flatnonzero(np.append(~timeline.frees, np.ones(len(starts), np.bool_)))
@@ -226,7 +229,8 @@ class _Forest:
 
     def _unfinished(self, parent: _Pointers, pointer: _Pointers, is_pointed_at: NDArray[np.bool_]) -> _Unfinished:
         nodes = np.flatnonzero(is_pointed_at | (pointer >= 0))
-        names = [each.name for each in self._onward(nodes)]
+        some = nodes[self._may_loop[nodes]]
+        names = dict(zip(self._address[some].tolist(), self._timeline.events.same_as(some), strict=True))
         return _Unfinished(self._address[nodes], parent[nodes], pointer[nodes], nodes >= self._first_start, names)
 
     def _named(self, starts: _Pointers, last: _Pointers) -> list[Holder]:

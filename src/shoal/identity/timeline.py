@@ -118,9 +118,15 @@ class NameTimeline:
         """The giving that applies just before each time, as at a range's end."""
         return self._lasting(self._own(self._next(names, ts, "left") - 1, names), ts)
 
-    def applying(self, names: Hashes, ts: Times) -> Places:
-        """The giving that applies to each message, or else its name's next freeing."""
-        following = self._next(names, ts, "right")
+    def applying(self, speakers: Hashes, speaker: Places, ts: Times) -> Places:
+        """The giving that applies to each message, or else its name's next freeing.
+
+        Few of the speakers have an event among the messages' times, and only theirs need a search of their own.
+        """
+        edges = ts.min(initial=math.inf), ts.max(initial=-math.inf)
+        first, last = (self._next(speakers, np.full(len(speakers), edge), "right") for edge in edges)
+        names, following, unsure = speakers[speaker], first[speaker], (first != last)[speaker]
+        following[unsure] = self._next(names[unsure], ts[unsure], "right")
         given = self._lasting(self._own(following - 1, names), ts)
         return np.where(given == NONE, self._own(self._next_freeing[following], names), given)
 

@@ -22,6 +22,7 @@ from shoal.records.record import Alias, Message, decode_message, stable_hashes
 from shoal.records.seconds import first_in_each_second
 from shoal.records.table import Table
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
+from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.work.examine import measuring
 from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope, look_ahead
@@ -42,8 +43,10 @@ MEASURED_FROM = 16  # a listing is measured unless it would fit with messages so
 _NOTHING = Contents(b"", [], [], [])
 
 
-async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Scope) -> list[Reading[Source, Source]]:
-    """Every lane's aliases, and the sources of its messages or their copies, all readable."""
+async def survey(
+    calendar: Calendar, objects: Objects, reader: Reader, old: OldAliasSearch, scope: Scope
+) -> list[Reading[Source, Source]]:
+    """The sources of every lane's messages or their copies, all readable, and the aliases that bear on them."""
 
     async def readable(source: Source) -> Source:
         await source.locate(objects)
@@ -52,7 +55,9 @@ async def survey(calendar: Calendar, objects: Objects, reader: Reader, scope: Sc
     last = calendar.settings.slot(scope.read_through - 1)
     await calendar.require(lambda page: page.closed >= last, "the range is not closed")
     lanes = range(calendar.settings.lanes)
-    return await together(reader.lane(lane, scope, readable, readable) for lane in lanes)
+    found = await together(reader.lane(lane, scope, readable, readable, with_history=False) for lane in lanes)
+    await old.complete(found, scope)
+    return found
 
 
 async def lines(

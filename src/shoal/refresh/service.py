@@ -17,6 +17,7 @@ from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
+from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
@@ -98,7 +99,8 @@ class Refresher(Results):
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
-        self._name = name
+        self._name, self.old_aliases = name, OldAliasSearch(name, calendar, network, objects, self.reader.aliases)
+        self.handlers |= self.old_aliases.handlers
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )

@@ -109,7 +109,9 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
 async def _list_messages(request: web.Request, asked: Export, memory: ListingMemory) -> web.StreamResponse:
     parts = parts_of(request)
     scope = await parts.refresher.queries.scope(*asked.seconds)
-    lanes = await export.survey(parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, scope)
+    lanes = await export.survey(
+        parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, parts.refresher.old_aliases, scope
+    )
     # A list has no coverage to name them in, so a missing window that may hold an alias or a late record counts too.
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
