@@ -22,6 +22,7 @@ from shoal.windows.store.objects import Objects
 
 KIND = "twins1"
 KEY_BYTES = 16
+CHILDREN_AT_ONCE = max(memory_limit() >> 30, 1)
 MOST_IN_MEMORY = memory_limit() // 256 // KEY_BYTES  # keys of small objects, for which a file would cost more
 
 
@@ -51,6 +52,7 @@ class TwinKeys:
         self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
         self._small, self._keys_in_memory = dict[DerivedName, ObjectKeys](), 0
         self._making = Once[DerivedName, ObjectKeys | None]()
+        self._room = asyncio.Semaphore(CHILDREN_AT_ONCE)
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
 
     async def of(self, source: Source) -> ObjectKeys | None:
@@ -63,16 +65,24 @@ class TwinKeys:
     async def _read_or_make(self, name: DerivedName, source: Source) -> ObjectKeys | None:
         if sections := await self._derived.read(name):
             return ObjectKeys.of_sections(*sections)
-        if (stored := await or_none(source.fetch(self._objects))) is None:
+        if (indexed := await self._make(source)) is None:
             return None
-        work = partial(ObjectKeys.of_object, stored, self._calendar.settings.window_s)
-        indexed = await (in_thread_if_large(len(stored), work) if source.is_small else self.in_child(work))
         if source.is_small and self._keys_in_memory < MOST_IN_MEMORY:
             self._small[name] = indexed
             self._keys_in_memory += len(indexed.keys.key)
         else:
-            await self._derived.write(name, await asyncio.to_thread(indexed.sections))
+            await self._derived.write(name, await asyncio.to_thread(indexed.sections), replaces=False)
         return indexed
+
+    async def _make(self, source: Source) -> ObjectKeys | None:
+        """Large objects take turns, since each needs a child, and many searches may be under way."""
+        if (stored := await or_none(source.fetch(self._objects))) is None:
+            return None
+        work = partial(ObjectKeys.of_object, stored, self._calendar.settings.window_s)
+        if source.is_small:
+            return await in_thread_if_large(len(stored), work)
+        async with self._room:
+            return await self.in_child(work)
 
     async def forget_before(self, slot: int) -> None:
         self._keep(lambda name: name.last >= slot)

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeVar, cast
 import psutil
 
 from shoal.runtime import cgroups
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
@@ -29,6 +30,7 @@ KERNEL_COUNTS = cgroups.memory_events() or Path("/proc/vmstat")
 SAMPLE_EVERY_S = 0.5
 TURN_S = 0.05  # longer than the wait for a contested core, and far shorter than any peer's patience
 MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared with the forker
+MEMORY_FOR_A_SPARE = 256 << 20  # beyond twice that, which a node needs for its work
 
 
 class Correspondent(NamedTuple):
@@ -266,9 +268,9 @@ class Pool:
 
     def _end_spares(self) -> None:
         """A new child is slow at first, so a few more are kept than there are cores, if they hold little."""
-        spares = self._idle[: -self._cores()]
+        spares, most = self._idle[: -self._cores()], min(MOST_SPARES, memory_limit() // MEMORY_FOR_A_SPARE - 2)
         for place, child in enumerate(reversed(spares)):
-            if place >= MOST_SPARES or usage.private_bytes(child.pid) > MOST_SPARE_BYTES:
+            if place >= most or usage.private_bytes(child.pid) > MOST_SPARE_BYTES:
                 self._idle.remove(child)
                 child.kill()
 

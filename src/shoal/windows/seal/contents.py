@@ -159,8 +159,9 @@ def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
     return heard, aliases_among(ordered), stamps
 
 
-def stored(window: Window, ordered: bytes) -> bytes:
-    if len(ordered) >= LEAST_COLUMNAR_BYTES and (columns := split(ordered)):
+def stored(window: Window, ordered: bytes, *, is_kept: bool = True) -> bytes:
+    """One that is not kept, but only passed on to be read once, is not worth splitting into columns."""
+    if is_kept and len(ordered) >= LEAST_COLUMNAR_BYTES and (columns := split(ordered)):
         plain = msgspec.msgpack.encode(_Columns(window, columns))
     else:
         plain = msgspec.msgpack.encode(_Rows(window, msgspec.Raw(blobs.listed(ordered))))

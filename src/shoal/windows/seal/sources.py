@@ -77,7 +77,7 @@ class Source(msgspec.Struct, frozen=True):
         return await asyncio.to_thread(self._stored, records)
 
     def _stored(self, records: Distinct) -> bytes:
-        return stored(Window(self.lane, self.slot), records.ordered())
+        return stored(Window(self.lane, self.slot), records.ordered(), is_kept=False)
 
     def _add(self, records: Distinct, sealed: bytes) -> None:
         blob = records_in(sealed)
