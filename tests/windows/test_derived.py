@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Signal
 from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName
 
@@ -95,3 +96,17 @@ async def test_files_expire_and_unknown_ones_go(world):
         await asyncio.sleep(0.01)
     running.cancel()
     assert [path.name for path in world.folder.iterdir()] == [str(later)]
+
+
+async def test_a_folder_that_cannot_be_listed_stops_no_node_and_ends_no_erasure(world, monkeypatch):
+    def fail(*_):
+        raise OSError("too many open files")
+
+    await world.files.write(NAME, SECTIONS)
+    with monkeypatch.context() as failing:
+        failing.setattr("os.listdir", fail)
+        failing.setattr("pathlib.Path.glob", fail)
+        for listing in (world.files.look_again, world.files.drop_stale):
+            with pytest.raises(RetryLater):
+                await listing()
+    assert await world.files.read(NAME) == SECTIONS

@@ -187,12 +187,12 @@ class DerivedFiles:
             with contextlib.suppress(OSError):
                 if self._folder and len(await asyncio.to_thread(os.listdir, self._folder)) == len(self._held):
                     return
-            self._held = await asyncio.to_thread(self._list)
+            await self._list_again()
 
     async def drop_stale(self) -> None:
         """Ends a node's part in an erasure, once it knows the new seals. No stale file can be written afterwards."""
         async with self._changing:
-            self._held = await asyncio.to_thread(self._list)
+            await self._list_again()
             await self._remove(self._expired())
             for name in sorted(self._held):
                 await asyncio.sleep(0)  # `is_current` may never wait, and there are thousands of files
@@ -224,6 +224,12 @@ class DerivedFiles:
                     raise RetryLater(f"the disk failed: {error}") from error
                 self._held.discard(name)
                 self._sound.pop(name, None)
+
+    async def _list_again(self) -> None:
+        try:
+            self._held = await asyncio.to_thread(self._list)
+        except OSError as error:
+            raise RetryLater(f"the disk failed: {error}") from error
 
     def _list(self) -> set[DerivedName]:
         """It also removes whatever else is there, such as a file that was never finished."""
