@@ -59,17 +59,20 @@ def rooms_of(scenario):
 
 
 def measured(node, work):
-    """The work's value, its seconds, and the most memory that the node and its children had together."""
+    """The work's value, its seconds, and the CPU seconds and most memory of the node and its children together."""
     sizes, done = [0], threading.Event()
+
+    def cpu_s():
+        return sum(sum(each.cpu_times()[:4]) for each in (node, *node.children(recursive=True)))
 
     def sample():
         while not done.wait(1):
             sizes.append(sum(private_bytes(each.pid) for each in (node, *node.children(recursive=True))))
 
     threading.Thread(target=sample, daemon=True).start()
-    started = time.perf_counter()
+    started, used_s = time.perf_counter(), cpu_s()
     try:
-        return work(), time.perf_counter() - started, max(sizes)
+        return work(), time.perf_counter() - started, cpu_s() - used_s, max(sizes)
     finally:
         done.set()
 
@@ -96,9 +99,13 @@ def main():
     with local.running(flags.folder, 1, settings) as cluster:
         client, node = shoal.Client(cluster.directory), psutil.Process(cluster.processes["n0"].pid)
         usual, largest = rooms_of(scenario)
+        client.query(START, START + WINDOW_S, wait_s=PATIENCE_S)  # the node has only just started
         for rooms in [usual], [usual], [largest], []:
-            result, took_s, peak = measured(node, partial(client.query, START, end, rooms=rooms, wait_s=PATIENCE_S))
-            print(f"{rooms or 'all rooms'}: {result.messages:,} messages in {took_s:.1f} s and {peak >> 20:,} MiB")
+            result, took_s, used_s, peak = measured(
+                node, partial(client.query, START, end, rooms=rooms, wait_s=PATIENCE_S)
+            )
+            print(f"{rooms or 'all rooms'}: {result.messages:,} messages in {took_s:.1f} s")
+            print(f"  {used_s:.1f} s of CPU, {peak >> 20:,} MiB")
             print("  " + ", ".join(f"{phase} {seconds:.1f}" for phase, seconds in result.cost.seconds.items()))
     assert result.messages == sum(each.messages for each in versions)
     outcome = score(truth(network_of(scenario), START, end), [group.members for group in result.groups])

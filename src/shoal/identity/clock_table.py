@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shoal.identity.clocks import ANY_RELAY, Clocks, WrongClock, by_mark, spanning
+from shoal.records.caps import QUARTER_S
 
 MOST_BYTES = 128 << 10  # of the table, which goes into the head and each result, and to every seat
 ENTRY_BYTES = 128  # beyond its relays' names
@@ -58,7 +59,7 @@ def _replaced(stored: list[WrongClock], found: Measured, start: int, end: int, l
 
 def _is_mere_lag(entry: WrongClock, horizon_s: int) -> bool:
     """One that comes and goes between two relays, and alters no text, explains nothing and so gets no room."""
-    return bool(entry.against) and entry.at_times and not entry.alters and 0 < entry.most <= horizon_s
+    return bool(entry.against) and entry.at_times and not entry.alters and 0 < entry.most <= max(horizon_s, QUARTER_S)
 
 
 def _at(entries: Iterable[WrongClock], ts: int) -> list[WrongClock]:
