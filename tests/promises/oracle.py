@@ -83,6 +83,7 @@ class Oracle:
         self.horizon_s = history.settings["horizon_s"]
         self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
         self.clock_lead_s = history.clock_lead_s()
+        self._was_upgraded = len({call["answer"].get("release") for call in history.results()}) > 1
         self._ordeals = [each["at"] for each in history.of("fault") if "which leaves" in each["what"]]
         sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
         self.messages = [sighting for sighting in sightings if sighting.content]
@@ -113,6 +114,8 @@ class Oracle:
 
     def _is_twin(self, sighting):
         """Whether its later copies are under its name, and from other relays. One relay's may well be a repeat."""
+        if self._was_upgraded:  # no earlier release seeks twins
+            return False
         copies = self._copies[_said(sighting)]
         relays = set(), set()
         for each in copies:
