@@ -13,7 +13,7 @@ fell silent, and its stand-in began the same work.
 | Only move the work to a thread | Not enough. The lead would stay alive, but lag would still grow 32 times. |
 | Keep fewer appearances | Rejected. Reissues and returning members need them. |
 | Look a member up once for each stretch of appearances that must give the same answer | Chosen. |
-| Replace the copied memory with one record for each group | The lasting cure, but a change of format that the analysts' queue should share. |
+| Replace the copied memory with one record for each group | The lasting cure, but a change of format that the analysts' queue should share. It was [built later](group-records.md). |
 
 A look-up compares the range's end with only a few times: when the name was taken, and when it was freed. So the appearances fall into stretches between those
 times, and an ordinary member has one. Counts of who stayed and who is new are now taken over the distinct patterns of attendance, and not over members. A property

@@ -230,3 +230,25 @@ def test_the_upgrade_carries_every_id_and_verdict_over(tmp_path):
         assert [(row.first_seen, row.unseen) for row in client.queue(verdict="coordinated").groups] == [
             (start_of(1), 0)
         ]
+
+
+def test_results_go_on_without_a_third_of_the_nodes_that_has_every_record():
+    with rig(9, clock=float(START)) as cluster:
+        ids = publish(cluster, 0, posting(0, "scam", SCAM))
+        Client(cluster.directory).verdict(ids["scam"], "coordinated", "a known link")
+        ids |= publish(cluster, late := MONTH // 900, posting(late, "same"))
+        wait_for(lambda: rows(cluster)[ids["scam"]]["version"] is None, "the ruled group's version to expire")
+        keepers = wait_for(lambda: len(names := files(cluster)["holders"]) == 3 and names, "three copies")
+        for name in keepers:
+            cluster.kill(name)
+        wait_for(lambda: sum(each["state"] == "down" for each in cluster.status()["nodes"]) == 3, "their absence")
+
+        meanwhile = publish(cluster, late + 4, posting(late + 4, "same"), posting(late + 4, "scam", SCAM))
+        assert meanwhile["same"] == ids["same"] and meanwhile["scam"] != ids["scam"]
+        assert cluster.call("GET", "/v1/queue").status == 503
+        assert [each["group"] for each in read(cluster, "/v1/lookup", user="same00")["matches"]] == [ids["same"]] * 2
+
+        cluster.local.start(*keepers)
+        found = {id: (row["verdict"], row["last_seen"]) for id, row in rows(cluster).items()}
+        assert found == {ids["scam"]: ("coordinated", start_of(late + 5)), ids["same"]: (None, start_of(late + 5))}
+        assert read(cluster, "/v1/report")["verdicts"][meanwhile["scam"]]["verdict"] == "coordinated"
