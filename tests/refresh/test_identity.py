@@ -11,6 +11,7 @@ from shoal.detector.findings import Group
 from shoal.refresh.archive.passing import MEMORY_PATIENCE_S
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups import filing
+from shoal.refresh.groups.record import RulingSummary
 from shoal.windows.levels import NEWEST_LEVEL
 from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
@@ -247,5 +248,20 @@ def test_a_ruled_group_that_only_a_query_found_is_known_again_however_large():
 
         await refresh(stage, [1])
         assert await stage.on(stage.outsider, rule_and_ask) == ("g-large", [])
+
+    perform(script)
+
+
+def test_a_node_that_was_held_up_files_no_verdict_over_a_newer_one():
+    async def script(stage):
+        async def file(machine, ruling):
+            await stage.on(machine, lambda node: node.results.filing.file_verdicts({"g-1": ruling}, before))
+
+        await refresh(stage, [1])
+        before = stage.history.group_files
+        await file(stage.a, None)
+        await file(stage.b, RulingSummary("coordinated", "admin", 0, 0, 1, 0))
+        _, summaries = await stage.on(stage.outsider, lambda node: node.archive.groups.summaries())
+        assert summaries["g-1"].ruling is None
 
     perform(script)

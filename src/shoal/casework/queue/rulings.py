@@ -69,9 +69,7 @@ class RecordedRulings:
             await self._recover(unknown)
             _, summaries = await self._archive.groups.summaries()
         news = await self._news(await self._archive.fresh_head(), summaries, marked)
-        await self._filing.update(
-            news, lambda record: record.with_ruling(news[record.id]), has_verdicts=not files.has_verdicts
-        )
+        await self._filing.file_verdicts(news, files)
         same = await self._archive.restored.read()
         for key in markers:
             if same.current(group_marked(key)) in summaries:  # or its record is still to come

@@ -36,6 +36,10 @@ class RecordsChange:
         self._changed |= {id: record for id, record in new.items() if record != old.get(id)}
         self._purged |= old.keys() - new.keys()
 
+    def update(self, ids: Iterable[str], updated: Callable[[GroupRecord], GroupRecord]) -> None:
+        old = self.find((), ids)
+        self.replace(old, {id: updated(record) for id, record in old.items()})
+
     def purge(self, ids: set[str], rest_of: Callable[[GroupRecord], GroupRecord | None]) -> None:
         """Leaves no volume with any more of these groups than the rest of each one's record."""
         records = self.find((), ids - self._purged) | {id: self._changed.pop(id) for id in ids & self._changed.keys()}

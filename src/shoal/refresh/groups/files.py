@@ -45,11 +45,13 @@ class GroupFiles(Stored, frozen=True, kw_only=True):
     """Each change has the next `generation`, and `erased_in` is that of the last erasure. Volumes are oldest first.
 
     Until it `has_verdicts`, any record may lack its verdict. After that, only those with a marker do.
+    `verdicts_in` is the last generation that changed any.
     """
 
     format: Literal[1] = 1
     generation: int = 0
     erased_in: int = 0
+    verdicts_in: int = 0
     filed: Filed = Filed()
     has_verdicts: bool = False
     volumes: tuple[VolumeFile, ...] = ()

@@ -20,7 +20,7 @@ from shoal.refresh.groups.files import RECORDS_LEVEL, Filed, GroupFiles
 from shoal.refresh.groups.folding import Folding, Unfiled, sought_by
 from shoal.refresh.groups.hashes import ShortHashes, shortened
 from shoal.refresh.groups.index import place_of_case, terms_in
-from shoal.refresh.groups.record import GroupRecord
+from shoal.refresh.groups.record import GroupRecord, RulingSummary
 from shoal.refresh.groups.volume import due_in
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, Signal, first_done, or_none
@@ -85,15 +85,17 @@ class Filing:
             pass
         self.caught_up.fire()
 
-    async def update(
-        self, ids: Collection[str], updated: Callable[[GroupRecord], GroupRecord], *, has_verdicts: bool = False
-    ) -> None:
-        def update(change: RecordsChange) -> None:
-            change.files = replace(change.files, has_verdicts=change.files.has_verdicts or has_verdicts)
-            old = change.find((), ids)
-            change.replace(old, {id: updated(record) for id, record in old.items()})
+    async def file_verdicts(self, rulings: Mapping[str, RulingSummary | None], before: GroupFiles) -> None:
+        """The verdicts were read after the entry `before`. Any that were filed since may be newer, so it then fails."""
 
-        await self._change(lambda change: asyncio.to_thread(update, change))
+        def file(change: RecordsChange) -> None:
+            if change.files.verdicts_in != before.verdicts_in:
+                raise RetryLater("another node has filed some")
+            if rulings or not before.has_verdicts:
+                change.files = replace(change.files, has_verdicts=True, verdicts_in=change.generation)
+            change.update(rulings, lambda record: record.with_ruling(rulings[record.id]))
+
+        await self._change(lambda change: asyncio.to_thread(file, change))
 
     async def add_ruled(self, ruled: Known) -> None:
         """For a group that is too large to pass through the ledger whole."""
@@ -131,9 +133,7 @@ class Filing:
         await self.index(nothing)
         for id in ids:
             await self._archive.ruled.forget(id)
-        await self.update(
-            ids, lambda record: replace(record, known=replace(record.known, ruled_at=0)).with_ruling(None)
-        )
+        await self._change(lambda change: asyncio.to_thread(change.update, ids, GroupRecord.never_ruled_on))
 
     async def erase(self, erased: Erased) -> None:
         """It always makes a generation, so that no change which was begun before it can bring the people back.
@@ -194,7 +194,9 @@ class Filing:
         blocks = {number: each for number, each in files.blocks.items() if each.digest not in lost}
         if volumes == files.volumes:
             return replace(files, blocks=blocks)
-        return replace(files, blocks=blocks, volumes=volumes, filed=Filed(), has_verdicts=False)
+        return replace(
+            files, blocks=blocks, volumes=volumes, filed=Filed(), has_verdicts=False, verdicts_in=files.generation + 1
+        )
 
     async def _file_some(self, change: RecordsChange) -> list[str]:
         """New versions come first. Once there are none, those that the index lacks are gone through, newest first."""

@@ -131,6 +131,9 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     def with_ruling(self, ruling: RulingSummary | None) -> "GroupRecord":
         return replace(self, summary=replace(self.summary, ruling=ruling)).knowing(self.known)
 
+    def never_ruled_on(self) -> "GroupRecord":
+        return replace(self, known=replace(self.known, ruled_at=0)).with_ruling(None)
+
     def takes(self, appearance: Appearance) -> bool:
         """Whether it is no older than what the record has, so that versions may be added in any order, and twice."""
         own = self.known.appearances
@@ -150,7 +153,11 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, summary=summary).knowing(replace(joined.known, ruled_at=ruled_at))
 
     def after_expiry(self) -> "GroupRecord | None":
-        return self.knowing(self.known.last_of()) if self.summary.was_ruled_on else None
+        """If its last members are all guests, it is known by its earliest."""
+        if not self.summary.was_ruled_on:
+            return None
+        last = self.known.last_of()
+        return self.knowing(last if last.members else self.known.only([min(self.known.appearances)]))
 
     def without(self, erased: Erased) -> "GroupRecord | None":
         """None if it has nobody left."""
