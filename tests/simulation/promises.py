@@ -229,7 +229,7 @@ class Promises:
 
     def _roster_written(self, roster):
         self.history.roster = roster
-        for item in (*self.history.seals.values(), *self.history.pointers.values(), *self.history.manifests()):
+        for item in self.history.entries:
             self._check_copies(item)
 
     def _seal_written(self, seal):
