@@ -48,7 +48,8 @@ class Filing:
 
     @property
     def is_ours(self) -> bool:
-        return self._calendar.page.level >= RECORDS_LEVEL and self._storage.keepers[0] == self._name
+        has_records = bool(self._storage.files) or self._calendar.page.level >= RECORDS_LEVEL
+        return has_records and self._storage.keepers[0] == self._name
 
     async def run(self) -> None:
         pause_s = FIRST_PAUSE_S
