@@ -124,6 +124,27 @@ scenario's reissues in time.
 Shedding does nothing for a cluster whose convoys are already full. With a million sightings a second on 24 nodes and a 60 s
 range, forcing it on gave lags of 8.0 s, and 15.0 s with an owner killed, against 7.5 and 10.5 s. That is one run of each.
 
+## The order of reissues
+
+Status was taught to name an earlier range that has no result. At once `short-of-cpu` stopped becoming healthy, which showed that such a range could wait for over
+100 s. Trials that lose a third of the nodes failed too on a loaded machine, with the same windows missing two minutes after the nodes were back. We suspected the
+background duties. A log of the queue at each write of the head showed that its order was at fault.
+
+A result that takes over copies, or changes the table of clocks, queues the ranges that it may have unsettled. They went to the front. So each refresh put its
+neighbour ahead of ranges with no version or with gaps, and no reissue ever seemed to have been cut short. Each change of the table put all later ranges ahead of the earlier ones, which then changed it again.
+
+| Change | `third-lost` on two cores: from the nodes' return until healthy |
+|---|---|
+| None (in the full suite, not on two cores) | Over 120 s |
+| Unsettled ranges go last | 98 s, for 12 ranges |
+| Also, while CPU is short: a reissue stands still for at most a tenth of a period, and no review comes between the reissues of gaps | 60 s, for 10 ranges |
+
+Each is one run, on a machine with three to five times as much work as cores. The last two changes were not measured apart. In the run before them, reviews took about 20 s
+of the 98, and two reissues each took 14 s, mostly standing still.
+
+`short-of-cpu` itself has no margin. Under traffic the nodes take 60% of its core, their children 13 to 18%, etcd 16 to 18% and the clients 7%, and the nodes' profile is flat.
+Its audits then get only what the polls leave over. So it keeps its excuse.
+
 ## Senders need a window too
 
 Four one-core machines were offered 25 times their usual load, by 9,600 relays with up to eight batches under way each. The nodes had
