@@ -8,6 +8,7 @@ from tests.promises import (
     changes,
     child_faults,
     drills,
+    folding,
     hub_faults,
     joint_faults,
     ordeals,
@@ -86,6 +87,9 @@ SCENARIOS = {
     "ordeals-with-hubs": _ordeal(
         ordeals.split, ordeals.split_with_a_bridge, ordeals.third_silent, nodes=hub_faults.NODES, soak_only=BOTH
     ),
+    "folding-beside-erasure-and-backup": Scenario(folding.beside_erasure_and_backup, soak_only=ETCD),
+    "folding-at-every-step": Scenario(folding.at_every_step, soak_only=BOTH),
+    "folding-beside-expiry": Scenario(folding.beside_expiry, site=_with_short_retain, soak_only=SQLITE),
     "split-one-way": _ordeal(ordeals.few_cannot_call),
     "split-the-other-way": _ordeal(ordeals.few_cannot_be_called),
     "third-lost": _ordeal(ordeals.third_killed, nodes=7),

@@ -19,17 +19,18 @@ async def _shoal(stage, *arguments):
     assert process.returncode == 0, output
 
 
+async def speak(stage):
+    recorder = stage.recorder
+    lines = recorder.traffic.flood(PERSON, max(now() - stage.every_s, recorder.origin), now(), 20, 3)
+    await recorder.offer([json.dumps(json.loads(line) | {"text": THEIR_WORD, "relay": "r0"}) for line in lines])
+
+
 async def erasure(stage):
     """The node that is asked dies at it. Afterwards another comes back on a disk from before the erasure."""
-    recorder, (asked, forgetful) = stage.recorder, stage.random.sample(stage.nodes, 2)
-
-    async def speak():
-        lines = recorder.traffic.flood(PERSON, max(now() - stage.every_s, recorder.origin), now(), 20, 3)
-        await recorder.offer([json.dumps(json.loads(line) | {"text": THEIR_WORD, "relay": "r0"}) for line in lines])
-
-    await speak()
+    asked, forgetful = stage.random.sample(stage.nodes, 2)
+    await speak(stage)
     await stage.carries_on()
-    await speak()
+    await speak(stage)
     forgetful.back_up()
     assert files_with(stage.site.directory, THEIR_WORD)
     began = now()
