@@ -54,13 +54,12 @@ def main():
     with (
         tempfile.TemporaryDirectory() as name,
         local.running(Path(name, "cluster"), 3, {"lanes": LANES, "clock": float(START)}) as cluster,
-        Client(Path(name, "cluster")) as client,
     ):
+        client = Client(cluster.directory)
         for start in range(START, START + (hours + 1) * HOUR_S, HOUR_S):
             if start < START + hours * HOUR_S:
                 assert not client.send(hour_of_records(start, megabytes)).rejected
             client.request("POST", "/v1/clock", json={"now": start + HOUR_S + 2})
-        client.result(4 * (hours + 1), wait_s=600)
         seconds_until(lambda: not any(Path(name).glob("cluster/*/objects/messages-*")) and client.status().healthy, 1)
         size = packed_bytes(folder := Path(name, "cluster", "n0"))
         (process := cluster.processes["n0"]).kill()
