@@ -3,6 +3,7 @@
 import itertools
 
 from tests.promises import upkeep
+from tests.promises.readback import verify
 from tests.support.traces import files_with
 
 
@@ -48,6 +49,7 @@ async def beside_erasure_and_backup(stage):
 async def beside_expiry(stage):
     await _strike(stage, "pack", wipes=False)
     packs = {path: max(_size(path), 0) for node in stage.nodes for path in node.disk.glob("objects/pack-*")}
+    await verify(stage.client, (await stage.result())["version"])  # by the read-back, all but the last have expired
     await stage.until(lambda: all(_size(path) < size for path, size in packs.items()), "the first packs to shrink")
 
 
