@@ -46,6 +46,9 @@ On a cluster of one node, that is a day where it used to be a window.
 Every kind of entry has rising serials. So repair reads new serials, those whose files have changed, and one slice in rotation. A manifest is opened only when its digest, its files or its share of the floors has changed.
 With 34,560 windows on one node, the longest pause is now 0.02 s, where it was 0.8 s.
 
+An emptied node asks for 8 MiB of objects at a time, and writes each answer as a pack. In one run of `benchmarks/repair.py` on a busy machine, 286 MB took 0.70 s from the arrival of the first manifest.
+`tar` through a socket took 0.78 s. Neither used TLS. Results are still fetched one by one.
+
 Two guesses were wrong.
 
 - Mending one slice after another made fetches wait for the ledger's list of holders, which a test of slow ledgers caught. All fetches now come first.
