@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from shoal.collectives.all_to_all import AllToAll
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.identity import chains
@@ -440,11 +441,11 @@ def test_an_earlier_name_is_known_only_if_a_copy_under_it_prevailed(seats):
 def test_a_long_chain_takes_few_exchanges(loop, most_at_root, most_exchanges, monkeypatch):
     length = 3000
     aliases = [Alias(f"n{i}", 100.0, f"n{(i + 1) % length if loop else i + 1}") for i in range(length)]
-    exchanges, exchange = [], Team.exchange_and_agree
+    exchanges, exchange = [], AllToAll.exchange
     monkeypatch.setattr(chains, "MOST_AT_ROOT", most_at_root)
-    monkeypatch.setattr(Team, "exchange_and_agree", lambda team, *a: exchanges.append(team.seat) or exchange(team, *a))
+    monkeypatch.setattr(AllToAll, "exchange", lambda hops, *a: exchanges.append(hops._wire.seat) or exchange(hops, *a))
     assert [row[0] for row in rows(count([said("n7")], aliases, seats=3))] == ["n0" if loop else f"n{length}"]
-    assert exchanges.count(0) < most_exchanges
+    assert exchanges.count(0) - 1 < most_exchanges, "less the one that moves the messages"
 
 
 def test_the_fingerprint_follows_what_counts():

@@ -17,7 +17,7 @@ from shoal.windows.erasures import Counts, Erased, Erasure
 
 POINTERS_AT_ONCE = 1_000
 PATIENCE_S = 30.0
-BUDGET_S, LEAST_COUNTED = 8.0, 16  # somebody who spoke all month is in thousands of versions
+BUDGET_S, LEAST_COUNTED = 4.0, 16  # somebody who spoke all month is in thousands of versions
 
 
 class VersionCounter:
