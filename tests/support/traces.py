@@ -1,6 +1,7 @@
 """Looks for words in everything that a cluster has on disk."""
 
 import contextlib
+import re
 
 import msgspec
 import zstandard
@@ -22,15 +23,14 @@ def _frames(pack):
 
 
 def unpacked(content):
-    """A window's records, or whatever else is compressed."""
-    if content.startswith(PACK):
-        return b"".join(map(unpacked, _frames(content)))
-    if not content.startswith(ZSTD):
-        return content
-    try:
-        return records_in(content)
-    except msgspec.DecodeError:
-        return zstandard.decompress(content)
+    """With whatever is compressed at any place in it, as in packs, name tables and group records."""
+    found = [content]
+    for match in re.finditer(re.escape(ZSTD), content):
+        rest, frame = content[match.start() :], zstandard.ZstdDecompressor().decompressobj()
+        with contextlib.suppress(zstandard.ZstdError, msgspec.DecodeError):  # it is no frame, or no window
+            found.append(frame.decompress(rest))
+            found.append(records_in(rest[: len(rest) - len(frame.unused_data)]))
+    return b"\0".join(found)
 
 
 def sound_objects(folder):
