@@ -85,6 +85,7 @@ class Oracle:
         self.clock_lead_s = history.clock_lead_s()
         self._was_upgraded = len({call["answer"].get("release") for call in history.results()}) > 1
         self._ordeals = [each["at"] for each in history.of("fault") if "which leaves" in each["what"]]
+        self._passed_over = _slots_with_an_idle_lane(history) if self._ordeals else set()
         sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
         self.messages = [sighting for sighting in sightings if sighting.content]
         self.aliases = {sighting.id: sighting for sighting in sightings if not sighting.content}
@@ -109,7 +110,8 @@ class Oracle:
             return sighting.acknowledged < math.inf
         open_slot = (sighting.acknowledged + self.clock_lead_s) // self.window_s
         if any(0 <= sighting.acknowledged - began <= REROUTED_FOR_S for began in self._ordeals):
-            open_slot += math.ceil(OPENED_AHEAD_S / self.window_s)
+            ahead = (open_slot + step + 1 for step in range(math.ceil(OPENED_AHEAD_S / self.window_s)))
+            open_slot = max(self._passed_over.intersection(ahead), default=open_slot)
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
     def _is_twin(self, sighting):
@@ -157,6 +159,12 @@ class Oracle:
             else:
                 expected |= _unsettled(key, [each for each in sent if start <= each.ts < end], people)
         return expected
+
+
+def _slots_with_an_idle_lane(history):
+    """A lane whose records passed over a slot has none there."""
+    windows = (window for call in history.results() for window in call["answer"]["coverage"]["windows"])
+    return {window["start"] // history.settings["window_s"] for window in windows if not window.get("records")}
 
 
 def _said(sighting):
