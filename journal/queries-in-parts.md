@@ -65,15 +65,15 @@ Evidence and verdicts repeat the query, and used to read the range to see whethe
 
 ## Result
 
-These are from `python -m benchmarks.long_query`: one lane's day of 11,181,014 messages with 20 copies each, on one core, with 2 GiB for each process. They are single runs on a machine
-that had nearly three runnable processes for each core, and the query had about two thirds of its own. It has not been timed on a quiet one.
+These are from `python -m benchmarks.long_query`: one lane's day of 11,181,014 messages with 20 copies each, on one core, with 2 GiB for each process. This is one run with the core to itself, on a machine
+whose other cores were busy. With about two thirds of the core, the first row took 8.6 s and the last 224 s.
 
 | Query | Messages | Seconds | Goal | Node and children, MiB |
 |---|---|---|---|---|
-| A usual room | 64,531 | 8.6, of which 2.7 for reading | 5 | 352 |
-| The same again | | Under 0.1 | | |
-| The largest room | 1,003,425 | 47 | | 1,383 |
-| All rooms | 11,181,014 | 224 | 90 | 1,341 |
+| A usual room | 64,531 | 5.8, of which 2.5 for reading | 5 | 366 |
+| The same again | | 0.1 | | |
+| The largest room | 1,003,425 | 42 | 5 | 1,420 |
+| All rooms | 11,181,014 | 115 | 90 | 1,379 |
 
-Both goals are missed. All rooms gave the sum of the published counts, all twelve planted groups at F1 1.00, two of them slow, and no other group. Of its time, 52 s went to reading and counting
-three times, 8 s to the notes, and 159 s to the detector, most of that in 96 searches which each cost what a refresh does. Reading only the chosen people the second time would save at most 17 s, and is not built.
+Both goals are missed. All rooms gave the sum of the published counts, all twelve planted groups at F1 1.00, two of them slow, and no other group. Of its time, 33 s went to reading and counting
+three times, 5 s to the notes, and 74 s to the detector, whose 96 parts each cost what a refresh does. Reading only the chosen people the second time would save at most 11 s, and is not built.
