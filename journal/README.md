@@ -36,6 +36,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Segments: which windows have a name or a word](segments.md)
 - [Sealing from a crew's last survivor](last-survivor.md)
 - [Only an admin gives up uncounted messages](giving-up-ranges.md)
+- [Manifests and packs: keeping a month of windows](manifests.md)
+- [A calendar that does not grow](small-calendar.md)
 
 ## Counting
 
@@ -117,6 +119,9 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A benign rule reads the messages](benign-rules.md)
 - [The console acts on what it shows, as the person whom it names](console-acts-on-what-it-shows.md)
 - [What must outlive an alias, and what a late one may change](what-outlives-an-alias.md)
+- [One record for each group](group-records.md)
+- [One queue for all retained groups](queue.md)
+- [Names stay out of the ledger's files, because their values are encrypted](names-out-of-the-ledger.md)
 
 ## Input and the manual
 

@@ -53,3 +53,8 @@ Two guesses were wrong.
 
 - Mending one slice after another made fetches wait for the ledger's list of holders, which a test of slow ledgers caught. All fetches now come first.
 - An erasure used the same serials to find old objects. But a node looks for new cases only every 30 s, so a case that had just been kept stayed on its disk. An erasure now goes by the files.
+
+## With a whole month
+
+A replay of 60 days, with 5,760 versions, left 6,800 to 8,900 files on a node, nearly all of them results. Idle CPU and pauses were those of one day. An emptied node took 26 and 28 s to be healthy, against 2 s for a
+plain, synced copy. That misses half the speed of a copy by far. We did not profile it. Results are still fetched, synced and listed one at a time, so packing them too is the next thing to try.
