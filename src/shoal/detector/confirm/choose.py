@@ -13,7 +13,7 @@ from shoal.arrays.runs import distinct, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.profile import MINORITY, MOST, PHRASE, RARE
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
-from shoal.detector.everyday import is_everyday
+from shoal.detector.everyday import is_everyday, most_uses_of_a_name
 from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.tokens import is_address
 from shoal.detector.judge.features import NAMES
@@ -67,7 +67,9 @@ def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
 
 def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
     """Whether the whole only adds people who lack the word that marks out the part, or its waves and words."""
-    if common < max(MOST * part.size, MINORITY * whole.size) or part.probability < MOST * whole.probability:
+    if common < MOST * part.size or part.probability < MOST * whole.probability:
+        return False
+    if common < MINORITY * whole.size and not _keeps_only_common_words(whole, part):
         return False
     less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
     out_of_step = (
@@ -80,15 +82,24 @@ def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
 
 def _loses_script(whole: Verdict, part: Verdict) -> bool:
     """Two adverts may share words, and all who say those are no campaign if they are common or the links differ."""
-    script = part.features[_SHARED_WORDS]
-    in_whole, in_part = (np.count_nonzero(one.said[0] >= CLEAR_ANCHOR) for one in (whole, part))
-    is_halved = whole.features[_SHARED_WORDS] < 0.5 * script
-    if script >= PHRASE and not whole.named and in_whole and (is_halved or 2 * in_whole < in_part):
+    if _keeps_only_common_words(whole, part):
         return True
-    if not is_halved:
+    if not _is_halved(whole, part):
         return False
     links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
     return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())
+
+
+def _keeps_only_common_words(whole: Verdict, part: Verdict) -> bool:
+    """Whether a few words of the part's script hold the whole together, and none is a name."""
+    if whole.named or part.features[_SHARED_WORDS] < PHRASE:
+        return False
+    in_whole, in_part = (np.count_nonzero(one.said[0] >= CLEAR_ANCHOR) for one in (whole, part))
+    return bool(in_whole and (_is_halved(whole, part) or 2 * in_whole < in_part))
+
+
+def _is_halved(whole: Verdict, part: Verdict) -> bool:
+    return bool(whole.features[_SHARED_WORDS] < 0.5 * part.features[_SHARED_WORDS])
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
@@ -149,7 +160,7 @@ def _by_word(groups: Sequence[Verdict]) -> Iterator[list[int]]:
             sayers[int(group.words[place])][at] = group.said[:, place]
     for word, said in sayers.items():
         if len(said) > 1 and _is_theirs(word, [groups[at] for at in said], np.array(list(said.values()))):
-            yield list(said)
+            yield list(said) if is_address(np.array(word, np.uint64)) else _named_by(word, groups, list(said))
 
 
 def _is_theirs(word: int, groups: list[Verdict], said: Array) -> bool:
@@ -159,9 +170,25 @@ def _is_theirs(word: int, groups: list[Verdict], said: Array) -> bool:
     if strays > STRAY_USES * ours.min():
         return False
     of_all_messages, other_talk = inside[0] * groups[0].share / ours[0], 1 - sum(group.share for group in groups)
-    most = min(RARE * max(other_talk, 0), max(group.name_share for group in groups))
-    is_rare = (strays - _ROUNDING) * of_all_messages <= most
+    is_rare = (strays - _ROUNDING) * of_all_messages <= RARE * max(other_talk, 0)
     return bool(is_address(np.array(word, np.uint64)) or (is_rare and len({group.site for group in groups} - {0}) < 2))
+
+
+def _named_by(name: int, groups: Sequence[Verdict], sayers: list[int]) -> list[int]:
+    """The sayers in whose language the word is shown to be rare. What they say themselves is not ordinary talk."""
+    theirs, elsewhere = defaultdict[int, float](float), dict[int, float]()
+    for group in (groups[at] for at in sayers):
+        for word, (inside, ours) in zip(group.words.tolist(), group.said.T.tolist(), strict=True):
+            theirs[word] += ours
+            elsewhere[word] = max(1 - theirs[word] - _ROUNDING, 0) * inside * group.size * group.repeats / ours
+
+    def stands_out(group: Verdict) -> bool:
+        if not (around := group.words != name).any():
+            return True
+        uses = np.array([elsewhere[word] for word in group.words[around].tolist()])
+        return elsewhere[name] <= most_uses_of_a_name(group.words[around], group.said[0][around], uses)
+
+    return [at for at in sayers if stands_out(groups[at])]
 
 
 def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:

@@ -12,7 +12,7 @@ from shoal.arrays.runs import runs
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.signature import ANY_TALK
 from shoal.detector.confirm.tally import FEW_LINES, Tally
-from shoal.detector.everyday import is_everyday
+from shoal.detector.everyday import is_everyday, most_uses_of_a_name
 from shoal.detector.index.tokens import Index, is_address
 
 FEWEST_MEMBERS = 5
@@ -36,12 +36,10 @@ ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
 """With so many own words in an act, it is one word; or a message needs two of them, or three."""
 RARE = 1e-3
 """A word that is in a greater share of ordinary messages is nobody's name."""
-STANDS_OUT = 300
-"""Nor is one that is not this many times rarer than the commonest quarter of the words around it."""
 
 _COMMONEST = 0.95
 _NEARLY_ALL = 0.9
-_MANY_TEXTS = 4
+_MANY_TEXTS, _MANY_WORDS = 4, 30
 _PASSING_SIGMAS = 4.0
 _PRIOR_TALK = 50
 """Stands in for ordinary messages, where a range has none."""
@@ -105,26 +103,24 @@ class Profile:
         return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
 
     @property
-    def name_share(self) -> float:
-        """A word can be a name only if its other uses are at most this share of all messages. It may be negative.
-
-        Ordinary talk lacks common words too, if little of it is in the acts' language. Their commonest words show how
-        much is. If those are on the list of everyday words, the list knows the language, and no talk is needed.
-        """
+    def named(self) -> bool:
+        """Whether most acts hold one link, or one word that is shown to be rare in their language."""
+        is_name = self.rare & (self.inside >= MOST)
+        if not is_name.any():
+            return False
+        if is_address(self.words[is_name]).any() or self._texts_share_one_word:
+            return True
         words, sums = self.tally.words, self.tally.sums
-        elsewhere = np.where(
-            is_everyday(words.word), np.inf, words.uses - words.messages * sums.acts / sums.sampled_acts
-        )
-        order = np.argsort(elsewhere, kind="stable")
-        said = np.cumsum((words.messages * ~is_address(words.word))[order])
-        commonest = elsewhere[order[np.searchsorted(said, said[-1] * (1 - MINORITY), "right")]] if said.any() else 0
-        return float(commonest / STANDS_OUT - 1) / self.index.totals.messages
+        elsewhere = np.maximum(words.uses - words.messages * sums.acts / sums.sampled_acts, 0)
+        around = ~np.isin(words.word, self.words[is_name])
+        most = most_uses_of_a_name(words.word[around], words.messages[around], elsewhere[around])
+        return bool(elsewhere[~around].min() <= most)
 
     @property
-    def texts_share_one_word(self) -> bool:
-        """Whether many texts have next to no other word in common. A language's common words would not come alone."""
-        texts = len(self.tally.texts.text)
-        return texts >= _MANY_TEXTS and len(self.tally.words.word) - 1 >= _NEARLY_ALL * texts * (self.length - 1)
+    def _texts_share_one_word(self) -> bool:
+        """Whether much text has next to no other word in common. A language's common words would not come alone."""
+        texts, others = len(self.tally.texts.text), len(self.tally.words.word) - 1
+        return texts >= _MANY_TEXTS and others >= max(_MANY_WORDS, _NEARLY_ALL * texts * (self.length - 1))
 
     @property
     def most_talk(self) -> int:

@@ -8,8 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.confirm.profile import ALONE, MOST, Profile
-from shoal.detector.index.tokens import is_address
+from shoal.detector.confirm.profile import ALONE, Profile
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
@@ -29,7 +28,7 @@ class Verdict(NamedTuple):
     `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
     and are `scripted` if they have most of their words in common. An act's room has `room_share` of them.
     One is `named` if most acts hold one rare word. One that is `divisible` would still come apart in two.
-    One `at_edge` acts in the range's first or last bin. `name_share` and `most_talk` are its profile's.
+    One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's.
     """
 
     candidate: int
@@ -55,7 +54,6 @@ class Verdict(NamedTuple):
     room_share: float = 0.0
     scripted: bool = False
     named: bool = True
-    name_share: float = 0.0
     most_talk: int = 0
     rejected: bool = False
 
@@ -91,10 +89,7 @@ class Verdict(NamedTuple):
 
     def accepted(self, profile: Profile) -> "Verdict":
         """With what only a group needs, to be joined with others and to be cleared of bystanders."""
-        name_share, strays = profile.name_share, profile.inside * self.share * (1 / profile.ours - 1)
-        stands_out = is_address(profile.words) | (strays <= name_share) | profile.texts_share_one_word
-        named = (profile.rare & (profile.inside >= MOST) & stands_out).any()
-        return self._replace(named=bool(named), name_share=name_share, most_talk=profile.most_talk)
+        return self._replace(named=profile.named, most_talk=profile.most_talk)
 
     def abridged(self) -> "Verdict":
         """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""
