@@ -178,3 +178,30 @@ against 0.4.0's 0.763. Those that keep to their rooms look like a gathering, and
 | A seat of 15,000 users, least of 12 replays on a busy machine | | 793 ms | 761 ms |
 
 The fits that leave out each kind were not made again.
+
+## Loan words
+
+"Gratis Skins und Kisten abholen" and "Billige Follower und Likes kaufen" were still one group. A script passed for English if a quarter of its
+words were on the list, and then any unlisted word was a name. One such script was enough to join the other. We had wrongly taken the fault for rare.
+
+We wrote 64 adverts in 16 languages, with loan words and brands (`tests/detector/adverts.toml`), and held out eight languages until the rule was chosen.
+Each half gives 176 scenes of two to four crews. The last two columns are from 200 test scenes of `training`.
+
+| Each step adds to the last | Scenes with joined crews | F1 | F1 of roles |
+|---|---|---|---|
+| Before | 158 | 0.900 | 0.804 |
+| A script is English at 70%, loans count as no talk, and each group must show the word to be rare | 9 | | |
+| It is English at 60%, but needs a word of English grammar | | 0.899 | 0.742 |
+| With such a word, its English words count as talk again | | 0.900 | 0.766 |
+| A blend with no name gives way to a part of any size | 0 | 0.899 | 0.766 |
+
+The held-out half fell from 144 to 0. No share alone will do: in "Nieuwe crypto tips voor beginners", three of the four words around "voor" are listed.
+In the first 58 scenes, shares of 30%, 70% and 90% gave roles 0.82, 0.75 and 0.67. The last step is for five crews or more, each of which was too small a part to
+count against the blend. "To", "is" and "it" cannot serve as grammar, because they are the same keywords as 10, 15 and 17.
+
+The price is that the 200 scenes have 75 fragments of campaigns, where they had 59. Innocent groups stayed at 26. Long ranges now use the same rule, unless
+two crews share over three quarters of their scripts. F1 did not move on the six presets (3 seeds), on the second generator (10 runs, 0.996), or on days of chat (2 runs, 0.879).
+
+Three kinds of join remain, each with a test that is expected to fail. Texts that share most of their words look like one spun script. A foreign word in English
+sentences looks like a name. And five long texts that share only "und" look like five roles in coined words. Word lists for other languages could
+part the last two, and we did not try them.
