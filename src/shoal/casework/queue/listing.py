@@ -9,7 +9,7 @@ from shoal.casework.decisions import Allowlist, BadDecision, Conflict, Decisions
 from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.casework.queue.claims import Claimed, Claims
 from shoal.casework.queue.related import Related, Relations
-from shoal.casework.queue.rows import QueueFilter, QueuePage, WholeQueue
+from shoal.casework.queue.rows import QueueFilter, QueuePage, QueueRow, WholeQueue
 from shoal.casework.queue.rulings import RecordedRulings
 from shoal.casework.report import FEWEST_SHOWN
 from shoal.casework.rules.service import BenignRules
@@ -54,9 +54,7 @@ class GroupQueue:
         whole, same = await asyncio.gather(self.whole(), self._archive.restored.read())
         page = await asyncio.to_thread(whole.page, replace(asked, group=tuple(map(same.current, asked.group))))
         if asked.full:
-            members = await self._members([row.id for row in page.groups])
-            for row in page.groups:
-                row.members = members.get(row.id, [])
+            await self._add_members(page.groups)
         return page
 
     async def claim(self, groups: Sequence[str], by: str, *, take_over: bool) -> Claimed:
@@ -89,18 +87,22 @@ class GroupQueue:
         names = await asyncio.to_thread(lambda: with_founding_names(allowlist.users))
         return (await self._recall.records(head, names, ())).values() if names else ()
 
-    async def _members(self, ids: Sequence[str]) -> dict[str, list[str]]:
+    async def _add_members(self, rows: Sequence[QueueRow]) -> None:
+        """A record may have changed since its row was made, so it also gives the row its size and version."""
         allowlisted = Allowlisted(await self._decisions.allowlist())
 
-        def shown(records: Iterable[GroupRecord]) -> dict[str, list[str]]:
-            knowns = (each.known for each in records)
-            return {each.id: sorted(each.roster(max(each.appearances)) - allowlisted.among(each)) for each in knowns}
+        def add(some: Iterable[QueueRow], records: Mapping[str, GroupRecord]) -> None:
+            for row in some:
+                row.members = []
+                if record := records.get(row.id):
+                    last = max(record.known.appearances)
+                    row.members = sorted(record.known.roster(last) - allowlisted.among(record.known))
+                    row.last_seen, row.version = last.end, row.version and last.version
+                row.size = len(row.members)
 
-        members = dict[str, list[str]]()
-        for first in range(0, len(ids), RECORDS_AT_ONCE):
-            records = await self._recall.records(self._archive.head, (), ids[first : first + RECORDS_AT_ONCE])
-            members |= await asyncio.to_thread(shown, records.values())
-        return members
+        for some in (rows[first : first + RECORDS_AT_ONCE] for first in range(0, len(rows), RECORDS_AT_ONCE)):
+            records = await self._recall.records(self._archive.head, (), [row.id for row in some])
+            await asyncio.to_thread(add, some, records)
 
 
 def _less_allowlist(
