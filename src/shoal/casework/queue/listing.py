@@ -88,16 +88,18 @@ class GroupQueue:
         return (await self._recall.records(head, names, ())).values() if names else ()
 
     async def _add_members(self, rows: Sequence[QueueRow]) -> None:
-        """A record may have changed since its row was made, so it also gives the row its size and version."""
+        """A record may have changed since its row was made, so it also gives the row what its version shows."""
         allowlisted = Allowlisted(await self._decisions.allowlist())
 
         def add(some: Iterable[QueueRow], records: Mapping[str, GroupRecord]) -> None:
             for row in some:
                 row.members = []
                 if record := records.get(row.id):
-                    last = max(record.known.appearances)
+                    last, group = max(record.known.appearances), record.summary
                     row.members = sorted(record.known.roster(last) - allowlisted.among(record.known))
                     row.last_seen, row.version = last.end, row.version and last.version
+                    row.score, row.pattern = group.score, group.pattern
+                    row.keywords, row.rooms = group.keywords, group.rooms
                 row.size = len(row.members)
 
         for some in (rows[first : first + RECORDS_AT_ONCE] for first in range(0, len(rows), RECORDS_AT_ONCE)):
