@@ -7,6 +7,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives.team import Team
+from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import campaigns, judged, worth_showing
 from shoal.detector.confirm.verdict import Found
 from shoal.detector.conversations import conversations
@@ -35,7 +36,14 @@ class _Candidates(NamedTuple):
     fit: float
 
 
-def detect(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
+def prepare(table: Table, question: Question, team: Team, ahead: Ahead) -> None:
+    """A collective operation on the range's messages so far, which leaves less for `detect` to do."""
+    index_of(table, question, team)
+
+
+def detect(
+    table: Table, question: Question, team: Team, members: set[str] | None = None, ahead: Ahead | None = None
+) -> Findings | None:
     """A collective operation. None except on the root. Each seat adds its own people in any group to `members`."""
     return search(index_of(table, question, team), question, team, members).findings
 

@@ -14,6 +14,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from shoal.collectives.team import Team
+from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import SHOWN_REJECTIONS
 from shoal.detector.detect import detect, index_of, search
 from shoal.detector.findings import Findings, Group
@@ -58,10 +59,12 @@ class _HeldMessages:
         yield table.take(table.is_of(people) & (table.ts >= start) & (table.ts < end))
 
 
-def detect_in_range(table: Table, question: Question, team: Team, members: set[str] | None = None) -> Findings | None:
+def detect_in_range(
+    table: Table, question: Question, team: Team, members: set[str] | None = None, ahead: Ahead | None = None
+) -> Findings | None:
     """As `detect`. The fit is that of the search in wide bins."""
     if question.end - question.start <= LONGEST_WHOLE_S:
-        return detect(table, question, team, members)
+        return detect(table, question, team, members, ahead)
     found = set[str]() if members is None else members
     return detect_as_read(_HeldMessages(table), question, team, lambda theirs: found.update(theirs.names))
 
