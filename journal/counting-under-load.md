@@ -38,7 +38,9 @@ A backlog's copies outlive the messages that they repeat by as long as it was he
 | Keep the twins as long as their copies | Any sender could keep everybody's texts for up to 42 hours past the retention. |
 | Refuse the range | Retained messages could not be read. |
 | Drop what only a far clock saw | It loses that relay's own live lines from the same slot. |
-| **The version that read both lists the copies' hashes** | It is exact up to 32,768 copies in a range, which take 350 kB. Beyond that they count, and the answer says `clocks_capped`. |
+| The result lists up to 32,768 of the copies' hashes | We shipped this first. One relay at full load passes the cap with 13 s of backlog, and the rest then counted twice. |
+| List only the exceptions in each relay's slot | A late record of that relay and slot would pass for a copy, and the exceptions have no bound either. |
+| **The version's object lists all the hashes, beside the result** | It takes 8 bytes a copy, beside the 36 that its window keeps. Once the twins have expired, a job sends the list to every seat, and its answer has it for `verify`. |
 
 ## Weeks of lags
 

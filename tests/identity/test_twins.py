@@ -131,8 +131,10 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
 
 
-def test_far_copies_count_nowhere_once_their_twins_have_expired():
+@pytest.mark.parametrize("more", [0, 50_000])
+def test_far_copies_count_nowhere_once_their_twins_have_expired(more):
     talk, later = chatter(20, NOON, NOON + 900), NOON + 3600
+    talk += (sighting(f"more{n}", NOON + n / 100, f"talker{n}", text=f"word{n}") for n in range(more))
     with rig(1, clock=float(NOON), retain_s=5400) as cluster:
         cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
         cluster.close_through(later)
@@ -142,6 +144,7 @@ def test_far_copies_count_nowhere_once_their_twins_have_expired():
         wait_for(lambda: newest(cluster)[later]["coverage"]["copies_elsewhere"], "the version that read the twins")
         version, whole = newest(cluster)[later]["version"], cluster.query(later, later + 900)
         assert (whole["messages"], whole["coverage"]["clocks_capped"]) == (0, False)
+        assert "twinned" not in whole["coverage"] | newest(cluster)[later]["coverage"], "clients need no long list"
         cluster.save([sighting("new", later + 4400)])
         cluster.close_through(later + 4500)
         wait_for(lambda: cluster.query(later, later + 900)["coverage"]["clocks_capped"], "the first copies to expire")

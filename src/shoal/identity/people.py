@@ -191,7 +191,7 @@ class _Doubtful:
         seat.inside[self._twinned], seat.inside[now], seat.inside[now[own]] = False, False, True
         keys = seat.stack.each(row_keys)[np.concatenate(twinned)].tobytes() if any(map(len, twinned)) else b""
         rows = np.append(now[own], seat.add(seat.records(now, around, others), self._user[others]))
-        counts = counted_earlier, taken_over, united([keys], most=None)
+        counts = counted_earlier, taken_over, united([keys])
         return _Settled(rows, np.concatenate(times)[order], np.concatenate(flags, axis=1)[:, order], *counts)
 
 

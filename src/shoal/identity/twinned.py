@@ -5,10 +5,9 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import distinct
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
-
-MOST_TWINNED = 1 << 15  # in one result
 
 
 def row_keys(table: Table) -> NDArray[np.uint64]:
@@ -22,5 +21,5 @@ def unpacked(twinned: bytes) -> NDArray[np.uint64]:
     return np.frombuffer(twinned, np.uint64)
 
 
-def united(parts: Iterable[bytes], most: int | None = MOST_TWINNED) -> bytes:
-    return np.unique(unpacked(b"".join(parts)))[:most].tobytes()
+def united(parts: Iterable[bytes]) -> bytes:
+    return distinct(unpacked(b"".join(set(parts)))).tobytes()

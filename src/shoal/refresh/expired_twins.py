@@ -1,20 +1,10 @@
 """Asks the published versions which of a range's rows were copies of messages that have since expired."""
 
-import msgspec
-
 from shoal.identity.twinned import united
 from shoal.identity.twins import TwinLinks
 from shoal.refresh.archive.versions import Archive
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Page
-
-
-class _TwinnedCoverage(msgspec.Struct):
-    twinned: bytes = b""
-
-
-class _TwinnedResult(msgspec.Struct):
-    coverage: _TwinnedCoverage
 
 
 async def twinned_in(start: int, end: int, links: TwinLinks, page: Page, archive: Archive) -> bytes:
@@ -26,5 +16,5 @@ async def twinned_in(start: int, end: int, links: TwinLinks, page: Page, archive
             versions.update(ends.values())
     for version in sorted(versions):
         if published := await or_none(archive.read(version)):
-            found.append(msgspec.json.decode(published.result, type=_TwinnedResult).coverage.twinned)
-    return united(found, most=None)
+            found.append(published.twinned)
+    return united(found)

@@ -117,6 +117,7 @@ class Queries:
         result.ids_from = head.version
         kept_from = self._calendar.page.floor * self._calendar.settings.window_s
         coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)
+        result.coverage = coverage.for_clients()
         return with_short_coverage(result, self._calendar.settings) if is_short else result  # 0.4.0 may have made it
 
     def _keep(self, key: Hashable, result: Result, erased_before: Erased) -> None:

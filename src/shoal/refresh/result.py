@@ -79,7 +79,7 @@ class Coverage(msgspec.Struct):
     `clock_findings` is the table of wrong clocks, which a recount goes by. `clocks_capped` says that more wrong clocks
     or far copies were found than can be kept. `taken_over` messages count here, though what may be a copy lies before
     the range. `doubts` counts the input that has two readings. `twinned` has a hash of each copy in the range whose
-    message counts over a horizon before it.
+    message counts over a horizon before it. Clients get it only with `clocks_capped`.
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
@@ -116,6 +116,10 @@ class Coverage(msgspec.Struct):
     def given_twinned(self) -> bytes:
         """What a recount must take on trust, since the twins may have expired before this result was made."""
         return self.twinned if self.twinned and self.clocks_capped else b""
+
+    def for_clients(self) -> "Coverage":
+        """Without the far copies' hashes, which may be millions, unless a recount needs them."""
+        return msgspec.structs.replace(self, twinned=self.given_twinned or UNSET)
 
     def relays_that_are(self, state: str) -> list[RelayDelivery]:
         return [each for each in self.delivery if each.state == state]

@@ -55,12 +55,16 @@ class Pointer(Stored, frozen=True, kw_only=True):
         return [Copy("result", self.lane, self.version, self.digest)]
 
 
-class Published(msgspec.Struct):
-    """The stored object. The result stays encoded, since most readers only pass it on."""
+class Published(msgspec.Struct, omit_defaults=True):
+    """The stored object. The result stays encoded, since most readers only pass it on.
+
+    `twinned` has a hash of each copy in the range whose message counts over a horizon before it.
+    """
 
     format: Literal[1]
     result: msgspec.Raw
     memory: msgspec.Raw
+    twinned: bytes = b""
 
 
 def pointer_key(version: int) -> str:

@@ -26,7 +26,8 @@ LAST_COPY_WAIT_S = 0.1  # readers are waiting, and repair lists a third holder t
 
 
 def _encoded(result: Result, memory: Memory) -> bytes:
-    published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(msgspec.json.encode(memory)))
+    shown = msgspec.Raw(msgspec.json.encode(replace(result, coverage=result.coverage.for_clients())))
+    published = Published(1, shown, msgspec.Raw(msgspec.json.encode(memory)), result.coverage.twinned or b"")
     return zstandard.compress(msgspec.json.encode(published), 1)
 
 
