@@ -1,30 +1,41 @@
 """Boosted trees, fitted by scikit-learn and written as the judge's weights."""
 
+from collections.abc import Mapping
+
 import numpy as np
 from sklearn.ensemble import HistGradientBoostingClassifier
 
 from shoal.arrays import Array
-from shoal.detector.judge.features import FEATURES, NAMES
+from shoal.detector.judge.features import FEATURES
 from shoal.detector.judge.model import PARTS_OF_A_NAT, Weights
 
+SIGNS = {feature.name: feature.sign for feature in FEATURES}
 TREES, DEPTH = 800, 4
 THRESHOLD = 0.7
 """Above even odds, since accusing a crowd is worse than missing a doubtful campaign (journal/judge.md)."""
 
 
-def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> Weights:
+def fitted(
+    features: Array,
+    guilty: Array,
+    weight: Array,
+    credit: list[str],
+    signs: Mapping[str, int] = SIGNS,
+    trees: int = TREES,
+    threshold: float = THRESHOLD,
+) -> Weights:
     """Each tree sees only some features at each test, so that the judge leans on no single one.
 
     With few examples the fit stops early, before it learns their noise.
     """
     model = HistGradientBoostingClassifier(
-        max_iter=TREES,
+        max_iter=trees,
         max_depth=DEPTH,
         learning_rate=0.08,
         min_samples_leaf=20,
         l2_regularization=30,
         max_features=0.25,
-        monotonic_cst=[int(feature.sign) for feature in FEATURES],
+        monotonic_cst=list(map(int, signs.values())),
         early_stopping=True,
         validation_fraction=0.03,
         n_iter_no_change=40,
@@ -34,8 +45,8 @@ def fitted(features: Array, guilty: Array, weight: Array, credit: list[str]) -> 
     values[0][:] += model._baseline_prediction.item()
     return Weights(
         credit=credit,
-        features=NAMES,
-        threshold=THRESHOLD,
+        features=list(signs),
+        threshold=threshold,
         tests=np.array(tests).tolist(),
         cuts=[[float(f"{cut:.4g}") for cut in tree] for tree in cuts],
         values=np.round(PARTS_OF_A_NAT * np.array(values)).astype(int).tolist(),

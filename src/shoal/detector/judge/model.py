@@ -45,8 +45,8 @@ class Judge:
     values: Array
 
     @classmethod
-    def of(cls, weights: Weights) -> "Judge":
-        if weights.features != NAMES:
+    def of(cls, weights: Weights, names: list[str] = NAMES) -> "Judge":
+        if weights.features != names:
             raise ValueError("The judge's weights are for other features. Rebuild them with `python -m training.fit`.")
         return cls(weights.threshold, np.array(weights.tests), np.array(weights.cuts), np.array(weights.values))
 
