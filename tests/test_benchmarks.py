@@ -39,6 +39,8 @@ TINY = {
     "other_scripts": "generate --out chat --users 200 --seconds 30",
     "period_cost": "--nodes 3 --users 2000",
     "proposals": "--seats 2 --cores 1 --repeats 1",
+    "raids": "--nodes 1 --users 500 --relays 20 --feeders 1 --window 2 --every 2 --horizon 20 "
+    "--raids 1 --lasts 4 --seconds 6",
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",

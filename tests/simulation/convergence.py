@@ -88,7 +88,13 @@ def _about_results(history, settings):
     if uncounted := history.uncounted(math.inf):
         yield f"{UNCOUNTED}: {uncounted}"
     saved = set().union(*history.acknowledged.values())
-    for result in history.newest.values():
+    tiles = [result for result in history.newest.values() if not result.interim]
+    for start in (slot * settings.window_s for slot in sorted(history.opened)):
+        terms = history.timetable.at(start + 1)
+        is_due = terms.every_s <= terms.horizon_s <= history.head.done - start
+        if is_due and not any(each.start <= start < each.end for each in tiles):
+            yield f"only interim versions cover {start}"
+    for result in tiles:
         if settings.slot(result.start) < history.page.floor + settings.slot(result.end - result.start):
             continue
         if result.coverage.alias_gaps or any(window.state == "missing" for window in result.coverage.windows):

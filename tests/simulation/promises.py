@@ -284,7 +284,7 @@ class Promises:
         history = self.history
         self._check(result.version == len(history.results) + 1, WENT_BACK, "version", result.version)
         self._check(not result.coverage.open_windows, UNSEALED, "version", result.version)
-        horizon_s = history.timetable.at(result.end).horizon_s
+        every_s, horizon_s, _ = history.timetable.at(result.end)
         is_timed = history.timetable.is_end(result.end) and result.start == result.end - horizon_s
         self._check(is_timed, MISTIMED, result.start, result.end, history.timetable.changes)
         self._check(result.failure or result.since == result.start - horizon_s, FORGOT_EARLY, "version", result.version)
@@ -292,7 +292,9 @@ class Promises:
             self._check(self.may_fail, FAILED, result.failure)
         else:
             self._check_coverage(result, may_miss=len(self.faulty) > 1)
+        self._check(not result.interim or horizon_s >= 10 * every_s, MISTIMED, "interim")
         if last := history.newest.get(result.end):
+            self._check(not (last.interim or result.interim), MISTIMED, "an interim range was reissued", result.end)
             dropped = self._windows(last, "sealed") - self._windows(result, "sealed")
             self._check(not dropped and counted_in(last) <= counted_in(result), WENT_BACK, "reissue", result.version)
         history.results[result.version] = history.newest[result.end] = result

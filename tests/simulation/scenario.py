@@ -16,6 +16,7 @@ FIRST_LARGE_SEED = 1_000_000
 FIRST_PROGRESS_SEED = 2_000_000  # see progress.py
 UPHEAVAL_SEEDS = range(250_000, 500_000)  # in each million, these also have faults that strike many nodes at once
 FIRST_RETUNED_SEED = 500_000  # in each million, seeds from here on also change the settings
+QUICK_SEEDS = range(200_000, 250_000)  # in each half million, these have ten or more ranges that overlap
 
 
 def world_for(seed):
@@ -23,6 +24,9 @@ def world_for(seed):
     window_s = random.choice([2, 4, 4, 8])
     every_s = window_s * random.choice([1, 2, 3] if window_s > 2 else [2, 4])
     horizon_s = random.choice([every_s, every_s, 2 * every_s, window_s])
+    if seed % FIRST_RETUNED_SEED in QUICK_SEEDS:
+        window_s = random.choice([2, 4])
+        every_s, horizon_s = 4, 40 + window_s * random.choice([0, 0, 1, 2])
     settings = Settings(
         lanes=random.randint(1, 4),
         window_s=window_s,

@@ -12,6 +12,7 @@ from tests.simulation.scenario import (
     FIRST_LARGE_SEED,
     FIRST_PROGRESS_SEED,
     FIRST_RETUNED_SEED,
+    QUICK_SEEDS,
     UPHEAVAL_SEEDS,
     play,
     world_for,
@@ -69,6 +70,17 @@ def test_the_promises_hold_when_upheavals_meet_other_faults(first):
         world.run(play)
         struck += sum("it strikes" in event for event in world.story)
     assert struck >= 10
+
+
+@pytest.mark.parametrize("first", [QUICK_SEEDS.start, FIRST_RETUNED_SEED + QUICK_SEEDS.start])
+def test_the_promises_hold_with_quick_results(first):
+    interim = 0
+    for seed in range(first, first + 8):
+        print("seed", seed)
+        world = world_for(seed)
+        world.run(play)
+        interim += sum(result.interim for result in world.promises.history.results.values())
+    assert interim > 8
 
 
 @pytest.mark.parametrize("nodes", [6, 18])

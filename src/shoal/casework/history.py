@@ -22,7 +22,7 @@ FIRST_PAGE_VERSIONS = 20
 class Version(msgspec.Struct):
     """`superseded_by` is the newest version of the same range, if this is not it. `missing` counts windows.
 
-    `failure` says why the range could not be analysed.
+    `failure` says why the range could not be analysed. An `interim` version will not be reissued.
     """
 
     version: int
@@ -31,6 +31,7 @@ class Version(msgspec.Struct):
     missing: int
     superseded_by: int | None
     failure: str | None = None
+    interim: bool = False
 
 
 class Versions(msgspec.Struct):
@@ -82,10 +83,14 @@ class History:
         self._archive, self._recall, self._search, self._names = archive, recall, search, names
 
     async def versions(self, before: int | None, limit: int) -> Versions:
+        """It reads on past the numbers of dropped versions, until the page is full."""
         numbers, following = await self._page(before, limit)
-        return Versions(
-            [version for _, version in await self._described(numbers)], following, list(self._archive.outages)
-        )
+        found = await self._described(numbers)
+        while following and len(found) < limit:
+            numbers, following = await self._page(following, PAGE_VERSIONS)
+            found += await self._described(numbers)
+        versions = [version for _, version in found[:limit]]
+        return Versions(versions, versions[-1].version if found[limit:] else following, list(self._archive.outages))
 
     async def people_of(self, term: Term) -> Set[Person] | None:
         """Those behind a user's name. None if that cannot be known just now."""
@@ -156,6 +161,7 @@ class History:
             later = newest.get(pointer.end, 0)
             superseded_by = later if later > pointer.version else None
             missing = len(pointer.missing) + pointer.more_missing
-            return Version(pointer.version, pointer.start, pointer.end, missing, superseded_by, pointer.failure)
+            place = pointer.version, pointer.start, pointer.end
+            return Version(*place, missing, superseded_by, pointer.failure, pointer.interim)
 
         return [(pointer, described(pointer)) for pointer in pointers]

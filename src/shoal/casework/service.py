@@ -36,6 +36,7 @@ from shoal.casework.report import Report, report_of, with_covers, with_rules
 from shoal.casework.rules.service import BenignRules
 from shoal.casework.search import Search, Term
 from shoal.casework.sightings import SightingLog
+from shoal.casework.thinning import Thinning
 from shoal.casework.watches.service import Watches
 from shoal.identity.names import as_shown, former_holder, founding_name, held_until
 from shoal.records.record import stable_hash
@@ -87,6 +88,7 @@ class Casework:
         self._rulings = RecordedRulings(keeper.ledger, refresher, self.decisions, member_lists, self.keeping)
         self.queue = GroupQueue(refresher, self._rulings, self.decisions, claims, self.rules)
         self.bulk = BulkRuling(self.keeping, self.decisions, member_lists, store, claims)
+        self._thinning = Thinning(keeper.calendar, refresher, self.decisions, self.webhooks, self.keeping)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.storage.catalogs.append(self.catalog)
         self._name, self._calendar = keeper.name, keeper.calendar
@@ -104,6 +106,7 @@ class Casework:
         return [
             self.sightings.keep_writing(),
             self._search.keep_ready(),
+            self._thinning.keep_up(),
             *filing,
             *orders,
             *keep_up,

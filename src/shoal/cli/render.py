@@ -88,6 +88,8 @@ def describe(result: Result, *, full: bool = False) -> str:
     if result.failure:
         body = f"{_failure(result)} This is what its last version found.\n\n{body}"
     notes = [*annotations.hidden_lines(result), *_capped_lines(result.capped, full), *coverage_lines(result.coverage)]
+    if result.interim:
+        notes.append("This is an interim version. It will not be reissued, and is kept for an hour.")
     return "\n".join([headline(result), "", body, "", *notes])
 
 

@@ -220,6 +220,8 @@ class Result(msgspec.Struct, kw_only=True):
     inside some rooms has `rooms`: the messages in each that was asked for. Only a long query has `inputs`, which is a
     hash of all that it read.
 
+    An `interim` version will not be reissued, and is kept for only an hour. Other ranges count its late records.
+
     `failure` says why the range could not be analysed. The rest is then its last version's; without one, every window
     is missing.
     """
@@ -229,6 +231,7 @@ class Result(msgspec.Struct, kw_only=True):
     start: int = msgspec.field(name="from")
     end: int = msgspec.field(name="to")
     read_through: int
+    interim: bool = False
     messages: int
     users: int
     rooms: dict[str, int] | UnsetType = UNSET

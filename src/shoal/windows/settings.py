@@ -18,6 +18,7 @@ from shoal.windows.lanes import Lanes
 CREW_SIZE = 3
 QUORUM = 2
 LEAST_LANES = 12
+QUICK_OVERLAP = 10  # where this many ranges overlap, only those that tile the time are reissued
 RESULTS_OUTLIVE_MESSAGES = 7
 MOST_SKIPPED = 3  # slots that a replayed record may move on, to find a crew that is up
 
@@ -42,6 +43,10 @@ class Timing(msgspec.Struct, frozen=True):
     every_s: int
     horizon_s: int
     retain_s: int
+
+    @property
+    def is_quick(self) -> bool:
+        return self.horizon_s >= QUICK_OVERLAP * self.every_s
 
 
 class EarlierTiming(Timing, frozen=True, omit_defaults=True):
@@ -169,6 +174,15 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         end = first - 1
         while (end := self.end_after(end)) <= last:
             yield end
+
+    def tile_end(self, end: int) -> int:
+        """The first end from this one on whose range is a tile. Tiles hold every time that any range does.
+
+        Every range is one unless results are quick. Then there is one for each horizon, and one before each change.
+        """
+        timing = self.at(end)
+        tile_s = timing.horizon_s // timing.every_s * timing.every_s
+        return self.before_next_change(-(-end // tile_s) * tile_s, end - 1) if timing.is_quick else end
 
     def ends_period(self, slot: int) -> bool:
         return self.end_after(slot * self.window_s) == (slot + 1) * self.window_s

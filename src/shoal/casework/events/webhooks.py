@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections.abc import Set
 from typing import Annotated, Literal, get_args
 
 import msgspec
@@ -125,6 +126,15 @@ class Webhooks:
             return replace(progress.webhook, waiting=waiting, secret=UNSET)
 
         return [shown(_decode(entry.value)) for entry in entries.values()]
+
+    async def versions_needed(self, versions: Set[int]) -> set[int]:
+        """Those that some webhook has yet to read, or that have an alert which it is owed."""
+        needed = set[int]()
+        for entry in (await self._ledger.scan(PREFIX, PREFIX + "~")).values():
+            progress = _decode(entry.value)
+            needed.update(each.version for each in progress.waiting if each.version in versions)
+            needed.update(each for each in versions if each > max(progress.seen, progress.webhook.through))
+        return needed
 
     async def add(self, asked: NewWebhook, by: str, can_sign: bool) -> Webhook:
         """It hears only of what happens from now on. Raises ValueError if there are too many."""

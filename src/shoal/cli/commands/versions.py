@@ -43,5 +43,7 @@ def remarks(version: Version) -> Iterator[str]:
         yield harmless(f"FAILED: {version.failure}")
     if version.missing:
         yield f"{counted(version.missing, 'window')} missing"
+    if version.interim:
+        yield "interim"
     if version.superseded_by:
         yield f"reissued as version {version.superseded_by}"

@@ -38,10 +38,11 @@ export async function lookUpPage(parameters) {
   ];
 }
 
-function remarks({ superseded_by: version, missing, failure }) {
+function remarks({ superseded_by: version, missing, failure, interim }) {
   return [
     failure && [el("span.badge.bad", "failed"), " ", said(failure), " "],
     missing > 0 && el("span.badge.missing", `${counted(missing, "window")} missing`),
+    interim && " interim",
     version && [" reissued as ", link("groups", { version }, `version ${version}`)],
   ];
 }

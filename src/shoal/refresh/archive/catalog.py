@@ -26,12 +26,13 @@ class ResultCatalog:
 
     async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
         """In a large cluster few versions are this node's, so it asks for each. Otherwise one scan costs less."""
+        published = self._archive.head.version  # before the reading, since a pointer is written with the head
         if MOST_SCANNED * len(lanes) >= self._lanes:
-            return FoundEntries(
-                [each for each in reversed(await self._archive.pointers(serials)) if each.lane in lanes]
-            )
-        versions = [version for version in reversed(serials) if version % self._lanes in lanes]
-        return FoundEntries(list(filter(None, await together(map(self._archive.pointer, versions)))))
+            found = [each for each in reversed(await self._archive.pointers(serials)) if each.lane in lanes]
+        else:
+            versions = [version for version in reversed(serials) if version % self._lanes in lanes]
+            found = list(filter(None, await together(map(self._archive.pointer, versions))))
+        return FoundEntries(found, settled_before=published)
 
     async def scan(self, lane: int) -> Sequence[Stored]:
         found = list[Stored]()

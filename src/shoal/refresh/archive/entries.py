@@ -41,6 +41,7 @@ class Pointer(Stored, frozen=True, kw_only=True):
     missing: tuple[Window, ...] = ()
     more_missing: int = 0
     failure: str | None = None
+    interim: bool = False
 
     @property
     def key(self) -> str:

@@ -98,6 +98,11 @@ class Archive:
         entries = await self._ledger.scan(range_key(first_end), range_key(last_end + 1))
         return {int(key.partition("/")[2]): int(entry.value) for key, entry in entries.items()}
 
+    async def newest_of_tiles(self, first_end: int, last_end: int) -> dict[int, int]:
+        """The same without the interim ranges."""
+        newest, page = await self.newest_versions(first_end, last_end), self._calendar.page
+        return {end: version for end, version in newest.items() if not page.is_interim(end)}
+
     async def newest_of(self, ends: Iterable[int]) -> dict[int, int]:
         """The same for the ranges with these ends, and some between them."""
         runs = _runs(ends, NEAR * self._calendar.settings.every_s)
@@ -113,6 +118,11 @@ class Archive:
             return self._cache[key]
         pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
         return await self._reading.run(key, lambda: self._fetch(key, pointer)) if pointer else None
+
+    async def drop(self, pointer: Pointer) -> None:
+        """Forgets a range's only version. Repair then finds that nothing points at its object."""
+        for key in (range_key(pointer.end), pointer.key):
+            await self._ledger.delete(key, f"{key} ")
 
     def _cache_key(self, version: int) -> tuple[int, int]:
         return version, self._calendar.page.erasure_step

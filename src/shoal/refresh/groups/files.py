@@ -45,7 +45,7 @@ class GroupFiles(Stored, frozen=True, kw_only=True):
     """Each change has the next `generation`, and `erased_in` is that of the last erasure. Volumes are oldest first.
 
     Until it `has_verdicts`, any record may lack its verdict. After that, only those with a marker do.
-    `verdicts_in` is the last generation that changed any.
+    `verdicts_in` is the last generation that changed any. No interim version up to `thinned` is left to be dropped.
     """
 
     format: Literal[1] = 1
@@ -53,6 +53,7 @@ class GroupFiles(Stored, frozen=True, kw_only=True):
     erased_in: int = 0
     verdicts_in: int = 0
     filed: Filed = Filed()
+    thinned: int = 0
     has_verdicts: bool = False
     volumes: tuple[VolumeFile, ...] = ()
     blocks: dict[int, BlockFile] = msgspec.field(default_factory=dict)

@@ -8,6 +8,7 @@ from itertools import islice
 import msgspec
 from msgspec.structs import replace
 
+from shoal.detector.findings import Group
 from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
@@ -22,6 +23,7 @@ from shoal.refresh.groups.hashes import ShortHashes, shortened
 from shoal.refresh.groups.index import place_of_case, terms_in
 from shoal.refresh.groups.record import GroupRecord, RulingSummary
 from shoal.refresh.groups.volume import due_in
+from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, Signal, first_done, or_none
 from shoal.windows.calendar import Calendar
@@ -31,8 +33,8 @@ MOST_VERSIONS, MOST_TERMS = 64, 300_000  # in one change
 LOOK_EVERY_S = 60.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 8.0
 
-Read = dict[int, tuple[Unfiled, ShortHashes] | None]
-"""Each version that was tried, with its terms."""
+Read = dict[int, tuple[Unfiled | None, ShortHashes] | None]
+"""Each version that was tried, with its terms. One that has been dropped is there, but has no result and no terms."""
 
 log = logging.getLogger(__name__)
 
@@ -123,6 +125,27 @@ class Filing:
             )
 
         return await self._change(index)
+
+    async def thin(
+        self,
+        through: int,
+        dropped: Collection[int],
+        newest_left: Mapping[str, tuple[Result, Group] | None],
+        before: GroupFiles,
+    ) -> None:
+        """Takes dropped versions out of the records and the index. `newest_left` was read after the entry `before`."""
+
+        def rest_of(record: GroupRecord) -> GroupRecord | None:
+            return record.falling_back(newest_left[record.id]) if record.summary.version in dropped else record
+
+        async def thin(change: RecordsChange) -> None:
+            if change.files.erased_in != before.erased_in:
+                raise RetryLater("somebody has been erased meanwhile")
+            await asyncio.to_thread(change.purge, set(newest_left), rest_of)
+            await change.index(dict.fromkeys(dropped, shortened(())), self._archive.head.oldest, are_stale=False)
+            change.files = replace(change.files, thinned=max(change.files.thinned, through))
+
+        await self._change(thin)
 
     async def forget(self, ids: Collection[str], cases: Iterable[int]) -> None:
         """Lets groups that have had a verdict expire like any other, and takes their cases out of the index."""
@@ -225,8 +248,9 @@ class Filing:
         for version in islice(
             (each for each in versions if each > through or each not in self._unreadable), MOST_VERSIONS
         ):
-            pointer = await self._archive.pointer(version)
-            if pointer and (published := await or_none(self._archive.load(pointer.copies[0], pointer.holders))):
+            if (pointer := await self._archive.pointer(version)) is None:
+                read[version] = None, shortened(())
+            elif published := await or_none(self._archive.load(pointer.copies[0], pointer.holders)):
                 read[version] = found = await asyncio.to_thread(_with_terms, published)
                 if (room := room - len(found[1])) < 0:
                     break
@@ -254,7 +278,7 @@ def _fold(
     erasing: Erased,
 ) -> dict[str, str]:
     """Returns the ids that it has restored."""
-    versions = {version: found[0] for version, found in read.items() if found}
+    versions = {version: found[0] for version, found in read.items() if found and found[0]}
     new = [each for version, each in versions.items() if before.filed.lacks(version)]
     earlier = [each.result for at, each in versions.items() if not (before.filed.lacks(at) or before.is_indexed(at))]
     names, ids = sought_by((each.result for each in new), ruled, same)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
+from shoal.refresh.archive.continuity import notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.groups.keys import keys_of
@@ -151,6 +152,17 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         summary = replace(newer, links=older.links, ruling=ruling).with_links(newer.links)
         ruled_at = max(self.known.ruled_at, other.known.ruled_at)
         return replace(self, summary=summary).knowing(replace(joined.known, ruled_at=ruled_at))
+
+    def falling_back(self, found: tuple[Result, Group] | None) -> "GroupRecord | None":
+        """Once the version of its last range has been dropped, it is as `found` in its newest range that is left."""
+        if not found:
+            left = self.after_expiry()
+            unpublished = [each._replace(version=0) for each in left.known.appearances] if left else []
+            return left and left.knowing(replace(left.known, appearances=unpublished))
+        result, group = found
+        known = self.known.only(each for each in self.known.appearances if each.end < result.end)
+        known = known.seen(group, Appearance(result.end, result.version or 0), notes_on(result))
+        return replace(self, summary=self.summary.showing(group, result)).knowing(known)
 
     def after_expiry(self) -> "GroupRecord | None":
         """If its last members are all guests, it is known by its earliest."""

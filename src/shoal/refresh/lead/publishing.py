@@ -48,7 +48,7 @@ class Publisher:
         `after` is the head with the lead's other changes, if there are any.
         """
         settings, version, end = self._calendar.settings, head.number_after(head.version), result.end
-        result.version = version
+        result.version, result.interim = version, self._calendar.page.is_interim(end)
         memory = await self._recall.name_for_publishing(head, result, past)
         blob = await asyncio.to_thread(_encoded, result, memory)
         missing = result.coverage.unread_windows(settings)
@@ -64,6 +64,7 @@ class Publisher:
             missing=missing[-MOST_MISSING:],
             more_missing=len(missing[:-MOST_MISSING]),
             failure=result.failure,
+            interim=result.interim,
         )
         spawn(self._archive.fresh_head())  # etcd is sent a write at once only if it has just answered
         pointer = replace(pointer, holders=await self._store(pointer, blob))
@@ -100,7 +101,7 @@ class Publisher:
             return is_before or any(may_change(each, other + page.settings.at(other).horizon_s) for each in changed)
 
         if changed or result.coverage.taken_over:
-            ends = await self._archive.newest_versions(page.floor * page.settings.window_s, head.done)
+            ends = await self._archive.newest_of_tiles(page.floor * page.settings.window_s, head.done)
             unsettled = [
                 other for other in reversed(ends) if other != end and page.retains(other) and is_unsettled(other)
             ]

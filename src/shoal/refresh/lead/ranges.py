@@ -69,6 +69,8 @@ class Ranges:
 
         Records that came after the analysis began are then found by the next review, which queues the range again.
         """
+        if self._calendar.page.is_interim(end):
+            return await self._archive.advance(head, head.without(end))
         last = await self._review.newest(end)
         job = self._job(
             head,
@@ -106,7 +108,7 @@ class Ranges:
         if head.remeasured.count(end) >= MOST_MEASURES:
             return None
         start, every_s = self._calendar.settings.start_of(end), self._calendar.settings.at(end).every_s
-        return max(await self._archive.newest_versions(start, end - 1) if end - start > every_s else (), default=start)
+        return max(await self._archive.newest_of_tiles(start, end - 1) if end - start > every_s else (), default=start)
 
     def _job(
         self,

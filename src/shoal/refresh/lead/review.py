@@ -62,19 +62,24 @@ class Review:
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
         head, linked = await self._with_links(head, page, seals)
+
+        def still_matters(end: int) -> bool:
+            """Status tells of an interim range's gaps or failure while it is the newest."""
+            return page.retains(end) and (end == head.done or not page.is_interim(end))
+
         head = replace(
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
             unsealed_slots=(unlisted[0].slot, unlisted[-1].slot) if unlisted else None,
-            gapped=tuple(end for end in head.gapped if page.retains(end)),
+            gapped=tuple(filter(still_matters, head.gapped)),
             deferred=tuple(end for end in head.deferred if page.retains(end)),
-            failed=tuple(failure for failure in head.failed if page.retains(failure.end)),
+            failed=tuple(failure for failure in head.failed if still_matters(failure.end)),
             remeasured=(),
             clocks=with_room(tuple(e for e in head.clocks if settings.slot(e.until) >= page.alias_floor), head.done),
         )
         touched = [*await self._touched_by(seals, head, page), *linked]
         if not head.has_clocks:
-            touched += reversed(await self._archive.newest_versions(page.floor * settings.window_s, head.done))
+            touched += reversed(await self._archive.newest_of_tiles(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._liveness.now()) if head.held_since is None or page.away else head.held_since
@@ -113,7 +118,7 @@ class Review:
         resting = {failure.end for failure in head.failed}.difference(retries)
         waiting = [*head.stale, *head.deferred, *overflow, *touched]
         queue = dict.fromkeys([*retries, *await self._unpublished(waiting), *mending, *waiting])
-        return [end for end in queue if page.retains(end) and end not in resting]
+        return [end for end in queue if page.retains(end) and end not in resting and not page.is_interim(end)]
 
     async def _unpublished(self, ends: Sequence[int]) -> list[int]:
         published = await self._archive.newest_versions(min(ends), max(ends)) if ends else {}
@@ -132,7 +137,7 @@ class Review:
             return []
 
         earliest = min([*late[:1], *(own for own, _ in aliases)])
-        versions = await self._archive.newest_versions(earliest * settings.window_s, head.done)
+        versions = await self._archive.newest_of_tiles(earliest * settings.window_s, head.done)
         pointers = await together(map(self._archive.pointer, versions.values())) if unless_read else []
         published, read_through = list(versions), {each.end: each.read_through for each in pointers if each}
 
@@ -172,7 +177,7 @@ class Review:
         news = [(run.start * settings.window_s, run.stop * settings.window_s) for run in runs]
         spans = {span for each in new for span in ((each.since, each.until), *each.across(each.since, each.until))}
         spans.update(span for link in links for each in news for span in link.across(*each))
-        ends = await self._archive.newest_versions(min(spans)[0], head.done) if spans else {}
+        ends = await self._archive.newest_of_tiles(min(spans)[0], head.done) if spans else {}
         starts = {end: settings.start_of(end) for end in ends}
         return head, [end for end, start in starts.items() if any(a < end and start < b for a, b in spans)]
 
@@ -231,4 +236,5 @@ def _owed(late: list[int], published: list[int], done: int, settings: Settings) 
         place = bisect.bisect_right(published, start)
         is_covered = start < covered_to or (place < len(published) and settings.start_of(published[place]) <= start)
         if not is_covered and (end := settings.last_range_with(start)) is not None:
+            end = settings.tile_end(settings.end_after(start)) if settings.at(end).is_quick else end
             yield (covered_to := min(end, done))

@@ -25,8 +25,9 @@ def due(done: int, page: Page) -> int | None:
     if first > last:
         return None
     if settings.clock is None and last - first > CATCH_UP_AFTER_S:
-        every, horizon = settings.at(first).every_s, settings.at(first).horizon_s
-        first = settings.before_next_change(first + max(horizon // every - 1, 0) * every, first - 1)
+        timing = settings.at(first)
+        furthest = first + max(timing.horizon_s // timing.every_s - 1, 0) * timing.every_s
+        first = settings.tile_end(first) if timing.is_quick else settings.before_next_change(furthest, first - 1)
     slot = next(page.opened_in(settings.slot(settings.start_of(first)), page.closed + 1), None)
     return last if slot is None else min(last, max(first, settings.end_after(slot * settings.window_s)))
 
@@ -41,11 +42,11 @@ def newest_due(done: int, page: Page, is_shedding: bool = False) -> int | None:
 
 
 def passed_over(done: int, end: int, page: Page) -> list[int]:
-    """The ranges that fell due after `done` and before `end`, newest first."""
+    """The tiles that fell due after `done` and before `end`, newest first."""
     ends = [done]
     while (following := due(ends[-1], page)) and following < end:
         ends.append(following)
-    return ends[:0:-1]
+    return [each for each in ends[:0:-1] if not page.is_interim(each)]
 
 
 def _last_end(page: Page) -> int:

@@ -9,6 +9,7 @@ from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Settings, Timing
 
 LEAST_LEAP_S, MOST_LEAP_S = 60.0, 600.0  # a quarter of the retention between these; a smaller step only delays results
+INTERIM_LEVEL = 5  # a lead of release 0.4.0 reissues every range
 
 
 class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +59,10 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
         """
         is_lost = self.lost_before and end <= self.lost_before * self.settings.window_s
         return not is_lost and self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
+
+    def is_interim(self, end: int) -> bool:
+        """Whether the range that ends then lies between two tiles, and so gets one version at most."""
+        return self.level >= INTERIM_LEVEL and self.settings.tile_end(end) != end
 
     def oldest_taken(self, now: float) -> float:
         """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""

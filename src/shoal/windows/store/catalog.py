@@ -1,5 +1,6 @@
 """What repair needs to know of the ledger's entries for stored objects, and those of windows that are not folded."""
 
+import math
 from collections.abc import Collection, Sequence
 from typing import NamedTuple, Protocol
 
@@ -12,10 +13,14 @@ from shoal.windows.store.packs import PACKED_KINDS
 
 
 class FoundEntries(NamedTuple):
-    """Entries, newest first. The `awaited` serials are to be read again, since more is yet to be written for them."""
+    """Entries, newest first. The `awaited` serials are to be read again, since more is yet to be written for them.
+
+    A serial below `settled_before` that has no entry will never get one.
+    """
 
     entries: Sequence[Stored]
     awaited: Collection[int] = ()
+    settled_before: float = -math.inf
 
 
 class Catalog(Protocol):

@@ -17,6 +17,7 @@ class Slice(NamedTuple):
 
     entries: Sequence[Stored]
     files: list[Copy]
+    settled_before: float
 
 
 Look = Callable[[Slice], Awaitable[Iterable[int]]]
@@ -83,7 +84,7 @@ class Changes:
         kinds = self._catalog.kinds
         files = [copy for kind in kinds for lane in lanes for copy in self._files.between(kind, lane, serials)]
         found = await self._catalog.entries(lanes, serials, afresh)
-        return [*await look(Slice(found.entries, files)), *found.awaited]
+        return [*await look(Slice(found.entries, files, found.settled_before)), *found.awaited]
 
     def _next_audit(self, runs: Sequence[range]) -> range:
         ahead = [max(run.start, self._next_audited) for run in runs if run.stop > self._next_audited]

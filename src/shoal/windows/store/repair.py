@@ -118,7 +118,7 @@ class Repair:
                 await self._remove(expired)
 
     async def _drop(self, catalog: Catalog, step: int, some: Slice) -> list[int]:
-        """Expired objects go, and so does a rival's, but only once the winner has been read.
+        """Expired objects go, and those whose entry is gone. So does a rival's, but only once the winner has been read.
 
         An erasure stores new objects before their entries name them. So nothing counts as a rival's while one is under
         way, or by entries that may be from before the last: they have been read since `step` began.
@@ -132,7 +132,8 @@ class Repair:
         async for copy in paced(some.files):
             is_current = self._calendar.page.erasure_step == step and not page.is_erasing
             has_lost = copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest])
-            if catalog.has_expired(copy) or (has_lost and is_current):
+            is_unlisted = copy.serial < some.settled_before and (copy.lane, copy.serial) not in winners
+            if catalog.has_expired(copy) or is_unlisted or (has_lost and is_current):
                 await self._disk.remove(copy.digest)
         return []
 

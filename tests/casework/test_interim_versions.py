@@ -1,0 +1,93 @@
+"""Interim versions go after an hour, unless something rests on them."""
+
+import zstandard
+
+from shoal import Client
+from tests.casework.test_queue import kinds_with, rows
+from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
+from tests.support.crews import names_of, posting, start_of
+from tests.support.events import subscribed
+from tests.support.scripted import START, chatter, sighting
+from tests.support.shift import read
+
+EVERY_S = 90
+
+
+def live(cluster, period, *records):
+    """Returns the period's last result, which is a tile's."""
+    start = start_of(period)
+    records = [*chatter(200, start, start + 900), *(record for some in records for record in some)]
+    for end in range(start + EVERY_S, start + 901, EVERY_S):
+        cluster.save([each for each in records if end - EVERY_S <= each["ts"] < end])
+        cluster.close_through(end)
+    return cluster.latest(lambda result: result["to"] == start + 900)
+
+
+def straddling(crew, border):
+    """Four accounts on each side, which are too few to be a group."""
+    text = " ".join(f"{crew}word{letter}" for letter in "abcde") + f" https://{crew}.example/x"
+    return [
+        sighting(f"{name}-{wave}", border + (-1) ** number * (10 + 12 * wave), name, text, f"#room{wave}")
+        for number, name in enumerate(names_of(crew, 8))
+        for wave in range(6)
+    ]
+
+
+def listed(directory):
+    return {each["version"]: each for each in shoal_json("versions", "--cluster", directory)}
+
+
+def old_interims(cluster):
+    versions = read(cluster, "/v1/results")["versions"]
+    return {each["version"] for each in versions if each["interim"] and each["to"] <= start_of(2)}
+
+
+def ids_of(cluster):
+    return {row["members"][0][:-2]: id for id, row in rows(cluster, full="true").items()}
+
+
+def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):
+    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S) as cluster, subscribed(cluster) as hook:
+        client = Client(cluster.directory)
+        hook.answer = lambda event: (500 if "owed00" in event["group"]["members"] else 200, {})
+        tile = live(cluster, 0, posting(0, "plain"), posting(0, "ruled"), straddling("brief", start_of(1)))
+        assert not tile["interim"]
+        ruled_in = tile["version"] - 1
+        assert "interim version" in shoal("groups", "--version", ruled_in, "--cluster", cluster.directory).stdout
+        client.verdict(ids_of(cluster)["ruled"], "coordinated", "a raid", seen_in=client.result(ruled_in))
+        live(cluster, 1, straddling("brief", start_of(1)), straddling("owed", start_of(1) + 100))
+        ids = ids_of(cluster)
+        assert ids.keys() == {"plain", "ruled", "brief", "owed"}
+        cluster.kill("n1")
+        for period in range(2, 7):
+            live(cluster, period)
+
+        wait_for(lambda: old_interims(cluster) == {ruled_in} and ids["brief"] not in rows(cluster), "the dropping")
+        versions, owed_in = listed(cluster.directory), rows(cluster)[ids["owed"]]["version"]
+        assert versions[owed_in]["interim"]
+        assert versions[owed_in]["to"] < start_of(3) - 2 * EVERY_S
+        assert [each["to"] for each in versions.values() if not each["interim"]] == list(map(start_of, range(7, 0, -1)))
+        assert sum(each["to"] > start_of(3) for each in versions.values()) == 40
+        assert [each["version"] for each in read(cluster, "/v1/results", before=21, limit=2)["versions"]] == [20, 10]
+        assert rows(cluster)[ids["plain"]]["version"] == tile["version"]
+        assert client.reach(ids["plain"]).groups[0].members == names_of("plain")
+        assert cluster.call("GET", "/v1/results/1").status == 404
+
+        cluster.local.start("n1")
+        hook.answer_with(200)
+        hook.add()
+        wait_for(lambda: any(each["group"]["id"] == ids["owed"] for each in hook.taken), "the alert")
+        live(cluster, 7)
+        wait_for(lambda: owed_in not in listed(cluster.directory), "the last of them to go")
+
+        client.erase("plain03")
+        results = [zstandard.decompress(path.read_bytes()) for path in cluster.directory.glob("n*/objects/result-*")]
+        assert any(b"plain04" in each for each in results)
+        assert not any(b"plain03" in each or b"brief00" in each for each in results)
+        wait_for(lambda: not kinds_with(cluster, "brief00"), "the records and the index to forget the group")
+        versions = listed(cluster.directory)
+        shoal("backup", "--cluster", cluster.directory, "--out", tmp_path / "backup")
+
+    shoal("restore", tmp_path / "backup", "--dir", tmp_path / "site", "--nodes", 3)
+    with up(tmp_path / "site"):
+        assert listed(tmp_path / "site") == versions
