@@ -61,7 +61,12 @@ at just its error. These are 45 drawn networks whose aliases name no relay, on s
 | Rules | Of 3,892 people, split and joined | Of 2,687 who rename at a clock's error on purpose |
 |---|---|---|
 | 0.4.0 | 0, 0 | 555, 9 |
-| By gaps again, as now | 1, 0 | 554, 9 |
+| By gaps again, within the measured errors | 1, 0 | 554, 9 |
+| The same, with every varying error widened | 1, 0 | 487, 7 |
+| Measured errors first, and then widened ones, as now | 0, 0 | 462, 5 |
+
+The one split came from a relay that lagged by 300 to 400 s, and was measured at 302 to 400. One of its copies fell just outside, which seemed to show that it had not repeated the name's aliases.
+Widening that error from the start made it explain other clocks' gaps too, and split somebody else.
 
 A rule that looks at one name alone would suit a checkpoint, but cannot be as good. Two real freeings of a busy guest name look just like one and its copy, and only the other halves of the renames differ.
 Those are in other lanes. So while some clock is wrong, names with such reports are resolved afresh in every range, at the old cost, and evidence asks every lane for the halves.

@@ -26,7 +26,7 @@ def test_so_they_do_with_records_of_level_4(seed, stamped):
     share_out(seed, drawn(seed, START, is_restless=seed % 2), level=4, stamped=stamped)
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), 102, 106])  # in the last two, a lag that varies is hard to place
 def test_so_they_do_with_records_from_before_relays_were_noted(seed):
     share_out(seed, drawn(seed, START), level=0, stamped=1.0)
 

@@ -89,6 +89,20 @@ def test_a_wrong_clocks_copy_of_a_rename_is_dropped_though_the_right_one_names_n
     assert shoal.analyze(lines + wrong).users == 2
 
 
+@pytest.mark.parametrize("lags", [(350, 290), (350, 410), (290, 350), (410, 350)])
+def test_unnamed_copies_of_renames_are_dropped_though_they_lag_a_little_more_or_less_than_any_message(lags):
+    lines = []
+    for n in range(101):
+        said = sighting(f"m{n}", START + 10 + 4 * n, "talker", f"w{n} hello")
+        lines += [said | {"relay": relay} for relay in "abc"]
+        lines.append(said | {"relay": "laggy", "ts": said["ts"] + 300 + 37 * n % 101})
+    for (at, old, new), lag in zip([(100, "ann", "bea"), (200, "bea", "cat")], lags, strict=True):
+        lines += [{"ts": START + ts, "user": name, "same_as": old} for name in (old, new) for ts in (at, at + lag)]
+    spoken = ("ann", 50), ("cat", 250), ("bea", 300), ("bea", 800)
+    lines += [sighting(str(at), START + at, name) for name, at in spoken]
+    assert shoal.analyze(lines).users == 3
+
+
 def test_a_slow_clocks_freeing_goes_by_its_error_though_it_lands_beside_another():
     aliases = by("right", [Alias("g", 130.0, "g"), Alias("g", 168.8, "g")]) + by("relay", [Alias("g", 128.8, "g")])
     assert people([said("g", 120.0), said("g", 129.5, "n")], aliases, clocks=[-40]) == [until("g", 130)] * 2

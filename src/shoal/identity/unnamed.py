@@ -74,13 +74,18 @@ class _History:
         return {to: self._by_gaps(times, steady if to == name else self._errors) for to, times in self._times.items()}
 
     def _by_gaps(self, times: list[float], errors: Sequence[WrongClock]) -> _TrueTimes:
-        """The times that most errors point to are taken for true first."""
+        """The times that most errors point to are taken for true first.
+
+        A clock that has no copy of such a time within its measured error may have one a little outside it.
+        """
         if times[-1] - times[0] <= AGREE_S:
             return {ts: ts for ts in times}
         repeats, true_of = {true: self._repeats(true, times, errors) for true in times}, _TrueTimes()
         for true in sorted(times, key=lambda ts: -len({error for error, _ in repeats[ts]})):
             if true_of.setdefault(true, true) == true:
                 true_of |= {ts: true for _, ts in repeats[true] if ts not in true_of}
+                unheard = [_likely(each) for each in errors if all(each != error for error, _ in repeats[true])]
+                true_of |= {ts: true for _, ts in self._repeats(true, times, unheard) if ts not in true_of}
         return true_of
 
     def _repeats(self, true: float, times: list[float], errors: Sequence[WrongClock]) -> list[tuple[WrongClock, float]]:
@@ -92,8 +97,9 @@ class _History:
     def _parts(self, error: WrongClock, one: float, other: float) -> bool:
         """Whether the name has an alias between these times that this clock did not repeat."""
         if error not in self._unrepeated:
-            seen = ((ts, to) for ts, to in self._originals if ts + error.most < self._until)
-            self._unrepeated[error] = [ts for ts, to in seen if not _copies(error, ts, self._times[to])]
+            likely = _likely(error) if error in self._errors else error
+            seen = ((ts, to) for ts, to in self._originals if ts + likely.most < self._until)
+            self._unrepeated[error] = [ts for ts, to in seen if not _copies(likely, ts, self._times[to])]
         first, last = min(one, other) + AGREE_S, max(one, other) - AGREE_S
         return bisect_right(self._unrepeated[error], first) < bisect_left(self._unrepeated[error], last)
 
@@ -102,13 +108,19 @@ class _History:
         """The time and `same_as` of each alias that is surely no wrong clock's copy, in order."""
         originals = list[tuple[float, str]]()
         for to, times in self._times.items():
-            copies = {ts for each in self._errors for true in times for ts in _copies(each, true, times)}
+            copies = {ts for each in self._errors for true in times for ts in _copies(_likely(each), true, times)}
             originals += ((ts, to) for ts in times if ts not in copies and not self._may_be_early(ts))
         return sorted(originals)
 
     def _may_be_early(self, ts: float) -> bool:
         """Whether it may be a slow clock's copy of an alias that has not been read."""
         return any(each.since <= ts < each.holds_until and ts - each.least >= self._until for each in self._errors)
+
+
+def _likely(error: WrongClock) -> WrongClock:
+    """An error that varies was measured on messages, and an alias may have met more or less of it."""
+    least, most = error.likely
+    return replace(error, least=least, most=most)
 
 
 def _copies(error: WrongClock, true: float, times: list[float]) -> list[float]:
