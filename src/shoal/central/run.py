@@ -10,6 +10,8 @@ import numpy as np
 from shoal.central.seats import on_seats
 from shoal.central.span import USUAL, plan_for
 from shoal.collectives.team import Team
+from shoal.detector.long.raw import detect_long
+from shoal.detector.long_range import detect_in_range
 from shoal.identity.nearby import Nearby
 from shoal.records.pool import Lane, OnProgress, OnRejected, pooled
 from shoal.records.question import Question
@@ -19,7 +21,7 @@ from shoal.records.record import Alias, Heard, stable_hashes
 from shoal.records.table import Table
 from shoal.records.workers import MOST_WORKERS, Workers
 from shoal.refresh.result import CoveredWindow, Result
-from shoal.refresh.work.examine import Holdings, examine
+from shoal.refresh.work.examine import Detector, Holdings, examine
 from shoal.refresh.work.scope import look_back
 from shoal.runtime.children import scratch_folder
 from shoal.windows.lanes import Lanes
@@ -33,8 +35,12 @@ def central_result(
     layout: Layout = OWN_LAYOUT,
     processes: int = MOST_WORKERS,
     on_unread: OnUnread | None = None,
+    long: bool = False,
 ) -> Result:
-    """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes."""
+    """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes.
+
+    A `long` result has the campaigns that hourly summaries show.
+    """
     with scratch_folder() as folder, Workers(folder, processes, frugal=False) as workers:
         # As many for each seat, and enough that one lane's copies fit in memory.
         lanes = -(-USUAL.lanes // workers.count) * workers.count
@@ -43,21 +49,21 @@ def central_result(
         )
         settings, start, end = plan_for(sum((Counter(lane.periods) for lane in pool.lanes), Counter[int]()))
         heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
-        work = partial(_examine, Question(start, end), settings, list(heard))
+        work = partial(_examine, Question(start, end), settings, list(heard), detect_long if long else detect_in_range)
         result = on_seats(workers, Lanes(lanes, lanes), pool.lanes, sum(lane.size_bytes for lane in pool.lanes), work)
     assert result is not None
     return msgspec.structs.replace(result, version=1, cost=None)
 
 
 def _examine(
-    question: Question, settings: Settings, heard: list[Heard], lanes: list[Lane], team: Team
+    question: Question, settings: Settings, heard: list[Heard], detect: Detector, lanes: list[Lane], team: Team
 ) -> Result | None:
     tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
     nearby = Nearby(look_back(question.start, question.end, settings), question.end)
     windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
     if not team.is_root:
         heard, windows = [], []
-    return examine(Holdings(tables, aliases, heard, [], nearby, windows), question, settings, team)
+    return examine(Holdings(tables, aliases, heard, [], nearby, windows), question, settings, team, detect=detect)
 
 
 def _windows(

@@ -12,6 +12,7 @@ from shoal.records.readers.files import OnUnread
 from shoal.records.readers.folders import files_in
 from shoal.records.readers.layout import Layout
 from shoal.refresh.result import Result
+from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, note, progress
 from shoal.windows.settings import LEAST_LANES
@@ -28,17 +29,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         f"(default: {DEFAULT_NODES}, or for large files one a core, up to {LEAST_LANES})",
     )
     where.add_argument("--central", action="store_true", help="pool the files, with no cluster")
+    parser.add_argument(
+        "--long", action="store_true", help="look for slow campaigns over hours or days, with no cluster"
+    )
     render.add_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.long and arguments.nodes:
+        raise CommandError("--long starts no cluster, so it takes no --nodes")
     stop_on_signals()
     layout = files.layout(arguments)
     paths = files_in(arguments.files, layout)
     unread = UnreadFiles()
     on_unread = unread.report if len(paths) > 1 else None
-    if arguments.central:
-        result, rejected = _centrally(paths, layout, on_unread)
+    if arguments.central or arguments.long:
+        result, rejected = _centrally(paths, layout, on_unread, arguments.long)
     else:
         from shoal.central.replay import replayed_result  # as below, but for HTTP and certificates
 
@@ -52,9 +58,10 @@ def run(arguments: argparse.Namespace) -> int:
     return int(unread.count > 0 or (rejected > 0 and result.messages == 0))
 
 
-def _centrally(paths: Sequence[str], layout: Layout, on_unread: OnUnread | None) -> tuple[Result, int]:
+def _centrally(paths: Sequence[str], layout: Layout, on_unread: OnUnread | None, long: bool) -> tuple[Result, int]:
     from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
-        return central_result(paths, rejects.report, bar.update, layout, on_unread=on_unread), rejects.count
+        result = central_result(paths, rejects.report, bar.update, layout, on_unread=on_unread, long=long)
+    return result, rejects.count

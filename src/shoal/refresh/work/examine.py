@@ -1,6 +1,6 @@
 """From one seat's saved records to the result. The cluster and the central run both come through here."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
@@ -24,6 +24,7 @@ from shoal.refresh.work.census import Census, slot_starts
 from shoal.refresh.work.hearing import RelayHearing
 from shoal.windows.settings import Settings
 
+Detector = Callable[[Table, Question, Team, set[str]], Findings | None]
 MemberNames = tuple[str, list[str], list[str], float | None]
 """A person with their other names, folded, their nicks as spelt, and `held_since`."""
 
@@ -54,7 +55,12 @@ def measuring(question: Question, since: int | None, settings: Settings) -> Meas
 
 
 def examine(
-    holdings: Holdings, question: Question, settings: Settings, team: Team, unless: str | None = None
+    holdings: Holdings,
+    question: Question,
+    settings: Settings,
+    team: Team,
+    unless: str | None = None,
+    detect: Detector = detect_in_range,
 ) -> Result | None:
     """The result on the root, and None elsewhere.
 
@@ -80,7 +86,7 @@ def examine(
             if team.broadcast(signature == unless):
                 return None
     members = set[str]()
-    findings = detect_in_range(people.table, question, team, members)
+    findings = detect(people.table, question, team, members)
     with team.phase("names", "evidence"):
         (nicks := LatestNicks()).add(people.table.take(people.table.is_of(members)))
     return concluded(findings, own, people, names_of(members, people, nicks), question, nearby, settings, team)

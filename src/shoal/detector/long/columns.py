@@ -1,0 +1,74 @@
+"""Small operations on integer columns that the steps of the long pass share."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts
+from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.team import Team
+from shoal.detector.chance import sigmas
+
+WHOLE = 1000
+"""Shares are counted in thousandths, so that their sums are the same in any order."""
+LOW_HALF = (1 << 32) - 1
+
+
+def paired(high: Array, low: Array) -> Array:
+    """Two numbers as one, which sorts by the first and then the second."""
+    return np.asarray(high.astype(np.int64) << 32 | low.astype(np.int64))
+
+
+def places(column: Array) -> Array:
+    """Each value's place in its run of equal values."""
+    at = np.arange(len(column))
+    return np.asarray(at - np.maximum.accumulate(at * firsts(column)))
+
+
+def totals_by(group: Array, values: Array, groups: int) -> Array:
+    """The integer total of each group's values."""
+    return np.bincount(group, values, groups).astype(np.int64)
+
+
+def run_totals(is_first: Array, values: Array) -> Array:
+    """For each row, the total of the values in its run."""
+    return np.asarray(np.add.reduceat(values, np.flatnonzero(is_first), dtype=np.int64)[np.cumsum(is_first) - 1])
+
+
+def looked_up(keys: Array, values: Array, wanted: Array) -> Array:
+    """The value of each wanted key among the sorted `keys`, or 0."""
+    if not len(keys):
+        return np.zeros(len(wanted), values.dtype)
+    at = np.minimum(np.searchsorted(keys, wanted), len(keys) - 1)
+    return np.asarray(values[at] * (keys[at] == wanted))
+
+
+def surprise(hits: Array, tries: Array, chance: Array | float) -> Array:
+    """About minus the natural log of the chance of so many hits."""
+    return np.asarray(np.round(sigmas(hits, tries, chance) ** 2 / 2, 3))
+
+
+def end_to_end(parts: Sequence[Sequence[Array]]) -> list[Array]:
+    """Joins tables that have the same columns."""
+    return [np.concatenate(column) for column in zip(*parts, strict=True)]
+
+
+def least(parts: list[Array]) -> Array:
+    """The merge that keeps the smallest value in each place."""
+    return np.asarray(np.minimum.reduce(parts))
+
+
+def at_owners(team: Team, keys: Array, values: Array, route_shift: int = 0) -> list[Array]:
+    """Adds values up by key, and gives each seat the sorted keys that it owns, and their totals.
+
+    The keys' top bits must be a hash. A key has the same owner in every call on a team of one shape.
+    """
+    blocks = [(keys[:0], np.zeros((0, *values.shape[1:]), np.int64))]
+
+    def keep(some: Array, totals: Array) -> Array:
+        blocks.append((some, totals))
+        return np.zeros(len(some), bool)
+
+    team.ask(Ask.of(keys, values, keep, route_shift))
+    return end_to_end(sorted(blocks, key=lambda block: block[0][:1].tolist()))

@@ -1,0 +1,130 @@
+"""Brings the groups to the root: their members, and the keywords, rooms and hours behind them.
+
+Summaries hold only hashes. So for each key and room that is shown, one seat reads one message again to spell it.
+"""
+
+import functools
+from collections.abc import Callable, Iterable
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import matches
+from shoal.collectives.team import Team
+from shoal.detector.everyday import GRAMMAR
+from shoal.detector.findings import Timeline
+from shoal.detector.long.acts import LongActs
+from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, least, looked_up, paired, places
+from shoal.detector.long.grow import Grower
+from shoal.detector.long.keys import KeyKind, kind_of, spelt_keys
+from shoal.detector.long.summary import HOUR_S
+from shoal.records.keywords import keyword_hash
+from shoal.records.record import Message, stable_hash
+
+Reader = Callable[[list[tuple[str, int]]], Iterable[Message]]
+"""Gives the messages that each person sent in each whole second."""
+
+MOST_KEYS, MOST_KEYWORDS, MOST_ROOMS, MOST_BINS = 16, 20, 4, 96
+LEAST_SHOWN = 0.15
+"""Of how telling the group's best key is."""
+
+
+class Portrait(NamedTuple):
+    members: list[str]
+    keywords: list[str]
+    rooms: list[str]
+    timeline: Timeline
+
+
+def described(
+    acts: LongActs, is_named: Array, grower: Grower, start: int, end: int, read: Reader
+) -> list[Portrait] | None:
+    """A collective operation. None except on the root. Only the candidates that are `is_named` get members."""
+    team, history = grower.team, acts.history
+    of_key, keys, key_samples = _shown_keys(acts, grower)
+    of_room, rooms, room_samples = _shown_rooms(acts, team)
+    messages = list(read(sorted({*key_samples.values(), *room_samples.values()})))
+    actors = acts.take(acts.new_actor & is_named[acts.rows.candidate])
+    names = {stable_hash(message.room) & LOW_HALF: message.room for message in messages}
+    own = [
+        [(at, [history.names[user]]) for at, user in zip(actors.rows.candidate.tolist(), actors.user, strict=True)],
+        _spelt(keys, key_samples, messages),
+        [(at, [names[rooms[at]]]) for at in room_samples if rooms[at] in names],
+    ]
+    whole = team.collect(own, lambda parts: [list(chain(*each)) for each in zip(*parts, strict=True)])
+    bin_s = next(each for each in chain((30, 300, 900), _hours(end - start)) if each * MOST_BINS >= end - start)
+    bins = -((start - end) // bin_s)
+    counts = team.sum(acts.histogram(((acts.ts - start) // bin_s).clip(0, bins - 1), bins, acts.rows.times))
+    if whole is None:
+        return None
+    shown = [Portrait([], [], [], Timeline(start, bin_s, row)) for row in counts.tolist()]
+    for field, candidate, texts in zip(Portrait._fields, (range(acts.count), of_key, of_room), whole, strict=False):
+        for at, some in sorted(texts):
+            getattr(shown[candidate[at]], field).extend(some)
+    return [one._replace(keywords=_keywords(one.keywords)) for one in shown]
+
+
+def _hours(span_s: int) -> list[int]:
+    return [-(-span_s // (MOST_BINS * HOUR_S)) * HOUR_S]
+
+
+def _shown_keys(acts: LongActs, grower: Grower) -> tuple[list[int], list[int], dict[int, tuple[str, int]]]:
+    """The candidate of each key to show, the key, and the message to read for those that fall to this seat."""
+    own, history = grower.own_keys(acts), acts.history
+    telling, kind = own.uses * own.weight, kind_of(own.key)
+    is_single = ~np.isin(kind, (KeyKind.PHRASE, KeyKind.PAIR))
+    is_worthy = telling >= LEAST_SHOWN * telling[np.arange(len(kind)) - places(own.candidate)]
+    at = np.flatnonzero(is_worthy | (kind == KeyKind.LINK) & (2 * own.uses > own.in_all))
+    own = own.take(at[np.lexsort((-(telling * (1 + 3 * is_single))[at], own.candidate[at]))])
+    own = own.take(places(own.candidate) < MOST_KEYS)
+    entry, key = history.entries_of(own.key)
+    is_act = looked_up(acts.ids, acts.ones, paired(own.candidate[key], history.keys.visit[entry]))
+    visit, second = history.keys.visit[entry[is_act]], history.keys.second[entry[is_act]]
+    return own.candidate.tolist(), own.key.tolist(), _drawn(acts, key[is_act], len(own.key), visit, second, grower.team)
+
+
+def _shown_rooms(acts: LongActs, team: Team) -> tuple[list[int], list[int], dict[int, tuple[str, int]]]:
+    """The same for the rooms with the most acts."""
+
+    def busiest(parts: list[list[Array]]) -> list[Array]:
+        cells, counts = end_to_end(parts)
+        order = np.lexsort((cells, -counts, cells & np.uint64(LOW_HALF)))
+        order = order[places(cells[order] & np.uint64(LOW_HALF)) < MOST_ROOMS]
+        return [cells[order], counts[order]]
+
+    own = paired(acts.room, acts.rows.candidate).view(np.uint64)
+    cells, order = team.combine(at_owners(team, own, acts.rows.times), busiest)[0], np.argsort(own)
+    act, room = matches(own[order], cells)
+    samples = _drawn(acts, room, len(cells), acts.rows.visit[order[act]], acts.rows.second[order[act]], team)
+    return (cells & np.uint64(LOW_HALF)).tolist(), (cells >> np.uint64(32)).tolist(), samples
+
+
+def _drawn(
+    acts: LongActs, thing: Array, things: int, visit: Array, second: Array, team: Team
+) -> dict[int, tuple[str, int]]:
+    """Of the visits that show each thing, the one with the least lot, if it is ours. So one message shows many."""
+    history, lowest = acts.history, np.full(things, np.iinfo(np.int64).max)
+    np.minimum.at(lowest, thing, history.lots[visit])
+    won = history.lots[visit] == team.combine(lowest, least)[thing]
+    users, ts = history.visits.user[visit[won]], history.visits.hour[visit[won]].astype(np.int64) * HOUR_S + second[won]
+    return {at: (history.names[user], t) for at, user, t in zip(thing[won].tolist(), users, ts.tolist(), strict=True)}
+
+
+def _spelt(keys: list[int], samples: dict[int, tuple[str, int]], read: list[Message]) -> list[tuple[int, list[str]]]:
+    texts, keys_in = dict[int, list[str]](), functools.lru_cache(MOST_KEYS)(spelt_keys)
+    for message in read:
+        texts.setdefault(int(message.ts), []).append(message.text)
+    spellings = {
+        at: [words for text in texts.get(second, ()) if (words := keys_in(text).get(keys[at]))]
+        for at, (_, second) in samples.items()
+    }
+    return [(at, min(some)) for at, some in spellings.items() if some]
+
+
+def _keywords(words: list[str]) -> list[str]:
+    """Each once. The small words of a phrase would mark much of the members' ordinary talk as evidence."""
+    words = list({keyword_hash(word): word for word in words}.values())
+    telling = [word for word in words if word not in GRAMMAR and (len(word) > 2 or not word.isascii())]
+    return (telling or words)[:MOST_KEYWORDS]

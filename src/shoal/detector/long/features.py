@@ -1,0 +1,121 @@
+"""What the long judge looks at: things that a moderator would notice about some accounts' days, each as one number."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.detector.judge.features import Sign
+from shoal.detector.long.columns import WHOLE, surprise
+from shoal.detector.long.keys import KeyKind
+from shoal.detector.long.survey import LongSurvey
+
+
+class LongFeature(NamedTuple):
+    """`wording` makes a sentence of the value. A feature without one is in `SAID_AS`."""
+
+    name: str
+    sign: Sign
+    value: Callable[[LongSurvey], Array]
+    wording: str = ""
+
+
+def evidence(survey: LongSurvey, manner: str) -> Array:
+    """The powers of ten against so many acts having that manner by chance, less those of the ways to pick the keys.
+
+    It counts everybody who says the keys, since the core was chosen for its manners.
+    """
+    sums, chances = survey.sums, getattr(survey.chances, manner)
+    chance = np.where(2 * sums["linked"] > sums["acts"], chances[KeyKind.LINK], chances[KeyKind.PHRASE])
+    nats = surprise(sums[f"all_{manner}"], sums["all_acts" if manner == "lone" else "all_stays"], chance)
+    return np.asarray((nats - np.log(1 + survey.visits)) / np.log(10))
+
+
+def _purity(survey: LongSurvey) -> Array:
+    """Keys count by the square of their uses, so that those which a few acts share by chance count for little."""
+    own = survey.own
+    weight = own.uses * (WHOLE * own.uses // np.maximum(survey.sums["acts"][own.candidate], 1))
+    return np.asarray(survey.over_keys(weight * own.uses // own.in_all) / np.maximum(survey.over_keys(weight), 1e-9))
+
+
+def _spread(survey: LongSurvey, sharing: str) -> Array:
+    """Over how many equal rooms, hours or people the acts would lie as thinly as they do."""
+    return np.asarray(survey.sums["acts"] / np.maximum(survey.per(sharing, "acts"), 1))
+
+
+_FOR, _EITHER, _AGAINST = Sign.CAMPAIGN, Sign.EITHER, Sign.CROWD
+# fmt: off
+LONG_FEATURES = [LongFeature(*each) for each in (
+    # How do the members take part?
+    ("members", _EITHER, lambda s: s.sums["people"], "{:,.0f} accounts take part."),
+    ("repeats", _FOR, lambda s: s.typical("log_acts"), "A typical member posts this on {:.1f} separate occasions."),
+    ("repeaters", _FOR, lambda s: s.per("repeaters", "people"),
+     "{:.0%} of the members post this on more than one occasion."),
+    ("evenness", _FOR, lambda s: _spread(s, "acts_squared") / np.maximum(s.sums["people"], 1),
+     "The posts are shared out as if {:.0%} of the members did them all."),
+    ("outsiders", _AGAINST, lambda s: 1 - s.per("people", "all_people"),
+     "{:.0%} of the people who post this behave unlike the members."),
+    ("bunched", _EITHER, lambda s: s.per("messages", "acts"),
+     "A member who posts this in a room does so {:.1f} times in that hour."),
+    # What else do they say?
+    ("devotion", _FOR, lambda s: s.per("devotion", "people") / WHOLE,
+     "The members post this in {:.0%} of their visits to any room."),
+    ("other_talk", _EITHER, lambda s: s.typical("log_others") - 1, "A typical member sends {:,.0f} other messages."),
+    ("at_once", _EITHER, lambda s: s.per("at_once", "people"),
+     "{:.0%} of the members post this in the first hour in which they are seen."),
+    ("lone", _FOR, lambda s: s.per("lone", "acts"), "{:.0%} of the posts stand outside any talk of their sender's."),
+    ("lone_evidence", _FOR, lambda s: evidence(s, "lone")),
+    ("out_of_character", _FOR, lambda s: s.per("lone", "acts") - s.per("other_one_liners", "other_visits")),
+    ("talk_around", _AGAINST, lambda s: s.typical("log_in_visit", "acts") - 1,
+     "A typical post comes with {:.1f} other messages from its sender in that room and hour."),
+    # Where do they post?
+    ("strange", _FOR, lambda s: s.per("strange", "stays"),
+     "The members say nothing else in {:.0%} of the rooms where they post this."),
+    ("strangers", _FOR, lambda s: s.per("strangers", "all_people"),
+     "{:.0%} of those who post this bring it to a room where they say nothing else."),
+    ("strange_evidence", _FOR, lambda s: evidence(s, "strange")),
+    ("passing", _FOR, lambda s: s.per("all_passing", "all_stays"),
+     "Those who post this come to {:.0%} of its rooms only to do so."),
+    ("passing_evidence", _FOR, lambda s: evidence(s, "passing")),
+    ("rooms", _FOR, lambda s: _spread(s, "in_room"), "The posts are spread as if evenly over {:,.1f} rooms."),
+    ("rooms_each", _FOR, lambda s: s.typical("log_stays"), "A typical member posts this in {:.1f} rooms."),
+    ("roamers", _FOR, lambda s: s.per("roamers", "people"), "{:.0%} of the members post this in more than one room."),
+    ("fresh_rooms", _FOR, lambda s: s.per("stays", "acts"),
+     "{:.0%} of the posts are in a room where their sender had not posted it before."),
+    ("residents", _AGAINST, lambda s: s.per("residents", "people"),
+     "{:.0%} of the members stay for hours in one room, and speak in no other."),
+    ("of_room", _AGAINST, lambda s: s.per("of_room", "acts") / WHOLE, "The posts are {:.1%} of their rooms' messages."),
+    ("of_regulars", _AGAINST, lambda s: s.per("of_regulars", "acts") / WHOLE,
+     "Fellow members are {:.0%} of the regulars of the rooms where this is posted."),
+    ("fellows", _AGAINST, lambda s: s.per("fellows", "acts") / np.maximum(s.sums["people"], 1),
+     "A typical post is in a room where {:.0%} of the other members are regulars."),
+    ("housemates", _AGAINST, lambda s: s.per("housemates", "people") / (s.sums["people"] + 5),
+     "About {:.0%} of the pairs of members chat most in the same room."),
+    ("passers", _AGAINST, lambda s: s.per("passers", "acts") / WHOLE,
+     "{:.0%} of the other people in those rooms only pass through."),
+    # What do they write?
+    ("purity", _FOR, _purity, "The members account for {:.0%} of all noted uses of these words and links."),
+    ("script", _FOR, lambda s: s.over_keys(s.own.uses * s.own.weight) / WHOLE,
+     "A typical post has {:.1f} words, phrases or links that hardly anybody else uses."),
+    ("alike", _FOR, lambda s: s.over_keys(s.own.uses**2) / np.maximum(s.sums["acts"], 1),
+     "Any two of the posts have about {:.1f} uncommon words, phrases or links in common."),
+    ("linked", _FOR, lambda s: s.per("linked", "acts"), "{:.0%} of the posts have a link or site that members share."),
+    ("phrased", _FOR, lambda s: s.per("phrased", "acts"), "{:.0%} of the posts have a phrase that members share."),
+    # When do they post?
+    ("hours", _EITHER, lambda s: _spread(s, "in_hour"), "The posts are spread as if evenly over {:.1f} hours."),
+    ("at_one_time", _EITHER, lambda s: 1 / np.maximum(_spread(s, "in_moment"), 1),
+     "A typical post falls in the same ten minutes as {:.0%} of the rest."),
+    ("in_company", _EITHER, lambda s: s.per("in_company", "acts"),
+     "{:.0%} of the posts share their room and hour with another member's."),
+)]
+# fmt: on
+LONG_NAMES = [feature.name for feature in LONG_FEATURES]
+SAID_AS = {"lone_evidence": "lone", "out_of_character": "lone", "strange_evidence": "strange"}
+SAID_AS |= {"passing_evidence": "passing"}
+"""What these features count for is put down to a plainer one."""
+
+
+def features_of(survey: LongSurvey) -> Array:
+    """Candidates x features, rounded so that every processor gives the same."""
+    return np.stack([feature.value(survey) for feature in LONG_FEATURES], 1).round(5)

@@ -1,0 +1,99 @@
+"""The screen: of all shared keys, the few that are not said as ordinary talk says things.
+
+Rarity alone would not do, since a large network shares millions of rare words. What counts is how a key is said.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.arrays.runs import firsts
+from shoal.collectives.team import Team
+from shoal.detector.long.columns import LOW_HALF, end_to_end, paired, places, surprise
+from shoal.detector.long.history import LongHistory
+from shoal.detector.long.keys import KeyKind, kind_of
+from shoal.detector.long.sums import FEWEST_VOICES, Manners, OwnedKeys
+
+MOST_WATCHED = 1 << 16
+WATCHED, STRONG = 4, 9
+"""In nats of surprise. A key that is watched but not strong is proposed only if it keeps company with another."""
+LEAST_ROOMS = 2.5
+MOST_USERS_OF_A_SMALL_KEY = 200
+MOST_OFFERED = 24
+"""The keys of one user that are tried for company."""
+_STRENGTHS, _LOT_BITS = 128, 6
+
+
+class Watched(NamedTuple):
+    """The keys that passed, in order, with their users in the whole team, and whether each `is_strong`.
+
+    The rest is about this seat's entries of them: the `number` of the key, and whether it was said outside ordinary
+    talk (`is_odd`) or as a habit.
+    """
+
+    keys: Array
+    users: Array
+    is_strong: Array
+    entry: Array
+    number: Array
+    is_odd: Array
+    is_habit: Array
+
+
+def screened(history: LongHistory, owned: OwnedKeys, team: Team) -> Watched:
+    """A collective operation. If too many keys pass, the weakest are left out."""
+    strength = _strengths(owned)
+    rank = strength << _LOT_BITS | (owned.keys >> np.uint64(64 - _LOT_BITS)).astype(np.int64)
+    from_top = np.cumsum(team.sum(np.bincount(rank, minlength=_STRENGTHS << _LOT_BITS))[::-1])
+    kept = rank >= max(WATCHED << _LOT_BITS, (from_top > MOST_WATCHED).sum())
+    columns = team.combine([owned.keys[kept], owned.totals.users[kept], strength[kept] >= STRONG], end_to_end)
+    keys, users, is_strong = (column[np.argsort(columns[0])] for column in columns)
+    entry, number = history.entries_of(keys)
+    how = Manners.of(history, entry)
+    watched = Watched(keys, users, is_strong, entry, number, how.is_passing | how.is_lone, how.is_habit)
+    return watched._replace(is_strong=is_strong | _in_company(history, watched, team))
+
+
+def _strengths(owned: OwnedKeys) -> Array:
+    """Each test asks for a large share as well as a surprising one, or any common word would pass in time."""
+    of, kind, is_spread = owned.totals, kind_of(owned.keys), owned.rooms >= LEAST_ROOMS
+    strange, passing, lone = (chance[kind] for chance in owned.chances)
+    reach = np.log(owned.rooms)
+    tests = [
+        surprise(of.strange, of.stays, strange) * (of.strange >= 0.4 * of.stays),
+        surprise(of.passing, of.stays, passing) * (of.passing >= 0.7 * of.stays),
+        surprise(of.lone, of.uses, lone) * (of.lone >= 0.7 * of.uses) * is_spread,
+        of.roamers * (1 + reach) * (of.roamers >= np.maximum(FEWEST_VOICES, 0.05 * of.users)),
+        of.repeaters * (1 + reach) * (of.repeaters > FEWEST_VOICES) * (of.repeated >= 0.5 * of.uses) * is_spread,
+        (WATCHED + (kind == KeyKind.LINK))
+        * (kind <= KeyKind.NAME)
+        * (of.users <= MOST_USERS_OF_A_SMALL_KEY)
+        * is_spread,
+    ]
+    return np.asarray(np.minimum(np.maximum.reduce(tests), _STRENGTHS - 1).round(3).astype(np.int64))
+
+
+def _in_company(history: LongHistory, watched: Watched, team: Team) -> Array:
+    """Whether a good part of each key's users also say one other key, in another room, as a ring shares links."""
+    stay = history.stay[history.keys.visit[watched.entry]]
+    user = history.stays.user[stay]
+    at = np.flatnonzero(firsts(paired(watched.number, user)))
+    at = at[np.argsort(paired(user[at], kind_of(watched.keys)[watched.number[at]]), kind="stable")]
+    at = at[places(user[at]) < MOST_OFFERED]
+    user, stay, number = user[at], stay[at], watched.number[at]
+    pairs = np.concatenate(
+        [
+            paired(number[:-step], number[step:])[(user[:-step] == user[step:]) & (stay[:-step] != stay[step:])]
+            for step in range(1, MOST_OFFERED)
+        ]
+    )
+
+    def is_close(keys: Array, together: Array) -> Array:
+        users = np.maximum(watched.users[keys >> np.uint64(32)], watched.users[keys & np.uint64(LOW_HALF)])
+        return np.asarray(together >= np.maximum(FEWEST_VOICES, users / 4))
+
+    close = pairs[team.keyed(pairs.view(np.uint64), np.ones(len(pairs), bool), is_close)]
+    is_in = np.zeros(len(watched.keys), bool)
+    is_in[close >> 32] = is_in[close & LOW_HALF] = True
+    return np.asarray(team.combine(is_in, np.logical_or.reduce))

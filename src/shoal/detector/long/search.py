@@ -1,0 +1,169 @@
+"""The long pass. Every seat runs it on its own people's summaries, and the groups do not depend on the split."""
+
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from shoal.arrays import Array
+from shoal.collectives.team import Team
+from shoal.detector.confirm.profile import FEWEST_MEMBERS
+from shoal.detector.findings import Findings, Group, Rejected
+from shoal.detector.long.acts import LongActs
+from shoal.detector.long.describe import Portrait, Reader, described
+from shoal.detector.long.features import LONG_NAMES, features_of
+from shoal.detector.long.grow import Grower
+from shoal.detector.long.history import LongHistory
+from shoal.detector.long.joining import following, same_people, wholes
+from shoal.detector.long.judge import LongJudge, long_judge
+from shoal.detector.long.members import actors_of
+from shoal.detector.long.parting import parted
+from shoal.detector.long.propose import seeds
+from shoal.detector.long.screen import screened
+from shoal.detector.long.summary import HourSummary
+from shoal.detector.long.sums import KeptSums, summed
+from shoal.detector.long.survey import LongSurvey
+from shoal.detector.timing.shape import shown_pattern
+
+PLAUSIBLE = 0.02
+"""A less likely candidate is not looked at again, nor shown as rejected."""
+MOST_PLAUSIBLE, PARTINGS = 4096, 4
+MOST_REJECTED = 10
+
+
+class LongFound(NamedTuple):
+    """`findings` are None except on the root. `members` are this seat's, and `kept` is for its next pass."""
+
+    findings: Findings | None
+    members: set[str]
+    kept: KeptSums
+
+
+class LongCandidates(NamedTuple):
+    """What the judge is shown."""
+
+    survey: LongSurvey
+    grower: Grower
+    fit: float
+    kept: KeptSums
+
+
+class LongVerdicts(NamedTuple):
+    """The acts of the members of campaigns, and of the cores of near misses. The rest has an item for each of those."""
+
+    acts: LongActs
+    is_campaign: Array
+    probability: Array
+    features: Array
+
+
+def long_pass(
+    summaries: Iterable[HourSummary], start: int, end: int, team: Team, read: Reader, kept: KeptSums | None = None
+) -> LongFound:
+    """A collective operation. All of one person's summaries must be on one seat, under one name."""
+    found = candidates(summaries, team, kept)
+    with team.phase("judge", "counts"):
+        ruling = ruled(found, long_judge())
+    with team.phase("describe", "evidence"):
+        shown = described(ruling.acts, ruling.is_campaign, found.grower, start, end, read)
+    users = ruling.acts.user[ruling.is_campaign[ruling.acts.rows.candidate]]
+    members = {ruling.acts.history.names[user] for user in users.tolist()}
+    return LongFound(None if shown is None else _findings(ruling, shown, found.fit), members, found.kept)
+
+
+def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | None = None) -> LongCandidates:
+    with team.phase("history", "counts"):
+        history = LongHistory.of(summaries, team)
+    with team.phase("sums", "counts"):
+        owned, kept = summed(history, team, kept)
+    with team.phase("screen", "counts"):
+        grower = Grower(owned, screened(history, owned, team), int(team.sum(np.array([len(history.stay)]))[0]), team)
+    with team.phase("tucker", "factors"):
+        acts, fit = seeds(history, grower.watched, team)
+    with team.phase("confirm", "counts"):
+        return LongCandidates(LongSurvey.of(grower.grown(acts), grower), grower, fit, kept)
+
+
+def ruled(found: LongCandidates, judge: LongJudge) -> LongVerdicts:
+    """Makes one group of each campaign, and settles its members."""
+    grower, team, threshold = found.grower, found.grower.team, judge.groups.threshold
+    probability = _likely(found.survey, judge)
+    is_plausible = _likeliest(probability, probability >= PLAUSIBLE, MOST_PLAUSIBLE)
+    acts, probability = found.survey.acts.only(is_plausible), probability[is_plausible]
+    acts, probability = _joined(acts, probability, same_people(acts, team), probability >= threshold)
+    for _ in range(PARTINGS):
+        acts, halved = parted(acts, grower)
+        if not len(halved):
+            break
+        probability = np.pad(probability, (0, len(halved)))
+        probability[halved] = 0
+    survey = LongSurvey.of(acts, grower)
+    probability = np.maximum(probability, _likely(survey, judge))
+    is_campaign, versions = probability >= threshold, same_people(acts, team)
+    value = dict(zip(LONG_NAMES, features_of(survey).T, strict=True))
+    roams = is_campaign & (value["rooms"] >= 3) & (value["hours"] >= 3)
+    one, other = map(np.append, versions, following(acts.core.take(roams[acts.core.rows.candidate]), team))
+    probability[_lesser_versions(versions, probability) & ~is_campaign] = 0
+    acts, probability = _joined(acts, probability, (one, other), is_campaign)
+    is_campaign = probability >= threshold
+    is_shown = is_campaign | _likeliest(probability, ~is_campaign & (probability >= PLAUSIBLE), MOST_REJECTED)
+    return _with_members(LongSurvey.of(acts.only(is_shown), grower), probability[is_shown], judge, team)
+
+
+def _likely(survey: LongSurvey, judge: LongJudge) -> Array:
+    is_enough, probability = survey.sums["all_people"] >= FEWEST_MEMBERS, np.zeros(survey.acts.count)
+    probability[is_enough] = judge.probabilities(features_of(survey)[is_enough])
+    return probability
+
+
+def _likeliest(probability: Array, among: Array, most: int) -> Array:
+    return np.asarray(among & (np.argsort(np.argsort(-probability * among, kind="stable")) < most))
+
+
+def _lesser_versions(versions: tuple[Array, Array], probability: Array) -> Array:
+    """Whether a likelier candidate has much the same people as each."""
+    rank = np.argsort(np.argsort(-probability, kind="stable"))
+    return np.bincount(versions[0], rank[versions[1]] < rank[versions[0]], len(rank)) > 0
+
+
+def _joined(acts: LongActs, probability: Array, pairs: tuple[Array, Array], may_join: Array) -> tuple[LongActs, Array]:
+    """A whole is as likely as its likeliest part."""
+    whole, count = wholes(pairs, may_join)
+    likeliest = np.zeros(count)
+    np.maximum.at(likeliest, whole, probability)
+    return acts.moved(whole[acts.rows.candidate], count), likeliest
+
+
+def _with_members(survey: LongSurvey, probability: Array, judge: LongJudge, team: Team) -> LongVerdicts:
+    acts, features, is_campaign = survey.acts, features_of(survey), probability >= judge.groups.threshold
+    is_member = judge.is_member(actors_of(survey, features))[np.cumsum(acts.new_actor) - 1]
+    acts = acts.take(np.where(is_campaign[acts.rows.candidate], is_member & acts.is_full, acts.rows.is_core))
+    kept = team.sum(acts.totals([acts.new_actor]))[0] >= FEWEST_MEMBERS
+    return LongVerdicts(acts.only(kept), is_campaign[kept], probability[kept], features[kept])
+
+
+def _findings(ruling: LongVerdicts, shown: list[Portrait], fit: float) -> Findings:
+    groups, rejected = [], []
+    for one, is_campaign, probability, features in zip(shown, *ruling[1:], strict=True):
+        value = dict(zip(LONG_NAMES, features.tolist(), strict=True))
+        shared: dict[str, Any] = {
+            "keywords": one.keywords,
+            "rooms": one.rooms,
+            "probability": round(float(probability), 3),
+            "reasons": long_judge().reasons(features, reported=is_campaign),
+        }
+        if is_campaign:
+            score = round(max(0.0, value["strange_evidence"], value["passing_evidence"], value["lone_evidence"]), 1)
+            shared |= {"timeline": one.timeline, "messages": sum(one.timeline.counts)}
+            groups.append(Group(members=one.members, score=score, pattern=_pattern(one, value["hours"]), **shared))
+        else:
+            rejected.append(Rejected(size=int(value["members"]), **shared))
+    groups.sort(key=lambda group: (-group.score, group.members))
+    return Findings(groups, fit, sorted(rejected, key=lambda one: -one.probability))
+
+
+def _pattern(shown: Portrait, hours: float) -> str:
+    """What lasts for hours is no flood, however little of the range that is."""
+    if hours <= 2:
+        return "flood"
+    return "lockstep" if shown_pattern("steady", shown.timeline, len(shown.members)) == "lockstep" else "steady"

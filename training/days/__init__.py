@@ -1,0 +1,1 @@
+"""Fits and validates the long judge, on scenes that last for days."""
