@@ -17,6 +17,7 @@ LAYERS = [
     "windows",
     "refresh",
     "casework",
+    "search",
     "access",
     "erasure",
     "node",

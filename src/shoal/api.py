@@ -37,6 +37,7 @@ from shoal.client.cluster import PATIENCE_S, Cluster, Params, Refused, Unavailab
 from shoal.client.queue import reach_of, rule_on
 from shoal.client.results import node_for, published, queried, reported
 from shoal.client.salvage import salvage
+from shoal.client.search import asked_when_sealed, typed
 from shoal.client.sender import CHUNK_BYTES, Sent, send_chunks
 from shoal.detector.findings import Group
 from shoal.erasure.service import ErasedPerson
@@ -51,6 +52,7 @@ from shoal.refresh.result import Result
 from shoal.runtime.children import scratch_folder
 from shoal.runtime.errors import CommandError as Error
 from shoal.runtime.terminal import counted
+from shoal.search.answers import Account, Conversation, SearchResult
 
 __all__ = ["BadFile", "Client", "Error", "Group", "Layout", "Refused", "Result", "Unavailable", "analyze"]
 
@@ -130,6 +132,36 @@ class Client:
         """A recount of one published group's messages, with samples."""
         params = {"group": group, **({"version": str(version)} if version else {})}
         return self._call(lambda cluster: cluster.get("/v1/evidence", Evidence, params))
+
+    def search(
+        self,
+        *terms: str,
+        user: str | None = None,
+        room: str | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+        limit: int | None = None,
+        before: str | None = None,
+        allow_missing: bool = False,
+    ) -> SearchResult:
+        """The sealed messages that have every term. A term with spaces is a phrase. It needs an investigator.
+
+        Pass a page's `next` as `before` for the one after it.
+        """
+        times = {name: _epoch(time) for name, time in (("from", start), ("to", end)) if time is not None}
+        given = {"q": typed(terms), "user": user, "room": room, "limit": limit, "before": before, **times}
+        return self._call(lambda cluster: asked_when_sealed(cluster, "search", SearchResult, given, allow_missing))
+
+    def conversation(
+        self, room: str, ts: Time, id: str | None = None, *, around: int | None = None, allow_missing: bool = False
+    ) -> Conversation:
+        """So many messages of a room on each side of one message, or of a time. It needs an investigator."""
+        given = {"room": room, "ts": _epoch(ts), "id": id, "around": around}
+        return self._call(lambda it: asked_when_sealed(it, "conversation", Conversation, given, allow_missing))
+
+    def account(self, name: str, *, allow_missing: bool = False) -> Account:
+        """One person's names, rooms, pace, messages and groups. It needs an investigator."""
+        return self._call(lambda cluster: asked_when_sealed(cluster, "account", Account, {"name": name}, allow_missing))
 
     def verdict(
         self,

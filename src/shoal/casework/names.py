@@ -88,6 +88,11 @@ class Names:
         people = (_person(who, holders) for who in found.union(who for _, who in holders.links(name)))
         return {person for person in people if person.labels != {name}}
 
+    async def person_called(self, label: str) -> Person:
+        """Whom results call so now."""
+        holders = await self._holders({founding_name(label)})
+        return _person(holders.called(label, self._calendar.page.closed_through), holders)
+
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""
         holders, people = await self._holders(names), defaultdict[str, set[Person]](set)

@@ -62,17 +62,17 @@ class Casework:
         self.nicks = Nicks(
             keeper.name, keeper.calendar, keeper.network, keeper.objects, refresher.segments, keeper.member
         )
-        self._names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
+        self.names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
         self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall, self.logs_events)
         self.events = EventLog(keeper.ledger)
         self.webhooks = Webhooks(keeper.ledger, refresher.archive, self.events)
-        self.history = History(refresher.archive, refresher.recall, self._search, self._names)
+        self.history = History(refresher.archive, refresher.recall, self._search, self.names)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
         self._freeings = FreeingsKeeper(
             keeper.calendar,
             keeper.ledger,
             refresher.archive,
-            self._names,
+            self.names,
             self.decisions,
             RememberedNames(refresher.archive, refresher.recall, store),
         )
@@ -97,7 +97,7 @@ class Casework:
         )
         self.handlers |= self.watches.scanner.handlers
         self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
-        self._answers = OrderedDict[Hashable, Result]()
+        self._answers, self.also_forget = OrderedDict[Hashable, Result](), list[Callable[[], None]]()
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
@@ -120,6 +120,8 @@ class Casework:
         self._case_search.forget()
         self.member_lists.forget()
         self._search.forget_all_but(held)
+        for forget in self.also_forget:
+            forget()
 
     async def erase(self, erased: Erased) -> None:
         """Takes people out of all that analysts have put in the ledger."""
@@ -165,7 +167,7 @@ class Casework:
         return replace(report, groups=groups, covers=covers or UNSET, filter=filtered)
 
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
-        people = await self._names.people_known_as(as_shown(user)) if user else ()
+        people = await self.names.people_known_as(as_shown(user)) if user else ()
         return {name for each in people for name in each.labels if each.is_member(name, end)}
 
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
@@ -238,7 +240,7 @@ class Casework:
 
     async def _meant(self, names: set[str], again: set[str], now: float) -> dict[str, Meant]:
         """The ledger has the freeings of groups' members too, so a new name can be listed while a crew is down."""
-        reading = self._names.tenures(names, now)
+        reading = self.names.tenures(names, now)
         tenures = await (reading if again else or_none(reading)) or {}
         freed, life = await self._refresher.archive.freeings(names), self._calendar.settings.alias_life
 
@@ -274,7 +276,7 @@ class Casework:
         return {name for name, found in zip(some, showing, strict=True) if found and name not in found}
 
     async def _hiding_nobody(self, names: set[str]) -> dict[str, str]:
-        behind = await or_none(self._names.people_behind(names)) or {}
+        behind = await or_none(self.names.people_behind(names)) or {}
         people = {name: sorted({person.shown for person in some}) for name, some in behind.items()}
         if latest := await or_none(self._refresher.archive.latest()):
             result = msgspec.json.decode(latest.result, type=Result)

@@ -27,7 +27,7 @@ GROUPS_A_CALL = 1000  # their ids go in the URL
 async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
     """The given version or the latest, as JSON."""
     ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}", patience_s=max(PATIENCE_S, wait_s))
-    return await _when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
+    return await when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
 
 
 async def queried(
@@ -41,7 +41,7 @@ async def queried(
         max(PATIENCE_S, wait_s),
     )
     ask = partial(cluster.request, "POST", "/v1/queries", json=query, prefer=node, patience_s=patience_s)
-    return await _when_ready(ask, HTTPStatus.CONFLICT, wait_s, steps)
+    return await when_ready(ask, HTTPStatus.CONFLICT, wait_s, steps)
 
 
 def node_for(start: float) -> int:
@@ -88,7 +88,7 @@ def _unless_too_old() -> Iterator[None]:
             raise
 
 
-async def _when_ready(
+async def when_ready(
     ask: Callable[[], Awaitable[bytes]], not_yet: HTTPStatus, wait_s: float, steps: Sequence[QueryProgress] = ()
 ) -> bytes:
     started = time.monotonic()

@@ -104,7 +104,7 @@ def observe(
     _Doubtful(SeatRows(tables, aliases, question, alias_life, Team.solo(), nearby)).show(readings)
 
 
-def times_said(records: Sequence[bytes], aliases: Sequence[Alias], life: Lifetime, nearby: Nearby) -> list[float]:
+def times_said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Nearby) -> list[float]:
     """The time at which results resolve each message's name."""
     table = Table.without_words(b"".join(records))
     seat, said = SeatRows([table], aliases, Question(0, FOREVER), life, Team.solo(), nearby), table.ts.copy()

@@ -17,6 +17,7 @@ from shoal.node.self_check import SelfCheck
 from shoal.node.turns import Turns
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import RetryLater
+from shoal.search.service import MessageSearch
 from shoal.windows.keeper import Keeper
 
 
@@ -32,6 +33,7 @@ class Parts:
     self_check: SelfCheck
     relays: RelayWatch
     eraser: Eraser
+    search: MessageSearch
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
     comparisons: Comparisons = field(default_factory=Comparisons)

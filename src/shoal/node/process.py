@@ -41,6 +41,7 @@ from shoal.node.http import queue as api_queue
 from shoal.node.http import records as api_records
 from shoal.node.http import results as api_results
 from shoal.node.http import rules as api_rules
+from shoal.node.http import search as api_search
 from shoal.node.http import settings as api_settings
 from shoal.node.http import watches as api_watches
 from shoal.node.http import webhooks as api_webhooks
@@ -64,6 +65,7 @@ from shoal.refresh.service import Refresher
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, keep_trying, together
+from shoal.search.service import MessageSearch
 from shoal.windows.calendar import Calendar
 from shoal.windows.keeper import Keeper
 from shoal.windows.save import lineage
@@ -124,6 +126,7 @@ def _application(config: NodeConfig, readiness: Readiness, connections: Connecti
         api_webhooks,
         api_rules,
         api_watches,
+        api_search,
         api_backup,
         api_erasing,
         api_expiry,
@@ -191,7 +194,10 @@ async def _live(
     )
     access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
     eraser = Eraser(keeper, store, refresher, casework, audit, keyring, Path(config.dir))
-    parts = Parts(keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays, eraser)
+    search = MessageSearch(keeper, refresher, casework)
+    parts = Parts(
+        keeper, refresher, dispatcher, Gauges(), casework, access, webhooks, self_check, relays, eraser, search
+    )
     dispatcher.open(
         links.handlers
         | self_check.handlers
@@ -199,6 +205,7 @@ async def _live(
         | refresher.handlers
         | parts.casework.handlers
         | eraser.handlers
+        | search.handlers
         | survey.handlers(parts)
         | namesake.handlers(calendar, tls)
     )

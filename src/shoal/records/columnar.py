@@ -18,6 +18,7 @@ _NUMBERS, _STRINGS = "sb", "lsbsb"  # a column's streams: letters, symbols and b
 _SIZES, _CODES = 1, 3  # among the streams of a column of strings
 _STREAMS = 5 * _STRINGS + 8 * _NUMBERS + "i"  # the last has the ids' letters
 _USER, _NICK, _ROOM, _PIECE, _RELAY_SET, _PIECE_COUNT = range(0, 6 * len(_STRINGS), len(_STRINGS))
+_ID_SIZE, _ID_LETTERS = _PIECE_COUNT + len(_NUMBERS), len(_STREAMS) - 1
 _COMPRESSION = {
     "l": zstandard.ZstdCompressionParameters(compression_level=2),
     "i": zstandard.ZstdCompressionParameters(compression_level=1, min_match=7),
@@ -113,7 +114,7 @@ class Columnar:
     """Its rows are in the byte order of their records. Each has one user, nick and room, and `piece_counts` pieces."""
 
     def __init__(self, size: int, streams: list[bytes]) -> None:
-        self._size, self._streams = size, _Streams(streams)
+        self.size, self._streams = size, _Streams(streams)
         places = _USER, _NICK, _ROOM, _PIECE
         self.user, self.nick, self.room, self.piece = (StringColumn(self._streams, place) for place in places)
 
@@ -124,9 +125,15 @@ class Columnar:
     def piece_counts(self) -> NDArray[np.int64]:
         return self._streams.numbers(_PIECE_COUNT)
 
+    def id_hashes(self) -> NDArray[np.uint64]:
+        """The stable hash of each row's id."""
+        sizes = self._streams.numbers(_ID_SIZE)
+        joining.hashes(self._streams[_ID_LETTERS], sizes, hashes := np.empty(len(sizes), np.uint64))
+        return hashes
+
     def records(self, wanted: NDArray[np.bool_], before: bytes = b"") -> bytes:
         """The wanted rows, as a blob that goes on from `before`."""
         if not wanted.any():
             return before
         streams = tuple(self._streams[place] for place in range(len(_STREAMS)))
-        return joining.records(streams, wanted, self._size, before)
+        return joining.records(streams, wanted, self.size, before)

@@ -1,6 +1,7 @@
 """The host that a keyword names, if it is a link or a host's name."""
 
 import re
+from collections.abc import Iterator
 
 MOST_LABELS = 8
 _HOST = re.compile(
@@ -10,15 +11,32 @@ _HOST = re.compile(
         ) (?=[/?:]|$)""",
     re.VERBOSE,
 )
+_LINK = re.compile(r"(?:[^/?]*@)?(?P<host>[^/?]*?)\.?(?::\d*)?(?P<rest>[/?].*)?", re.DOTALL)
 
 
 def host_in(keyword: str) -> str | None:
     return host[0].removesuffix(".") if (host := _HOST.match(keyword)) else None
 
 
+def host_and_path(keyword: str) -> tuple[str, str]:
+    """Without any user or port. A plain word is all host."""
+    parts = _LINK.fullmatch(keyword)
+    assert parts
+    return parts["host"], parts["rest"] or ""
+
+
 def hosts_in(keyword: str) -> set[str]:
     """Its host, and the domains above that but for the top one, so that example.com finds a.example.com."""
-    if (host := host_in(keyword)) is None:
+    host, path = host_and_path(keyword)
+    if not host or host_in(host + path) is None:
         return set()
     labels = [] if host[-1] in "0123456789]" else host.split(".")[-MOST_LABELS:]
     return {host, *(".".join(labels[first:]) for first in range(len(labels) - 1))}
+
+
+def enclosing(keyword: str) -> Iterator[str]:
+    """What else finds a link: its hosts, and the links above it on its path."""
+    if hosts := hosts_in(keyword):
+        host, path = host_and_path(keyword)
+        yield from hosts
+        yield from (host + path[: cut.start()] for cut in re.finditer(r"[/?&]|$", path))

@@ -76,7 +76,7 @@ class Queries:
 
         A long query's answer is kept here, and serves until what it read has changed. Its coverage is then as it was.
         """
-        (scope, links), started = await self._scope(start, end), asyncio.get_running_loop().time()
+        (scope, links), started = await self.scope_with_links(start, end), asyncio.get_running_loop().time()
         question, unless, erased = Question(start, end, rooms), last.signature if last else None, self._calendar.erased
         key = question, is_short, self._calendar.page.erasure_step
         kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
@@ -135,9 +135,9 @@ class Queries:
 
     async def scope(self, start: int, end: int) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
-        return (await self._scope(start, end))[0]
+        return (await self.scope_with_links(start, end))[0]
 
-    async def _scope(self, start: int, end: int) -> tuple[Scope, TwinLinks]:
+    async def scope_with_links(self, start: int, end: int) -> tuple[Scope, TwinLinks]:
         self._overload.admit_query()
         page = await self._calendar.refresh()
         settings = page.settings

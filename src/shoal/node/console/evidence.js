@@ -2,7 +2,8 @@
 
 import { get } from "./api.js";
 import { action, el, fill, filtered, named, section, some, spelled, table } from "./dom.js";
-import { count, counted, moment, percent } from "./format.js";
+import { count, counted, percent } from "./format.js";
+import { conversationLink } from "./messages.js";
 import { bar } from "./plots.js";
 import { hasGaps, keywordLink, nicksOf, userLink } from "./report.js";
 
@@ -77,7 +78,7 @@ function samples(messages) {
   const shown = (each) => each.nick || each.name;
   const unknown = { title: "The record named no relay, or the node that took it in is down." };
   const columns = [
-    ["Time (UTC)", (each) => moment(each.ts), "tight"],
+    ["Time (UTC)", (each) => conversationLink(each), "tight"],
     ["User", (each) => [userLink(each.user), shown(each) !== each.user && el("small", "as ", named(shown(each)))]],
     ["Room", (each) => named(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],

@@ -5,6 +5,8 @@ import { signed } from "./decisions.js";
 import { address, badge, choice, el, folded, form, link, named, said, section, some, table, unspelled } from "./dom.js";
 import { visit, withControls } from "./dom.js";
 import { count, counted, span } from "./format.js";
+import { mayInvestigate } from "./identity.js";
+import { accountLink, searchLink } from "./messages.js";
 import { keywordLink, outages, userLink } from "./report.js";
 
 const KINDS = ["user", "keyword", "group"];
@@ -29,6 +31,8 @@ export async function lookUpPage(parameters) {
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, named(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
+    mayInvestigate() && kind === "user" && el("p", accountLink(text, "Open the account")),
+    mayInvestigate() && kind === "keyword" && el("p", searchLink({ q: text }, "Search all messages for it")),
     withControls(text) !== text && el("p.callout.warn", "A backslash was taken as typed. ", link("lookup", { [kind]: withControls(text) }, "Read it as a tab or a line break"), "."),
     found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
     listing("On the allowlist: ", allowlist.entries),

@@ -49,7 +49,7 @@ export const token = {
   /** This tab's token only. */
   drop() {
     const own = slot();
-    for (const key of ["token", "by", "name"]) localStorage.removeItem(key + own);
+    for (const key of ["token", "by", "name", "role"]) localStorage.removeItem(key + own);
     takeSlot(own);
   },
   forgetAll() {
@@ -63,7 +63,11 @@ const ofHolder = (key) => ({
   set: (value) => token.get() && localStorage.setItem(key + slot(), value),
 });
 
-export const [signature, tokenName] = [ofHolder("by"), ofHolder("name")];
+export const [signature, tokenName, tokenRole] = [ofHolder("by"), ofHolder("name"), ofHolder("role")];
+
+export const INVESTIGATORS = ["investigator", "admin"];
+
+export const mayInvestigate = () => INVESTIGATORS.includes(tokenRole.get());
 
 /** Those who are signed in in this browser. `resume` makes this tab theirs, and is of no use once they have signed out. */
 export function signedIn() {

@@ -1,6 +1,7 @@
 // Shows the page that the address names: #/PAGE?PARAMETERS. `#token=` signs in, and is then taken out.
 // A page is given the parameters and a `view`, with which it can `reload`, and on which it notes its `version`.
 
+import { accountPage } from "./account.js";
 import { ALERT_PAGES } from "./alerts.js";
 import { get } from "./api.js";
 import { coveragePage } from "./coverage.js";
@@ -10,11 +11,13 @@ import { restoreDrafts, unpackDrafts } from "./drafts.js";
 import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
-import { signedIn, token, tokenName } from "./identity.js";
+import { INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
 import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
 import { queuePage } from "./queue.js";
+import { guardedPage } from "./roles.js";
+import { conversationPage, searchPage } from "./search.js";
 import { live, poll, redrawLive } from "./status.js";
 
 const PAGES = new Map([
@@ -26,9 +29,12 @@ const PAGES = new Map([
   ["query", queryPage],
   ["decisions", decisionsPage],
   ["lookup", lookUpPage],
+  ["search", guardedPage({ title: "Search", draw: searchPage, roles: INVESTIGATORS })],
+  ["conversation", guardedPage({ title: "Conversation", draw: conversationPage, roles: INVESTIGATORS })],
+  ["account", guardedPage({ title: "Account", draw: accountPage, roles: INVESTIGATORS })],
   ...ALERT_PAGES,
 ]);
-const TABS = ["Queue", "Groups", "Coverage", "Versions", "Query", "Decisions", "Alerts"];
+const TABS = ["Queue", "Groups", "Coverage", "Versions", "Query", "Search", "Decisions", "Alerts"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
 let turn = 0;
@@ -67,9 +73,9 @@ async function show() {
 
 /** No page is shown before it can say whom it acts as. */
 async function learnName() {
-  if (tokenName.get()) return;
-  const [secret, { name }] = [token.get(), await get("me")];
-  if (secret === token.get()) tokenName.set(name);
+  if (tokenName.get() && tokenRole.get()) return;
+  const [secret, { name, role }] = [token.get(), await get("me")];
+  if (secret === token.get()) tokenName.set(name), tokenRole.set(role);
   fill(nav.querySelector(".me"), said(tokenName.get()));
 }
 

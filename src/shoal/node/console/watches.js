@@ -3,6 +3,7 @@
 import { get, send } from "./api.js";
 import { address, askingAction, el, field, form, link, named, said, section, some, table, visit } from "./dom.js";
 import { count, counted, moment, span } from "./format.js";
+import { conversationLink } from "./messages.js";
 import { ending, origin, termFields, termsOf } from "./orders.js";
 import { userLink } from "./report.js";
 
@@ -35,7 +36,7 @@ function onePage(watch) {
   const work = () => send("DELETE", `watches/${watch.id}`).then(() => visit(address("watches")));
   const remove = askingAction(() => "Remove", () => "Its matches will be forgotten too. Remove it?", work);
   const columns = [
-    ["Time", ({ ts }) => moment(ts), "tight"],
+    ["Time", (each) => conversationLink(each), "tight"],
     ["Room", ({ room }) => named(room), "tight"],
     ["User", ({ user, nick }) => [userLink(user), nick && el("small", named(nick))], "tight"],
     ["Text", ({ text }) => el("div.text", said(text))],

@@ -40,6 +40,7 @@ from shoal.node.http.expiry import GiveUp
 from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, ObjectsAsked, Query, Range, VersionAsked
+from shoal.node.http.search import AccountParameters, ConversationParameters, SearchParameters
 from shoal.node.listeners import ListenerReport
 from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
@@ -48,6 +49,7 @@ from shoal.records.receipt import Receipt
 from shoal.records.watermark import Watermarks, WatermarksTaken
 from shoal.refresh.lead.expiry import Expiry
 from shoal.refresh.result import Result
+from shoal.search.answers import Account, Conversation, SearchResult
 from shoal.windows.placement import Roster
 from shoal.windows.retuning import NewTiming, ShownSettings
 from shoal.windows.seal.listing import SealedWindow
@@ -116,6 +118,12 @@ OPERATIONS = [
               ADMIN, list[KeptCase], errors=(404, 409)),
     Operation("lookUp", "GET /v1/lookup", "Find one of a user, a keyword or a group in the retained versions",
               READERS, Matches, query=LookUp),
+    Operation("searchMessages", "GET /v1/search", "Find sealed messages by word, phrase, link, site, person and room",
+              INVESTIGATORS, SearchResult, query=SearchParameters, errors=(409, 410)),
+    Operation("readConversation", "GET /v1/conversation", "Read what was said in a room around one message",
+              INVESTIGATORS, Conversation, query=ConversationParameters, errors=(409, 410)),
+    Operation("readAccount", "GET /v1/account", "Read one person's names, rooms, pace, messages and groups",
+              INVESTIGATORS, Account, query=AccountParameters, errors=(409,)),
     Operation("readQueue", "GET /v1/queue", "List every retained group, with its verdict, claim and related groups",
               READERS, QueuePage, query=QueueAsked, errors=(409,), also_answers=("text/csv",)),
     Operation("readDays", "GET /v1/queue/days", "Count the retained groups by their first day and their verdict",

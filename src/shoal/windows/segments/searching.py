@@ -1,8 +1,11 @@
 """Finds the sealed objects that may have some terms. An object with no sound segment may have any."""
 
 from collections.abc import AsyncIterator, Collection, Iterable, Sequence
-from functools import partial
+from functools import cache, partial, reduce
 from itertools import groupby
+from operator import or_
+
+import numpy as np
 
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
@@ -32,10 +35,11 @@ class SegmentSearch:
         slots: range = EVERY_SLOT,
         stretches: Sequence[range] | None = None,
         unread: Collection[int] = (),
+        also: Sequence[Terms] = (),
     ) -> list[Source]:
         """One for each of `objects_with` that may have records of the `stretches` of slots, or else retained ones."""
         page, found = self._calendar.page, list[Source]()
-        async for objects in self.objects_with(lane, terms, slots, unread):
+        async for objects in self.objects_with(lane, terms, slots, unread, also=also):
             digests = {each.digest for each in objects}
             for seal in {each.seal.slot: each.seal for each in objects}.values():
                 for stretch in [range(page.floor, seal.slot + 1)] if stretches is None else stretches:
@@ -45,16 +49,24 @@ class SegmentSearch:
         return list(dict.fromkeys(found))
 
     async def objects_with(
-        self, lane: int, terms: Terms, slots: range = EVERY_SLOT, unread: Collection[int] = (), *, once: bool = False
+        self,
+        lane: int,
+        terms: Terms,
+        slots: range = EVERY_SLOT,
+        unread: Collection[int] = (),
+        *,
+        once: bool = False,
+        also: Sequence[Terms] = (),
     ) -> AsyncIterator[list[Indexed]]:
         """The retained objects of the lane's closed windows in `slots`, but not `unread`, that may have any term.
 
         They come a few at a time, and newest first. With `once`, it gives only one for each name that has shown a nick.
+        An object must `also` have a term of each of those.
         """
         page, skipped = self._calendar.page, frozenset(unread)
         if not (slots := range(max(slots.start, page.floor), min(slots.stop, page.closed + 1))):
             return
-        search = _TermSearch(self._derived, terms, slots, skipped, once)
+        search = _TermSearch(self._derived, [terms, *also], slots, skipped, once)
         runs = range(run_of(slots[0]).start, min(run_of(slots[-1]).stop, page.closed + 1))
         history = await self._seals.history(lane, runs)
         awaited = [await self._sealer.settled(Window(lane, slot)) for slot in history.unsealed if search.reads(slot)]
@@ -75,8 +87,12 @@ _Found = list[tuple[int, int]] | None  # as `postings_of` gives, or None without
 
 
 class _TermSearch:
-    def __init__(self, derived: DerivedFiles, terms: Terms, slots: range, unread: frozenset[int], once: bool) -> None:
-        self._derived, self._wanted, self._slots, self._unread = derived, terms.fingerprints(), slots, unread
+    def __init__(
+        self, derived: DerivedFiles, terms: list[Terms], slots: range, unread: frozenset[int], once: bool
+    ) -> None:
+        self._derived, self._slots, self._unread = derived, slots, unread
+        self._wanted = [each.fingerprints() for each in terms]
+        self._sections = cache(partial(sections_with, np.concatenate(self._wanted)))
         self._once, self._shown = once, set[int]()
 
     def reads(self, slot: int) -> bool:
@@ -85,9 +101,16 @@ class _TermSearch:
     async def probe(self, segments: Iterable[Segment]) -> list[tuple[Segment, _Found]]:
         """Those that may have a term, newest first."""
         near = [each for each in segments if any(map(self.reads, run_of(each.name.last)))][::-1]
-        asked = {each.name: sections_with(self._wanted, each.buckets) for each in near}
-        found = await self._derived.read_each(asked, partial(postings_of, self._wanted))
+        asked = {each.name: self._sections(each.buckets) for each in near}
+        found = await self._derived.read_each(asked, self._postings)
         return [(each, found.get(each.name)) for each in near if found.get(each.name) != []]
+
+    def _postings(self, buckets: list[bytes]) -> list[tuple[int, int]]:
+        found = postings_of(self._wanted[0], buckets)
+        for wanted in self._wanted[1:]:
+            having = reduce(or_, (objects for _, objects in postings_of(wanted, buckets)), 0) if found else 0
+            found = [(showing, objects & having) for showing, objects in found if objects & having]
+        return found
 
     def has_news(self, found: _Found) -> bool:
         return found is None or any(showing not in self._shown for showing, _ in found)

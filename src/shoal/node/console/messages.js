@@ -1,0 +1,76 @@
+// What the pages that show anybody's messages share.
+
+import { get } from "./api.js";
+import { el, link, named, place, said, table } from "./dom.js";
+import { count, counted, duration, moment, span, sum } from "./format.js";
+import { mayInvestigate } from "./identity.js";
+import { bar } from "./plots.js";
+import { outages } from "./report.js";
+
+/** One who has chosen to do without missing windows goes on so. */
+const asBefore = () => ({ allow_missing: place()[1].get("allow_missing") });
+
+export const accountLink = (name, label = named(name)) => link("account", { name, ...asBefore() }, label);
+
+export const searchLink = (parameters, label) => link("search", { ...parameters, ...asBefore() }, label);
+
+/** A message's time, which opens the conversation around it for those who may read that. */
+export function conversationLink({ room, ts, id }, label = moment(ts)) {
+  if (!mayInvestigate()) return label;
+  return Object.assign(link("conversation", { room, ts, id, ...asBefore() }, label), { title: "Open the conversation" });
+}
+
+/** If the range is not all there, the refusal offers to do without the missing windows. */
+export function ask(page, parameters) {
+  return get(page, parameters).catch((error) => {
+    const remedy = error.status === 409 && /missing/.test(error.message) && link(page, { ...parameters, allow_missing: true }, "Answer without them");
+    throw Object.assign(error, { remedy });
+  });
+}
+
+export const speaker = ({ user, nick }) => [accountLink(user), nick && nick !== user && el("small", "as ", named(nick))];
+
+export const textOf = ({ text }) => el("div.text", said(text));
+
+export function messagesTable(messages) {
+  const columns = [
+    ["Time (UTC)", (each) => conversationLink(each), "tight"],
+    ["Room", ({ room }) => named(room)],
+    ["User", speaker],
+    ["Text", textOf, "most"],
+  ];
+  return table(columns, messages, messages.length);
+}
+
+/** JSON's order is not kept for names that are numbers. */
+export function busiestTable(heading, counts, show) {
+  const rows = Object.entries(counts).sort(([, a], [, b]) => b - a);
+  const columns = [
+    [heading, ([name]) => show(name)],
+    ["Messages", ([, messages]) => [bar(messages / rows[0][1], "strong"), count(messages)], "tight"],
+  ];
+  return table(columns, rows, 5);
+}
+
+/** Each bar searches its own time. */
+export function timelinePlot({ start, bin_s: binS, counts }, range, parameters) {
+  const most = Math.max(...counts);
+  const bars = counts.map((messages, bin) => {
+    const times = { from: Math.max(start + bin * binS, range.from), to: Math.min(start + (bin + 1) * binS, range.to) };
+    const [filled, title] = [el("i.strong"), `${span(times)}: ${counted(messages, "message")}`];
+    filled.style.height = `${(100 * messages) / most}%`;
+    return messages ? Object.assign(searchLink({ ...parameters, ...times }, filled), { title, tabIndex: -1 }) : el("div");
+  });
+  const ticks = [moment(start), `up to ${count(most)} in ${duration(binS)}`, moment(start + counts.length * binS)];
+  return el("figure.days.timeline", el("div.stacks", bars), el("div.ticks", ticks.map((tick) => el("span", tick))));
+}
+
+export function covered(found) {
+  const { short, windows, aliases_unread: areUnread, outages: down } = found.coverage;
+  return [
+    el("p.note", `This covers ${counted(sum(short.runs.map((run) => run.sealed)), "sealed window")}, for the time from ${span(found)} UTC.`),
+    windows.length > 0 && el("p.callout.bad", `It leaves out ${counted(windows.length, "missing window")}.`),
+    areUnread && el("p.callout.bad", "Some aliases cannot be read, so people may be shown under the names that they spoke under."),
+    outages(down),
+  ];
+}

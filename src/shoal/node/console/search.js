@@ -1,0 +1,71 @@
+// Search of all sealed messages, and the conversation around one.
+
+import { address, el, field, form, link, named, problem, section, some, spelledName, unspelled, visit, table } from "./dom.js";
+import { counted, iso } from "./format.js";
+import { accountLink, ask, busiestTable, conversationLink, covered, messagesTable } from "./messages.js";
+import { searchLink, speaker, textOf, timelinePlot } from "./messages.js";
+
+const HINT = 'A message must have every word, link and site, however it is disguised. Put a "phrase" in quotes.';
+
+export async function searchPage(parameters) {
+  const { before, all, ...asked } = Object.fromEntries(parameters);
+  const refused = (error) => ([400, 409, 410].includes(error.status) ? problem(error) : Promise.reject(error));
+  const answer = parameters.size > 0 && (await ask("search", { ...asked, before }).then((found) => results(found, asked, before), refused));
+  return [el("h1", "Search"), el("p.note", HINT), el("div.searching.undrafted", searchFields(asked)), answer];
+}
+
+function searchFields(asked) {
+  const name = (key) => el("input", { name: key, value: spelledName(asked[key] ?? "") });
+  const time = (key) => el("input", { name: key, type: "datetime-local", step: 1, value: asked[key] < 1e11 ? iso(asked[key]) : "" });
+  const fields = [
+    field("Words, links or sites", el("input", { name: "q", type: "search", value: asked.q ?? "" })),
+    field("User", name("user")),
+    field("Room", name("room")),
+    field("From (UTC)", time("from")),
+    field("To (UTC)", time("to")),
+  ];
+  return form("Search", fields, ({ q, user, room, from, to }) => {
+    const [start, end] = [from, to].map((text) => text && Date.parse(`${text}Z`) / 1000);
+    if ([start, end].some(Number.isNaN)) throw new Error("Give each time with a year of four digits.");
+    const given = { q: q.trim(), user: unspelled(user.trim()), room: unspelled(room.trim()), from: start, to: end };
+    visit(address("search", { ...given, all: !Object.values(given).some(Boolean) }));
+  });
+}
+
+function results(found, asked, before) {
+  const { total, first, users } = found;
+  const heading = el("h2", { role: "status" }, counted(total, "message"), users.length > 0 && [" by ", some(users, 5, (each) => accountLink(each))]);
+  if (!first) return [heading, covered(found)];
+  return [
+    heading,
+    el("p", "First seen at ", conversationLink(first), ", from ", accountLink(first.user), " in ", named(first.room), "."),
+    covered(found),
+    timelinePlot(found.timeline, found, asked),
+    el(
+      "div.columns.even",
+      section("Busiest people", busiestTable("User", found.people, (user) => accountLink(user))),
+      section("Busiest rooms", busiestTable("Room", found.rooms, (room) => searchLink({ ...asked, room }, named(room)))),
+    ),
+    found.busiest_capped && el("p.note", "There are too many people or rooms to add up in full, so these counts may be too low. The total is exact."),
+    section("Messages", messagesTable(found.messages)),
+    el("p.pager", before && link("search", { ...asked, all: true }, "Newest"), found.next && link("search", { ...asked, before: found.next }, "Older")),
+  ];
+}
+
+export async function conversationPage(parameters) {
+  const found = await ask("conversation", Object.fromEntries(parameters));
+  const { room, messages, anchor } = found;
+  const columns = [["Time (UTC)", (each) => conversationLink(each), "tight"], ["User", speaker, "tight"], ["Text", textOf]];
+  const lines = table(columns, messages, messages.length);
+  const row = anchor !== null && Object.assign(lines.querySelectorAll("tbody tr")[anchor], { ariaCurrent: "true" });
+  // A page that has been seen before goes back to where it was.
+  if (row) setTimeout(() => scrollY || row.scrollIntoView({ block: "center" }));
+  return [
+    el("div.title", el("h1", "Conversation in ", named(room)), searchLink({ room }, "Search this room")),
+    covered(found),
+    !row && parameters.has("id") && el("p.callout.warn", "That message is not here. It may have been erased."),
+    messages.length
+      ? [el("p", conversationLink(messages[0], "Earlier")), lines, el("p", conversationLink(messages.at(-1), "Later"))]
+      : el("div.empty", el("p", "Nothing was said here in that time.")),
+  ];
+}

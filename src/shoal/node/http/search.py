@@ -1,0 +1,101 @@
+"""The calls that search messages, and show a conversation or an account. They need an investigator."""
+
+import contextlib
+import math
+from collections.abc import AsyncIterator
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from shoal.node.http.records import Epoch
+from shoal.node.http.results import Range
+from shoal.node.http.rooms import ROOMS
+from shoal.node.http.web import Refusal, allow, json, read_parameters, require_level
+from shoal.node.parts import Parts, parts_of
+from shoal.records.phrases import phrases_in
+from shoal.search.account import account
+from shoal.search.conversation import MOST_AROUND, USUAL_AROUND, conversation
+from shoal.search.service import LONGEST_PAGE, SEARCH_LEVEL, USUAL_PAGE, SearchAsked
+from shoal.search.tally import PagePlace
+
+MOST_KEYWORDS = 64
+
+Name = Annotated[str, msgspec.Meta(min_length=1)]
+
+routes = web.RouteTableDef()
+
+
+class SearchParameters(msgspec.Struct, forbid_unknown_fields=True):
+    """A message must have every word, link and site in `q`, and every phrase that is between quotes there."""
+
+    q: str = ""
+    user: Name | None = None
+    room: str | None = None
+    start: Epoch | None = msgspec.field(name="from", default=None)
+    end: Epoch | None = msgspec.field(name="to", default=None)
+    limit: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_PAGE)] = USUAL_PAGE
+    before: str | None = None
+    allow_missing: bool = False
+
+    def asked(self) -> SearchAsked:
+        if self.start is not None and self.end is not None:
+            Range(self.start, self.end)
+        phrases = tuple(phrases_in(self.q))
+        if self.q.strip() and not 0 < sum(map(len, phrases)) <= MOST_KEYWORDS:
+            raise Refusal(400, f"give from 1 to {MOST_KEYWORDS} words, links or sites; punctuation is not searched")
+        wanted = self.start, self.end, self.allow_missing, self.limit, self._place()
+        return SearchAsked(phrases, self.room, frozenset(), *wanted)
+
+    def _place(self) -> PagePlace:
+        try:
+            return PagePlace(math.inf) if self.before is None else PagePlace.parse(self.before)
+        except ValueError:
+            raise Refusal(400, "before must be the `next` of an earlier page") from None
+
+
+class ConversationParameters(msgspec.Struct, forbid_unknown_fields=True):
+    """It gives up to `around` messages on each side of the one with this `ts` and `id`, or of just that time."""
+
+    room: str
+    ts: Epoch
+    id: str = ""
+    around: Annotated[int, msgspec.Meta(ge=1, le=MOST_AROUND)] = USUAL_AROUND
+    allow_missing: bool = False
+
+
+class AccountParameters(msgspec.Struct, forbid_unknown_fields=True):
+    name: Name
+    allow_missing: bool = False
+
+
+@contextlib.asynccontextmanager
+async def _admitted(request: web.Request) -> AsyncIterator[Parts]:
+    await require_level(request, SEARCH_LEVEL, "a search")
+    with request.app[ROOMS].searches.share() as take:
+        take(1)
+        yield parts_of(request)
+
+
+@routes.get("/v1/search")
+@allow("investigator", "admin")
+async def search_messages(request: web.Request) -> web.Response:
+    given = read_parameters(request, SearchParameters)
+    async with _admitted(request) as parts:
+        return json(await parts.search.result(given.asked(), given.user))
+
+
+@routes.get("/v1/conversation")
+@allow("investigator", "admin")
+async def read_conversation(request: web.Request) -> web.Response:
+    given = read_parameters(request, ConversationParameters)
+    async with _admitted(request) as parts:
+        return json(await conversation(parts.search, given.room, given.ts, given.id, given.around, given.allow_missing))
+
+
+@routes.get("/v1/account")
+@allow("investigator", "admin")
+async def read_account(request: web.Request) -> web.Response:
+    given = read_parameters(request, AccountParameters)
+    async with _admitted(request) as parts:
+        return json(await account(parts.search, parts.casework, given.name, given.allow_missing))

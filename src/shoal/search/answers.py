@@ -1,0 +1,116 @@
+"""A search, a conversation and an account, as clients read them."""
+
+import msgspec
+
+from shoal.refresh.result import CoveredWindow, WindowRun
+from shoal.windows.calendar import Outage
+
+
+class FoundMessage(msgspec.Struct, omit_defaults=True):
+    """As `GET /v1/messages` gives it. `user` is the person, under whatever name they spoke."""
+
+    user: str
+    id: str
+    ts: float
+    room: str
+    text: str
+    nick: str = ""
+
+
+class SearchedRuns(msgspec.Struct):
+    """`holders` have the windows of the `runs`."""
+
+    runs: list[WindowRun]
+    holders: list[str]
+
+
+class SearchCoverage(msgspec.Struct):
+    """The short form of a result's coverage, without relays. `windows` has only those that are missing.
+
+    Late records were taken from the windows up to `read_through`, and from the open ones. It goes by the wrong clocks
+    that refreshes had found up to `measured_to`. With `aliases_unread`, people have the names that they spoke under.
+    """
+
+    short: SearchedRuns
+    windows: list[CoveredWindow]
+    outages: list[Outage]
+    copies_from: int
+    read_through: int
+    measured_to: int
+    aliases_unread: bool
+
+
+class SearchedRange(msgspec.Struct, kw_only=True):
+    start: float = msgspec.field(name="from")
+    end: float = msgspec.field(name="to")
+    coverage: SearchCoverage
+
+
+class MessageTimeline(msgspec.Struct):
+    """How many messages there are in each bin of time, from the first that has any to the last."""
+
+    start: int
+    bin_s: int
+    counts: list[int]
+
+
+class SearchResult(SearchedRange, kw_only=True):
+    """The exact `total` of matches, the `first` of them, and a page of `messages`, newest first.
+
+    Pass `next` as `before` for older ones; it is null on the last page. `people` and `rooms` have the busiest first.
+    If `busiest_capped`, there were too many to add up in full, so those counts may be too low and some may be lacking.
+    `users` are the people whom the `user` that was asked for was taken to mean.
+    """
+
+    total: int
+    messages: list[FoundMessage]
+    next: str | None
+    first: FoundMessage | None
+    timeline: MessageTimeline
+    people: dict[str, int]
+    rooms: dict[str, int]
+    busiest_capped: bool
+    users: list[str]
+
+
+class Conversation(SearchedRange, kw_only=True):
+    """A room's `messages` in order. `anchor` is the place among them of the one that was asked for, if it is there."""
+
+    room: str
+    messages: list[FoundMessage]
+    anchor: int | None
+
+
+class AccountGroup(msgspec.Struct):
+    """A group as the newest `version` with this member has it, and the time that such versions span."""
+
+    id: str
+    version: int
+    size: int
+    keywords: list[str]
+    first_seen: int
+    last_seen: int
+    verdict: str | None
+
+
+class Account(SearchedRange, kw_only=True):
+    """What is retained of the person whom results call `name`. `others` have also gone by the name that was asked for.
+
+    `messages` is their number, and `recent` the newest of them. `pace` is how many that is an hour, between the first
+    and the last. `rooms` has the number in each. `names` are those that aliases give them, and `nicks` those that they
+    showed. The `unreadable` versions could not be searched for `groups` just now.
+    """
+
+    name: str
+    others: list[str]
+    first_seen: float | None
+    last_seen: float | None
+    messages: int
+    pace: float
+    timeline: MessageTimeline
+    rooms: dict[str, int]
+    names: list[str]
+    nicks: list[str]
+    groups: list[AccountGroup]
+    unreadable: list[int]
+    recent: list[FoundMessage]

@@ -1,0 +1,178 @@
+"""Turns the records under some keys into a tally, by the rules that count every result's messages. No I/O."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from shoal.arrays.runs import counts_of
+from shoal.collectives.team import Team
+from shoal.identity.aliases import Aliases
+from shoal.identity.clocks import KnownClocks
+from shoal.identity.copies import Rows, among, repeated
+from shoal.identity.name_table import NameHistory, NameTable
+from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.people import counted, times_said
+from shoal.identity.timeline import NONE, Spoken
+from shoal.records.lifetime import Lifetime
+from shoal.records.phrases import Phrase
+from shoal.records.question import Question
+from shoal.records.record import Stamp, decode_message, mixed, stable_hashes
+from shoal.records.table import Columns, Table, blob_at
+from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.search.scanning import having, keys_of
+from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, PageSide
+from shoal.windows.segments.terms import Numbers
+from shoal.windows.settings import Settings
+
+
+class TallyAsked(msgspec.Struct, frozen=True, array_like=True):
+    """The messages from `start` to `end` with these `phrases`, and maybe only those of some `people`.
+
+    A tally has up to a `page` of those `before` one place, and as many `since` another.
+    """
+
+    start: float
+    end: float
+    phrases: tuple[Phrase, ...]
+    bin_s: int
+    page: int
+    before: PagePlace = PagePlace(math.inf)
+    since: PagePlace = PagePlace(-math.inf)
+    people: frozenset[str] | None = None
+
+
+def _nearby(scope: Scope, settings: Settings) -> Nearby:
+    until = look_ahead(scope.end, scope.read_through, settings)
+    return Nearby(scope.since, until, (), scope.clocks, scope.elsewhere, twinned=scope.twinned)
+
+
+class RangeNames:
+    """Resolves names as a listing of the scope would. `speeches` are the times at which contested names spoke."""
+
+    def __init__(
+        self, table: NameTable, scope: Scope, settings: Settings, speeches: Sequence[tuple[str, float]] = ()
+    ) -> None:
+        spoken = Spoken.of(scope.since, (each for each in speeches if scope.since <= each[1] < scope.end))
+        self.table, self.settings, self._clocks = table, settings, scope.clocks
+        self.whole = WholeRange(scope.start, scope.end, scope.since, _nearby(scope, settings).aliases_until, spoken)
+
+    @property
+    def life(self) -> Lifetime:
+        return self.settings.alias_life
+
+    def _history(self) -> NameHistory:
+        return NameHistory(self.table, KnownClocks(self._clocks), self.whole.bounds(self.life), Team.solo())
+
+    def aliases(self) -> Aliases:
+        return Aliases(self._history(), self.life, self.whole.end, self.whole.spoken or Spoken())
+
+    def aliased(self, names: Numbers) -> Rows:
+        """The places of those names that have an alias."""
+        return among(names, self._history().events(names).name)
+
+    def people(self, speakers: Sequence[NameInUse]) -> list[str]:
+        """It needs the aliases of their names, and of all that those lead to."""
+        aliases, times = self.aliases(), np.array([each.at for each in speakers])
+        links, places = aliases.applying([each.name for each in speakers], np.arange(len(times), dtype=np.int32), times)
+        shown = aliases.shown(aliases.people(links, Team.solo()))
+        return [each.name if at == NONE else shown[at] for each, at in zip(speakers, places.tolist(), strict=True)]
+
+
+def tally_of(blob: bytes, asked: TallyAsked, stretch: Scope, names: RangeNames) -> MatchTally:
+    """Of the matches in a stretch of the range. Each key in the blob has a record that matches."""
+    matches = _CountedMatches(blob, asked, stretch, names)
+    return matches.tally() if len(matches.table) else MatchTally()
+
+
+class _CountedMatches:
+    def __init__(self, blob: bytes, asked: TallyAsked, stretch: Scope, names: RangeNames) -> None:
+        self._asked, self._names = asked, names
+        saved = self._saved = Table.without_words(blob)
+        self._saved_keys = keys_of(saved.id, saved.room)
+        self._nearby = _nearby(stretch, names.settings)._replace(stamps=_stamps_beside(saved), whole=names.whole)
+        question = Question(stretch.start, stretch.end)
+        table = counted([saved], names.table, question, names.life, Team.solo(), self._nearby).table
+        is_match = (table.ts >= asked.start) & (table.ts < asked.end)
+        if asked.people is not None:
+            is_match &= table.is_of(asked.people)
+        if asked.phrases:  # a record that is alone under its key is the one that matched
+            others = among(keys_of(table.id, table.room), repeated(self._saved_keys))
+            is_match[np.delete(others, having(asked.phrases, _as_saved(table, others)))] = False
+        self.table = table.take(is_match)
+        self._keys = keys_of(self.table.id, self.table.room)
+
+    def tally(self) -> MatchTally:
+        table, asked = self.table, self._asked
+        speakers, speaker_of = self._speakers()
+        starts, in_bins = counts_of(table.ts.astype(np.int64) // asked.bin_s * asked.bin_s)
+        _, examples, in_rooms = np.unique(table.room, return_index=True, return_counts=True)
+        rooms = (decode_message(record).room for record in table.records(examples))
+        theirs = table.records(np.arange(len(table) if asked.people else 0))
+
+        def side(place: PagePlace, is_back: bool) -> PageSide:
+            distance = -table.ts if is_back else table.ts
+            rows = np.flatnonzero(table.ts < place.ts if is_back else table.ts > place.ts)
+            if len(rows) > asked.page:
+                rows = rows[distance[rows] <= np.partition(distance[rows], asked.page)[asked.page]]
+            near = [*rows.tolist(), *np.flatnonzero(table.ts == place.ts).tolist()]
+            entries = (PageEntry(table.message(row), self._keys.item(row), speakers[speaker_of[row]]) for row in near)
+            whole = PageSide([each for each in entries if (each.place < place) == is_back])
+            return PageSide.merged([whole], asked.page, is_back=is_back)
+
+        return MatchTally(
+            dict(zip(starts.tolist(), in_bins.tolist(), strict=True)),
+            list(zip(speakers, np.bincount(speaker_of).tolist(), strict=True)),
+            dict(zip(rooms, in_rooms.tolist(), strict=True)),
+            dict(Counter(nick for record in theirs if (nick := decode_message(record).nick))),
+            side(asked.before, is_back=True),
+            side(asked.since, is_back=False),
+            self._unsure(speakers, speaker_of),
+        )
+
+    def _speakers(self) -> tuple[list[NameInUse], Rows]:
+        """With each message's place among them.
+
+        A lane has only its own names' aliases, so it cannot say who anybody is. But it can say which messages under a
+        name are surely one person's, and when one of those was said.
+        """
+        table, aliases = self.table, self._names.aliases()
+        spoken = _as_saved(table, np.arange(len(table)))
+        links, link = aliases.applying(spoken.names, spoken.user, table.ts)
+        alike = mixed(mixed(spoken.user.astype(np.uint64)) + table.user.astype(np.uint64)) + link.astype(np.uint64)
+        _, examples, speaker_of = np.unique(alike, return_index=True, return_inverse=True)
+        user, said = spoken.user[examples], self._said(examples, spoken)
+        links, link = aliases.applying(spoken.names, user, said)
+        speakers = [
+            NameInUse(name) if at == NONE else NameInUse(name, f"{links[at].ts} {links[at].frees}", ts)
+            for name, at, ts in zip(map(spoken.names.__getitem__, user), link.tolist(), said.tolist(), strict=True)
+        ]
+        return speakers, speaker_of
+
+    def _said(self, rows: Rows, spoken: Columns) -> np.typing.NDArray[np.float64]:
+        """The times at which these messages' names are resolved, which a wrong clock may part from their own."""
+        said, saved = self.table.ts[rows], self._saved
+        if len(some := self._names.aliased(stable_hashes(spoken.names)[spoken.user[rows]])):
+            records = saved.records(among(self._saved_keys, self._keys[rows[some]]))
+            times = times_said(records, self._names.table, self._names.life, self._nearby)
+            said[some] = list(map(dict(zip(records, times, strict=True)).__getitem__, self.table.records(rows[some])))
+        return said
+
+    def _unsure(self, speakers: list[NameInUse], speaker_of: Rows) -> list[int]:
+        """The keys that count for two holders of one name, who may be one person."""
+        rows = among(self._keys, repeated(self._keys))
+        holders = set(zip(self._keys[rows].tolist(), speaker_of[rows].tolist(), strict=True))
+        by_name = Counter((key, speakers[speaker].name) for key, speaker in holders)
+        return [key for (key, _), count in by_name.items() if count > 1]
+
+
+def _as_saved(table: Table, rows: Rows) -> Columns:
+    return Columns.of(blob_at(table.stores, table.places[rows]))
+
+
+def _stamps_beside(saved: Table) -> list[Stamp]:
+    (store,) = saved.stores
+    others = np.delete(np.arange(len(store.digests)), saved.places).tolist()
+    return [msgspec.msgpack.decode(store.record(number), type=Stamp) for number in others]

@@ -1,0 +1,182 @@
+"""Which windows a search covers. Each lane finds its own, and sums them up in the runs of the short form."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from functools import lru_cache, partial, reduce
+from itertools import groupby, pairwise
+from operator import xor
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.refresh.result import CoveredWindow, WindowRun
+from shoal.refresh.work.scope import Scope, listed_in_full
+from shoal.runtime.tasks import few_at_a_time, or_none
+from shoal.search.answers import SearchCoverage, SearchedRuns
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.keeper import Keeper
+from shoal.windows.seal.contents import digest_of, stored
+from shoal.windows.seal.manifests import Manifest
+from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.sources import Source, sources_in
+from shoal.windows.settings import Window
+from shoal.windows.store.lost import LOST
+
+SEALED_AT_ONCE = 16
+BLOCK_SLOTS = 256  # of those that never opened, whose digests are remembered together
+
+
+class SlotRun(NamedTuple):
+    """Slots that have the same lanes, and in which the cluster either `was_down` or was not."""
+
+    first: int
+    stop: int
+    was_down: bool
+
+
+def runs_of(scope: Scope, page: Page) -> list[SlotRun]:
+    settings = page.settings
+    slots = listed_in_full(scope.start, scope.end, scope.read_through, settings)
+    outages = page.outages_in(slots.start * settings.window_s, slots.stop * settings.window_s)
+    times = *(each.before for each in settings.earlier_lanes), *(ts for it in outages for ts in (it.start, it.end))
+    near = {settings.slot(ts) + step for ts in times for step in (0, 1)}
+
+    def kind(slot: int) -> object:
+        return settings.lanes_in(slot), page.was_down_in(slot)
+
+    edges = sorted(slot for slot in near if slot in slots[1:] and kind(slot) != kind(slot - 1))
+    return [SlotRun(*ends, page.was_down_in(ends[0])) for ends in pairwise([slots.start, *edges, slots.stop])]
+
+
+class RunSum(NamedTuple):
+    """Of some windows: their `records`, how many are `filled` with any, and the halves of their digests' xor."""
+
+    records: int = 0
+    filled: int = 0
+    high: int = 0
+    low: int = 0
+
+    @classmethod
+    def of(cls, seals: Sequence[Seal], digest: int = 0) -> "RunSum":
+        digest = reduce(xor, (int(each.digest, 16) for each in seals), digest)
+        return cls(sum(each.records for each in seals), sum(each.records > 0 for each in seals), *divmod(digest, 2**64))
+
+    def plus(self, other: "RunSum") -> "RunSum":
+        counts = self.records + other.records, self.filled + other.filled
+        return RunSum(*counts, self.high ^ other.high, self.low ^ other.low)
+
+
+class Covered(msgspec.Struct, array_like=True):
+    """Of some lanes: a sum for each run, and the windows that could not be read."""
+
+    sums: list[RunSum]
+    holders: set[str]
+    missing: list[Window]
+
+    @classmethod
+    def merged(cls, parts: Sequence["Covered"], runs: int) -> "Covered":
+        sums = [reduce(RunSum.plus, (part.sums[run] for part in parts), RunSum()) for run in range(runs)]
+        return cls(sums, {name for it in parts for name in it.holders}, [each for it in parts for each in it.missing])
+
+    def shown(self, runs: Sequence[SlotRun], scope: Scope, calendar: Calendar, aliases_unread: bool) -> SearchCoverage:
+        window_s, shown = calendar.settings.window_s, list[WindowRun]()
+        for (first, stop, was_down), (records, filled, high, low) in zip(runs, self.sums, strict=True):
+            lanes = calendar.settings.lanes_in(first).number
+            read = lanes * (stop - first) - sum(first <= each.slot < stop for each in self.missing)
+            counts = (filled, read - filled) if was_down else (read, 0)
+            shown.append(
+                WindowRun(first * window_s, stop * window_s, lanes, *counts, records, f"{high:016x}{low:016x}")
+            )
+        missing = [
+            CoveredWindow(it.lane, it.slot * window_s, "missing", None, [], 0, None) for it in sorted(self.missing)
+        ]
+        times = scope.since, scope.read_through, min(scope.measured_to, scope.read_through)
+        outages = calendar.page.outages_in(scope.start, scope.end)
+        return SearchCoverage(SearchedRuns(shown, sorted(self.holders)), missing, outages, *times, aliases_unread)
+
+
+class LaneWindows:
+    """A lane's closed windows that may hold records of a scope. The slots of those that cannot be read are `missing`.
+
+    `known` has the sums of the lane's sound manifests by their digests, so that a search opens only those with a match.
+    """
+
+    def __init__(self, keeper: Keeper, lane: int, scope: Scope, known: dict[str, RunSum]) -> None:
+        self._keeper, self._lane, self._known, settings = keeper, lane, known, keeper.calendar.settings
+        self.stretches = scope.stretches(settings)
+        self.slots = range(min(each.start for each in self.stretches), settings.slot(scope.read_through))
+        self.missing, self._manifests, self._seals = set[int](), list[Manifest](), list[Seal]()
+
+    async def find(self) -> None:
+        history = await self._keeper.seals.history(self._lane, self.slots)
+        self._seals = self._sound(history.seals)
+        await few_at_a_time(self._settle, history.unsealed, SEALED_AT_ONCE)
+        for digest in self._known.keys() - {each.digest for each in self._keeper.seals.manifests(self._lane)}:
+            del self._known[digest]
+        self._manifests = [each for each in history.manifests if any(map(each.may_hold, self.stretches))]
+        for manifest in self._manifests:
+            if manifest.digest not in self._known:
+                await self._unfolded(manifest)
+
+    async def _settle(self, slot: int) -> None:
+        if seal := await or_none(self._keeper.sealer.settled(Window(self._lane, slot))):
+            self._seals += self._sound([seal])
+        else:
+            self.missing.add(slot)
+
+    async def _unfolded(self, manifest: Manifest) -> list[Seal]:
+        await asyncio.sleep(0)  # it may be at hand, and a month of them would hold the loop up
+        if (seals := await or_none(self._keeper.seals.unfold(manifest))) is None:
+            opened = self._keeper.calendar.page.opened_in(manifest.first, manifest.stop)
+            self.missing.update(slot for slot in opened if slot in self.slots)
+            return []
+        if manifest.digest not in self._known and not any(map(_has_lost, seals)):
+            self._known[manifest.digest] = RunSum.of(seals)
+        return seals if manifest.digest in self._known else self._sound(seals)
+
+    def _sound(self, seals: Iterable[Seal]) -> list[Seal]:
+        for seal in filter(_has_lost, seals):
+            if any(seal.slot in each or seal.has_late_for(each) for each in self.stretches):
+                self.missing.add(seal.slot)
+        return [seal for seal in seals if seal.slot not in self.missing]
+
+    async def sources(self, spans: Sequence[range]) -> list[Source]:
+        """One for each object that may have records of these slots."""
+        seals, settings = list(self._seals), self._keeper.calendar.settings
+        for manifest in self._manifests:
+            seals += await self._unfolded(manifest) if any(map(manifest.may_hold, spans)) else ()
+        wanted = {slot for span in spans for slot in span}
+        seals = [each for each in seals if (each.slot in wanted or each.late) and each.slot not in self.missing]
+        sources = (source for seal in seals for source in sources_in(seal, self.slots, settings))
+        return [each for each in sources if not wanted.isdisjoint(range(each.first, each.last + 1))]
+
+    async def covered(self, runs: Sequence[SlotRun]) -> Covered:
+        sums = [await self._sum(range(run.first, run.stop)) for run in runs]
+        holders = {name for each in self._seals for name in each.holders}.union(*(e.holders for e in self._manifests))
+        return Covered(sums, holders, [Window(self._lane, slot) for slot in self.missing])
+
+    async def _sum(self, slots: range) -> RunSum:
+        page, lane = self._keeper.calendar.page, self._lane
+        if lane not in page.settings.lanes_in(slots.start).all:
+            return RunSum()
+        history = await self._keeper.seals.history(lane, slots)
+        whole, seals = RunSum(), history.seals
+        for each in history.manifests:
+            is_whole = each.first in slots and each.stop <= slots.stop and not self.missing
+            if is_whole and each.digest in self._known:
+                whole = whole.plus(self._known[each.digest])
+            else:
+                seals += await self._unfolded(each)
+        unopened = sorted(set(slots).difference(page.opened_in(slots.start, slots.stop)))
+        blocks = [tuple(some) for _, some in groupby(unopened, lambda slot: slot // BLOCK_SLOTS)]
+        digest = await asyncio.to_thread(reduce, xor, map(partial(_empty_digest, lane), blocks)) if blocks else 0
+        return whole.plus(RunSum.of([e for e in seals if e.slot in slots and e.slot not in self.missing], digest))
+
+
+def _has_lost(seal: Seal) -> bool:
+    return LOST in (seal.digest, seal.aliases) or any(part.digest == LOST for part in seal.parts)
+
+
+@lru_cache(maxsize=1024)
+def _empty_digest(lane: int, slots: tuple[int, ...]) -> int:
+    return reduce(xor, (int(digest_of(stored(Window(lane, slot), b"")), 16) for slot in slots))

@@ -1,0 +1,98 @@
+"""Finds the saved records that match in sealed objects, and then all that may be copies of those. No I/O.
+
+Copies share an id and a room, so a hash of those two is a record's key. Counting needs every record under a key, even
+one that does not match: a relay may have cut the text short before the word, or in the middle of a longer one.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.identity.copies import among
+from shoal.native import blobs
+from shoal.records.columnar import Columnar
+from shoal.records.hosts import host_and_path
+from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in
+from shoal.records.phrases import Phrase, rows_having
+from shoal.records.record import STAMP_PREFIX, mixed, stable_hashes
+from shoal.records.table import Columns, blob_at
+from shoal.windows.seal.contents import Only, Opened
+from shoal.windows.segments.terms import Numbers, Terms
+
+SPARE_BITS = np.uint64(16)  # at the top of a key, which are 0
+
+
+class Sought(msgspec.Struct, frozen=True, array_like=True):
+    """Records that have all the `phrases`, in the `room`, under one of the `names`. None stands for any."""
+
+    phrases: tuple[Phrase, ...] = ()
+    room: str | None = None
+    names: frozenset[str] | None = None
+
+    def terms(self) -> list[Terms]:
+        """An object with such a record has a term of each of these."""
+        words = dict.fromkeys(word for phrase in self.phrases for word in phrase)
+        terms = [Terms(words=[keyword_hash(word)], hosts=[keyword_hash(host_and_path(word)[0])]) for word in words]
+        terms += [] if self.names is None else [Terms(names=self.names)]
+        return terms + ([] if self.room is None else [Terms(rooms=[self.room])])
+
+
+class ObjectHits(NamedTuple):
+    """The key and the name's hash of each record that matches, and about how many bytes they take."""
+
+    keys: Numbers
+    names: Numbers
+    nbytes: int
+
+
+def keys_of(id_: Numbers, room: Numbers) -> Numbers:
+    return mixed(mixed(id_) + room) >> SPARE_BITS
+
+
+def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
+    """The rows whose texts have all the phrases."""
+    addresses = list[str]()
+    texts = keyword_hashes(messages.store.data, messages.store.starts[messages.places], addresses)
+    return rows_having(phrases, texts, addresses)
+
+
+def hits_in(sought: Sought, objects: Sequence[bytes]) -> list[ObjectHits]:
+    only = Only(sought.names, None if sought.room is None else frozenset([sought.room]))
+    return [_hits(sought.phrases, Opened.of(stored, only)) for stored in objects]
+
+
+def _hits(phrases: Sequence[Phrase], opened: Opened) -> ObjectHits:
+    rows = having(phrases, plain := Columns.of(opened.blob))
+    keys, names = keys_of(plain.id[rows], plain.room[rows]), stable_hashes(plain.names)[plain.user[rows]]
+    nbytes = int(np.diff(plain.store.starts)[plain.places[rows]].sum())
+    if (columns := opened.columns) is None:
+        return ObjectHits(keys, names, nbytes)
+    rows, addresses = np.flatnonzero(opened.wanted), list[str]()
+    if phrases:
+        rows = rows[rows_having(phrases, keyword_hashes_in(columns, rows, addresses), addresses)]
+    return ObjectHits(
+        np.append(keys, _keys_in(columns)[rows]),
+        np.append(names, columns.user.hashes[columns.user.entries[rows]]),
+        nbytes + columns.size * len(rows) // len(columns),
+    )
+
+
+def _keys_in(columns: Columnar) -> Numbers:
+    return keys_of(columns.id_hashes(), columns.room.hashes[columns.room.entries])
+
+
+def records_under(keys: Numbers, objects: Sequence[bytes]) -> bytes:
+    """As one blob, with the stamps of the objects that have any such record."""
+    found = list[bytes]()
+    for blob, columns, wanted in map(Opened.of, objects):
+        plain = Columns.of(blob)
+        if len(plain.id) and len(rows := among(keys_of(plain.id, plain.room), keys)):
+            found += blobs.starting_with(blob, STAMP_PREFIX), blob_at([plain.store], plain.places[rows])
+        if columns is not None:
+            wanted[:] = False
+            wanted[among(_keys_in(columns), keys)] = True
+            found.append(columns.records(wanted))
+    return b"".join(found)

@@ -1,0 +1,263 @@
+"""Passes a search along the grid to one node of each lane's crew, and adds their answers up on the way back."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.service import Refresher
+from shoal.refresh.work.cores import own_cores
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.network import Call, Handlers, RetryLater
+from shoal.runtime.tasks import PASSING, few_at_a_time, together
+from shoal.search.coverage import Covered, LaneWindows, RunSum
+from shoal.search.lane_search import LaneSearch, SearchPlan
+from shoal.search.shared_keys import has_aliased, share_of, shared_among
+from shoal.search.steps import SearchSteps
+from shoal.search.tally import MatchTally
+from shoal.windows.keeper import Keeper
+from shoal.windows.segments.terms import Numbers
+from shoal.windows.settings import Window
+
+T = TypeVar("T")
+
+MOST_HITS = memory_limit() // 160  # of all a node's searches. Each takes 24 bytes, and more for a moment
+MOST_BUSIEST = 2_000  # people and rooms in one answer
+SHARE_KEYS = 1 << 20
+KEPT_FOR_S = 600.0  # if the node that asked never says that it has finished
+
+log = logging.getLogger(__name__)
+
+
+class LanesSearched(msgspec.Struct, array_like=True):
+    """So many keys match in each of the lanes that were searched, unless one `has_too_many`."""
+
+    keys: dict[int, int]
+    tally: MatchTally
+    covered: Covered
+    has_aliased: bool = False
+    has_too_many: bool = False
+
+    @classmethod
+    def merged(cls, parts: Sequence["LanesSearched"], plan: SearchPlan) -> "LanesSearched":
+        return cls(
+            {lane: count for part in parts for lane, count in part.keys.items()},
+            MatchTally.merged([part.tally for part in parts], plan.asked.page).capped(MOST_BUSIEST),
+            Covered.merged([part.covered for part in parts], len(plan.runs)),
+            any(part.has_aliased for part in parts),
+            any(part.has_too_many for part in parts),
+        )
+
+
+class SearchLanes(Call[list[LanesSearched]]):
+    """Each node searches its `lanes`, and keeps what it has found for the calls below."""
+
+    traffic, is_patient = "casework", True
+    route: Route
+    plan: SearchPlan
+    lanes: dict[str, list[int]]
+
+
+class GiveNamedKeys(Call[list[tuple[int, bytes]]]):
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    share: int
+    shares: int
+
+
+class FindSharedKeys(Call[bytes]):
+    """The node gathers one share of these lanes' keys, and compares them."""
+
+    traffic, is_patient = "casework", True
+    gathering: GiveNamedKeys
+    lanes: list[int]
+
+
+class GiveSharedRecords(Call[list[tuple[int, tuple[bytes, MatchTally]]]]):
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    keys: bytes
+
+
+class EndSearch(Call[list[None]]):
+    traffic = "casework"
+    route: Route
+    search: int
+
+
+@dataclass(eq=False)
+class _UnderWay:
+    search: LaneSearch
+    hits: int = 0
+    named: Numbers | None = None  # once it has ended well
+
+
+class Searchers:
+    def __init__(self, keeper: Keeper, refresher: Refresher) -> None:
+        self._keeper, self._refresher, self._calendar = keeper, refresher, keeper.calendar
+        self._kept = dict[int, dict[int, _UnderWay]]()
+        self._sums = dict[int, dict[str, RunSum]]()
+        self._cores = own_cores(keeper.name, keeper.calendar.urls)
+        self._room = asyncio.Semaphore(self._cores)
+        self.handlers: Handlers = {
+            SearchLanes: self._search_lanes,
+            GiveNamedKeys: self._give_keys,
+            FindSharedKeys: self._find_shared,
+            GiveSharedRecords: self._give_records,
+            EndSearch: self._end,
+        }
+
+    def steps(self) -> SearchSteps:
+        return SearchSteps(self._keeper, self._refresher.pool, self._room, self._cores)
+
+    def forget(self) -> None:
+        """For an erasure, since a search under way holds names and texts."""
+        self._kept.clear()
+
+    async def search(self, plan: SearchPlan) -> LanesSearched:
+        """A lane that one of its crew fails to search goes to the next. If none can, all its windows are missing."""
+        page, me, parts = self._calendar.page, self._keeper.name, list[LanesSearched]()
+        untried = {
+            lane: list(dict.fromkeys([*filter(self._is_up, page.best_first(crew)), me]))
+            for lane, crew in enumerate(self._calendar.placement().crews)
+        }
+        while any(untried.values()):
+            lanes = dict[str, list[int]]()
+            for lane, names in untried.items():
+                if names:
+                    lanes.setdefault(names.pop(0), []).append(lane)
+            parts += await self._search_lanes(SearchLanes(self._route(me), plan, lanes))
+            untried = {lane: names for lane, names in untried.items() if lane not in parts[-1].keys}
+        whole = await asyncio.to_thread(LanesSearched.merged, parts, plan) if parts[1:] else parts[0]
+        if whole.has_too_many:
+            raise TooLarge("too many messages match for a node's memory; add a term, or ask for a shorter range")
+        slots = page.settings.slots(plan.scope.start, plan.scope.read_through)
+        whole.covered.missing += (Window(lane, at) for lane in untried for at in page.settings.slots_with(lane, slots))
+        return whole
+
+    async def shared_keys(self, plan: SearchPlan, found: LanesSearched) -> Numbers:
+        """In order, and once for each of their names. Many keys are compared a share at a time, by many nodes."""
+        route = self._route(self._keeper.name)
+        nodes, shares = [route.names[seat] for seat in route.seats], -(-sum(found.keys.values()) // SHARE_KEYS)
+
+        async def compare(share: int) -> bytes:
+            gathering = GiveNamedKeys(self._route(node := nodes[share % len(nodes)]), plan.id, share, shares)
+            return await self._keeper.network.call(node, FindSharedKeys(gathering, _with_matches(found)))
+
+        shared = await few_at_a_time(compare, range(shares * found.has_aliased), len(nodes))
+        return np.sort(np.append(np.frombuffer(b"".join(shared), np.uint64), np.array(found.tally.unsure, np.uint64)))
+
+    async def records_under(
+        self, plan: SearchPlan, found: LanesSearched, keys: Numbers
+    ) -> list[tuple[bytes, MatchTally]]:
+        """Each lane's, with what it had counted them as."""
+        call = GiveSharedRecords(self._route(self._keeper.name), plan.id, keys.tobytes())
+        return _of_each(_with_matches(found), await self._give_records(call))
+
+    async def end(self, plan: SearchPlan) -> None:
+        await self._end(EndSearch(self._route(self._keeper.name), plan.id))
+
+    def _is_up(self, name: str) -> bool:
+        return name not in self._calendar.page.away and not self._keeper.network.is_down(name)
+
+    def _route(self, root: str) -> Route:
+        route = Route.from_node(root, self._calendar)
+        if route.asked != root:
+            raise RetryLater(f"{root} has no seat in the cluster")
+        return replace(
+            route, seats=[seat for seat in route.seats if seat == route.root or self._is_up(route.names[seat])]
+        )
+
+    async def _with_the_rest(self, own: Awaitable[list[T]], route: Route, call: Call[list[T]]) -> list[T]:
+        rest = ask_the_rest(self._keeper.network, route, lambda onward: replace(call, route=onward))
+        mine, theirs = await together([own, rest])
+        return mine + theirs
+
+    async def _search_lanes(self, call: SearchLanes) -> list[LanesSearched]:
+        parts = await self._with_the_rest(self._search_own(call), call.route, call)
+        return [await asyncio.to_thread(LanesSearched.merged, parts, call.plan)]
+
+    async def _search_own(self, call: SearchLanes) -> list[LanesSearched]:
+        search = partial(self._search_lane, call.plan, self.steps())
+        return [each for each in await together(map(search, call.lanes.get(self._keeper.name, ()))) if each]
+
+    async def _search_lane(self, plan: SearchPlan, steps: SearchSteps, lane: int) -> LanesSearched | None:
+        scope, refresher = plan.scope, self._refresher
+        try:
+            await self._calendar.require(
+                lambda page: (
+                    page.closed_through >= scope.read_through
+                    and page.roster >= scope.open.roster
+                    and page.erasure_step >= plan.erasure_step
+                ),
+                "the range is not closed",
+            )
+            windows = LaneWindows(self._keeper, lane, scope, self._sums.setdefault(lane, {}))
+            own = self._keep(plan, lane, LaneSearch(plan, lane, windows, refresher.reader, refresher.segments, steps))
+            named = await own.search.find(partial(self._take_room, plan, own))
+            tally, covered = await own.search.tally(), await windows.covered(plan.runs)
+        except TooLarge:
+            return replace(LanesSearched.merged([], plan), keys={lane: 0}, has_too_many=True)
+        except PASSING as error:
+            log.info("Lane %d could not be searched here: %s", lane, error)
+            self._kept.get(plan.id, {}).pop(lane, None)
+            return None
+        own.named = named
+        return LanesSearched({lane: len(named)}, tally, covered, has_aliased(named))
+
+    def _keep(self, plan: SearchPlan, lane: int, search: LaneSearch) -> _UnderWay:
+        if plan.id not in self._kept:
+            asyncio.get_running_loop().call_later(KEPT_FOR_S, self._kept.pop, plan.id, None)
+        own = self._kept.setdefault(plan.id, {})[lane] = _UnderWay(search)
+        return own
+
+    def _take_room(self, plan: SearchPlan, own: _UnderWay, hits: int) -> None:
+        own.hits += hits
+        held = {search: sum(each.hits for each in lanes.values()) for search, lanes in self._kept.items()}
+        if held.get(plan.id, 0) > MOST_HITS:
+            raise TooLarge
+        if sum(held.values()) > MOST_HITS and plan.id != next(iter(held)):  # so that the oldest always ends
+            raise RetryLater("other searches fill this node's memory")
+
+    async def _from_own(self, search: int, give: Callable[[LaneSearch, Numbers], Awaitable[T]]) -> list[tuple[int, T]]:
+        ended = [(lane, it.search, it.named) for lane, it in self._kept.get(search, {}).items() if it.named is not None]
+        return [(lane, await give(search, named)) for lane, search, named in ended if len(named)]
+
+    async def _give_keys(self, call: GiveNamedKeys) -> list[tuple[int, bytes]]:
+        async def give(_: LaneSearch, named: Numbers) -> bytes:
+            return share_of(named, call.share, call.shares)
+
+        return await self._with_the_rest(self._from_own(call.search, give), call.route, call)
+
+    async def _find_shared(self, call: FindSharedKeys) -> bytes:
+        return await asyncio.to_thread(shared_among, _of_each(call.lanes, await self._give_keys(call.gathering)))
+
+    async def _give_records(self, call: GiveSharedRecords) -> list[tuple[int, tuple[bytes, MatchTally]]]:
+        own = self._from_own(call.search, lambda search, _: search.recount(np.frombuffer(call.keys, np.uint64)))
+        return await self._with_the_rest(own, call.route, call)
+
+    async def _end(self, call: EndSearch) -> list[None]:
+        self._kept.pop(call.search, None)
+        return await ask_the_rest(self._keeper.network, call.route, lambda onward: replace(call, route=onward))
+
+
+def _with_matches(found: LanesSearched) -> list[int]:
+    return [lane for lane, count in found.keys.items() if count]
+
+
+def _of_each(lanes: Collection[int], answers: list[tuple[int, T]]) -> list[T]:
+    """Two nodes may have searched a lane, if the first one's answer was lost."""
+    by_lane = dict(answers)
+    if not by_lane.keys() >= set(lanes):
+        raise RetryLater("a node failed during the search")
+    return [by_lane[lane] for lane in lanes]

@@ -1,0 +1,226 @@
+"""Leads a search on the node that was asked: it plans it, has the lanes search, and puts the answer together."""
+
+import asyncio
+import math
+import secrets
+from collections import Counter
+from collections.abc import Mapping, Set
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from shoal.arrays.runs import blocks, distinct
+from shoal.casework.service import Casework
+from shoal.casework.survey import Survey
+from shoal.identity.names import as_shown
+from shoal.records.phrases import Phrase
+from shoal.records.reported import reported
+from shoal.records.table import Columns
+from shoal.refresh.queries import NotRetained
+from shoal.refresh.service import Refresher
+from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import spawn
+from shoal.search.answers import FoundMessage, MessageTimeline, SearchCoverage, SearchResult
+from shoal.search.counting import RangeNames, TallyAsked, tally_of
+from shoal.search.coverage import runs_of
+from shoal.search.lane_search import USUAL_RECORD_BYTES, SearchPlan
+from shoal.search.people import SearchedPeople
+from shoal.search.scanning import Sought
+from shoal.search.searchers import LanesSearched, Searchers
+from shoal.search.tally import MatchTally, PageEntry, PagePlace, busiest
+from shoal.windows.keeper import Keeper
+from shoal.windows.segments.terms import Numbers
+
+SEARCH_LEVEL = 5  # a node of release 0.4.0 does not know the calls
+USUAL_PAGE, LONGEST_PAGE = 100, 1000
+SHOWN_BUSIEST, MOST_RESOLVED = 20, 500
+BINS_S = 1, 5, 15, 30, 60, 300, 900, 3600, 21_600, 86_400  # each divides the next
+MOST_BINS, SHOWN_BINS = 3000, 150
+
+
+class SearchAsked(NamedTuple):
+    """Without a `start` or an `end`, the range reaches as far as sealed messages are retained.
+
+    It wants so many messages `older` than the place `before`, and so many `newer` from the place `since` on.
+    """
+
+    phrases: tuple[Phrase, ...] = ()
+    room: str | None = None
+    people: Set[str] = frozenset()
+    start: float | None = None
+    end: float | None = None
+    allow_missing: bool = False
+    older: int = USUAL_PAGE
+    before: PagePlace = PagePlace(math.inf)
+    newer: int = 1
+    since: PagePlace = PagePlace(-math.inf)
+
+
+class SearchOutcome(NamedTuple):
+    """`older` and `newer` have the nearest first. `names` are those of the `users`, who are the people asked for."""
+
+    start: float
+    end: float
+    coverage: SearchCoverage
+    tally: MatchTally
+    timeline: MessageTimeline
+    people: dict[str, int]
+    older: list[FoundMessage]
+    newer: list[FoundMessage]
+    users: list[str]
+    names: list[str]
+
+    @property
+    def total(self) -> int:
+        return sum(self.timeline.counts)
+
+
+class MessageSearch:
+    def __init__(self, keeper: Keeper, refresher: Refresher, casework: Casework) -> None:
+        self._calendar, self._refresher, self._casework = keeper.calendar, refresher, casework
+        self._searchers = Searchers(keeper, refresher)
+        self.handlers = self._searchers.handlers
+        casework.also_forget.append(self._searchers.forget)
+
+    async def result(self, asked: SearchAsked, user: str | None) -> SearchResult:
+        found = await (self.find(asked) if user is None else self.find_by(user, asked))
+        page = found.tally.before
+        has_more = page.edge is not None or len(page.entries) > asked.older
+        return SearchResult(
+            start=found.start,
+            end=found.end,
+            coverage=found.coverage,
+            total=found.total,
+            messages=found.older,
+            next=page.entries[asked.older - 1].place.cursor if has_more else None,
+            first=found.newer[0] if found.newer else None,
+            timeline=found.timeline,
+            people=busiest(found.people, SHOWN_BUSIEST),
+            rooms=busiest(found.tally.rooms, SHOWN_BUSIEST),
+            busiest_capped=found.tally.is_capped,
+            users=found.users,
+        )
+
+    async def find_by(self, user: str, asked: SearchAsked) -> SearchOutcome:
+        """A name means the person whom results call so. If they have said nothing, it means all who have gone by it."""
+        found = await self.find(asked := asked._replace(people={name := as_shown(user)}))
+        anything = asked._replace(phrases=(), room=None)
+        if found.total or (anything != asked and (await self.find(anything)).total) or found.coverage.windows:
+            return found
+        known = await self._casework.names.people_known_as(name)
+        people = {label for each in known for label in each.labels if each.is_member(label, math.ceil(found.end))}
+        if not people or not (theirs := await self.find(asked._replace(people=people))).total:
+            return found
+        return theirs._replace(users=sorted(theirs.people))
+
+    async def retained(self) -> tuple[int, int]:
+        """The time that can be searched. A new cluster's is empty."""
+        page = await self._calendar.refresh()
+        return page.readable_from * page.settings.window_s, page.closed_through
+
+    async def find(self, asked: SearchAsked) -> SearchOutcome:
+        """Raises NotSealed or NotRetained, as a query does."""
+        while True:
+            first, last = await self.retained()
+            end = max(last, (asked.start or first) + 1) if asked.end is None else asked.end
+            try:
+                return await self._find(asked, min(first, end - 1) if asked.start is None else asked.start, end)
+            except NotRetained:
+                if asked.start is not None or (await self.retained())[0] == first:
+                    raise
+
+    async def _find(self, asked: SearchAsked, start: float, end: float) -> SearchOutcome:
+        queries, calendar = self._refresher.queries, self._calendar
+        scope, links = await queries.scope_with_links(math.floor(start), math.ceil(end))
+        survey = Survey(calendar, self._casework.excerpts, self._refresher.archive.head, both_ways=bool(asked.people))
+        people, names = SearchedPeople(survey, scope, calendar.settings, asked.allow_missing), set[str]()
+        page = 2 * max(asked.older, asked.newer) + 8  # some may turn out to be copies of others
+        wanted = TallyAsked(
+            start, end, asked.phrases, _bin_for(end - start, MOST_BINS), page, asked.before, asked.since
+        )
+        known = scope, links, runs_of(scope, calendar.page), calendar.page.erasure_step
+        plan = SearchPlan(0, *known, Sought(asked.phrases, asked.room), wanted)
+        if asked.people:
+            names, wider = await people.names_of(asked.people)
+            aliases = list(map(reported, (await people.including(wider)).table.aliases))
+            sought, wanted = (
+                replace(plan.sought, names=frozenset(wider)),
+                replace(wanted, people=frozenset(asked.people)),
+            )
+            plan = SearchPlan(0, *known, sought, wanted, aliases, people.speeches)
+        while True:
+            found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
+            if not (found.tally.before.lacks(asked.older + 1) or found.tally.after.lacks(asked.newer)):
+                break
+            plan = replace(plan, asked=replace(wanted, page=4 * plan.asked.page))
+
+        tally = _with_few_to_resolve(found.tally)
+        sides = tally.before.entries[: asked.older], tally.after.entries[: asked.newer]
+        who = await people.behind([*(each for each, _ in tally.speakers), *(e.speaker for it in sides for e in it)])
+        counts = Counter[str]()
+        for speaker, count in tally.speakers:
+            counts[who[speaker]] += count
+        await queries.confirm(scope, 0)
+        if calendar.page.erasure_step != plan.erasure_step:
+            raise RetryLater("somebody was erased during the search")
+        coverage = found.covered.shown(plan.runs, scope, calendar, people.are_unread)
+        older, newer = ([_shown(each, who[each.speaker]) for each in side] for side in sides)
+        summary = tally, _timeline(tally.bins, wanted.bin_s, scope.start), counts
+        return SearchOutcome(start, end, coverage, *summary, older, newer, sorted(asked.people), sorted(names))
+
+    async def _counted(self, plan: SearchPlan, people: SearchedPeople, allow_missing: bool) -> LanesSearched:
+        """The lanes' sum, with the messages that they may share taken out and counted again here."""
+        searchers, steps = self._searchers, self._searchers.steps()
+        try:
+            found = await searchers.search(plan)
+            if found.covered.missing and not allow_missing:
+                await self._refresher.queries.confirm(plan.scope, len(found.covered.missing))
+            shared = await searchers.shared_keys(plan, found)
+            for keys in filter(len, (distinct(shared[block]) for block in blocks(shared, 0))):
+                answers = await searchers.records_under(plan, found, keys)
+                blob = b"".join(records for records, _ in answers)
+                names = await people.including(set((await asyncio.to_thread(Columns.of, blob)).names))
+                work = partial(_recounted, found.tally, [tally for _, tally in answers], keys, blob, plan, names)
+                found.tally = await steps.run_in_turn(work, len(blob) // USUAL_RECORD_BYTES)
+            return found
+        finally:
+            spawn(searchers.end(plan))
+
+
+def _recounted(
+    whole: MatchTally, wrong: list[MatchTally], keys: Numbers, blob: bytes, plan: SearchPlan, names: RangeNames
+) -> MatchTally:
+    gone = set(keys.tolist())
+    rest = replace(whole, before=whole.before.without(gone), after=whole.after.without(gone))
+    right = tally_of(blob, plan.asked, plan.scope, names)
+    return MatchTally.merged([rest, *(each.negated() for each in wrong), right], plan.asked.page)
+
+
+def _with_few_to_resolve(tally: MatchTally) -> MatchTally:
+    """Each name with an alias costs calls to other lanes."""
+    aliased = sorted((each for each in tally.speakers if each[0].spell), key=lambda each: -each[1])
+    if len(aliased) <= MOST_RESOLVED:
+        return tally
+    plain = (each for each in tally.speakers if not each[0].spell)
+    return replace(tally, speakers=[*plain, *aliased[:MOST_RESOLVED]], is_capped=True)
+
+
+def _shown(entry: PageEntry, person: str) -> FoundMessage:
+    each = entry.message
+    return FoundMessage(person, each.id, each.ts, each.room, each.text, each.nick)
+
+
+def _bin_for(span_s: float, most_bins: int) -> int:
+    return next((bin_s for bin_s in BINS_S if span_s <= bin_s * most_bins), BINS_S[-1])
+
+
+def _timeline(bins: Mapping[int, int], counted_s: int, start: int) -> MessageTimeline:
+    """The lanes count in narrow bins, since the matches may span only a little of the range."""
+    if not bins:
+        return MessageTimeline(start, counted_s, [])
+    bin_s = max(counted_s, _bin_for(max(bins) - min(bins), SHOWN_BINS))
+    first = min(bins) // bin_s
+    counts = np.bincount([each // bin_s - first for each in bins], list(bins.values()))
+    return MessageTimeline(first * bin_s, bin_s, counts.astype(int).tolist())

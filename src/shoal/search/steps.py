@@ -1,0 +1,49 @@
+"""Runs the steps of a node's searches so that they cost a refresh next to nothing."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import TypeVar
+
+from shoal.refresh.work.precedence import LONGEST_WAIT_S, NICENESS
+from shoal.runtime.network import RetryLater
+from shoal.runtime.processes.child import TaskFailed
+from shoal.runtime.processes.pool import Pool
+from shoal.windows.keeper import Keeper
+
+T = TypeVar("T")
+
+MOST_THREAD_RECORDS = 2_000  # for fewer, a child's task would cost more than the work
+GIVE_WAY_S = 0.05
+
+
+class SearchSteps:
+    """One search's. The large steps of all searches share the `room`, which has a place for each of the `cores`."""
+
+    def __init__(self, keeper: Keeper, pool: Pool, room: asyncio.Semaphore, cores: int) -> None:
+        self._load, self._pool, self._room, self.cores = keeper.load, pool, room, cores
+        self._patience_s = LONGEST_WAIT_S
+
+    @contextlib.asynccontextmanager
+    async def turn(self, records: int) -> AsyncIterator[None]:
+        """A large step waits for a place, and then for any refresh, until the search has waited long enough in all."""
+        if records <= MOST_THREAD_RECORDS:
+            yield
+            return
+        async with self._room:
+            while self._load.is_refreshing and self._patience_s > 0:
+                self._patience_s -= GIVE_WAY_S
+                await asyncio.sleep(GIVE_WAY_S)
+            yield
+
+    async def run(self, work: Callable[[], T], records: int) -> T:
+        if records <= MOST_THREAD_RECORDS:
+            return await asyncio.to_thread(work)
+        try:
+            return await self._pool.run(work, NICENESS["query"])
+        except TaskFailed as error:
+            raise RetryLater(f"some windows could not be searched: {error}") from error
+
+    async def run_in_turn(self, work: Callable[[], T], records: int) -> T:
+        async with self.turn(records):
+            return await self.run(work, records)

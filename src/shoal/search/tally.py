@@ -1,0 +1,135 @@
+"""What a lane tells of its matches: counts, and the few messages that may be on the page. Tallies add up. No I/O."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence, Set
+from operator import attrgetter
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.records.record import Message, stable_hash
+
+K = TypeVar("K", int, str)
+
+
+class PagePlace(NamedTuple):
+    """Puts messages in order. Those of one time go by their ids, and a shorter id is first, as a smaller number is."""
+
+    ts: float
+    id_length: int = 0
+    id: str = ""
+    tie: int = 0
+
+    @classmethod
+    def of(cls, each: Message) -> "PagePlace":
+        return cls(each.ts, len(each.id), each.id, stable_hash(repr((each.user, each.room, each.text))))
+
+    @classmethod
+    def parse(cls, cursor: str) -> "PagePlace":
+        """Raises ValueError."""
+        ts, tie, spelt = cursor.split("_")
+        return cls(float(ts), len(id_ := bytes.fromhex(spelt).decode()), id_, int(tie, 16) % 2**64)
+
+    @property
+    def cursor(self) -> str:
+        """It is safe in a URL and in a shell, whatever the id."""
+        return f"{self.ts!r}_{self.tie:x}_{self.id.encode().hex()}"
+
+
+class NameInUse(NamedTuple):
+    """Whoever held the name `at` that time, as they did throughout its `spell`. With none, the name is their own."""
+
+    name: str
+    spell: str = ""
+    at: float = 0.0
+
+
+class PageEntry(msgspec.Struct, array_like=True):
+    message: Message
+    key: int
+    speaker: NameInUse
+
+    @property
+    def place(self) -> PagePlace:
+        return PagePlace.of(self.message)
+
+
+class PageSide(msgspec.Struct, array_like=True):
+    """Every match on one side of a place, nearest first, as far as the `edge`. Without one, there are no others."""
+
+    entries: list[PageEntry] = []
+    edge: PagePlace | None = None
+
+    @classmethod
+    def merged(cls, parts: Sequence["PageSide"], most: int, *, is_back: bool) -> "PageSide":
+        entries = sorted((each for part in parts for each in part.entries), key=attrgetter("place"), reverse=is_back)
+        edges = [part.edge for part in parts if part.edge] + ([entries[most - 1].place] if len(entries) > most else [])
+        if not edges:
+            return cls(entries)
+        edge = max(edges) if is_back else min(edges)
+        return cls([e for e in entries[:most] if (e.place >= edge if is_back else e.place <= edge)], edge)
+
+    def without(self, keys: Set[int]) -> "PageSide":
+        return PageSide([each for each in self.entries if each.key not in keys], self.edge)
+
+    def lacks(self, wanted: int) -> bool:
+        return self.edge is not None and len(self.entries) < wanted
+
+
+class MatchTally(msgspec.Struct, array_like=True):
+    """`bins` counts by each bin's start. The `unsure` keys have messages that other lanes' aliases may make one."""
+
+    bins: dict[int, int] = {}
+    speakers: list[tuple[NameInUse, int]] = []
+    rooms: dict[str, int] = {}
+    nicks: dict[str, int] = {}
+    before: PageSide = msgspec.field(default_factory=PageSide)
+    after: PageSide = msgspec.field(default_factory=PageSide)
+    unsure: list[int] = []
+    is_capped: bool = False
+
+    @classmethod
+    def merged(cls, parts: Sequence["MatchTally"], page: int) -> "MatchTally":
+        speakers, times = Counter[tuple[str, str]](), dict[tuple[str, str], NameInUse]()
+        for speaker, count in (each for part in parts for each in part.speakers):
+            times[spell := speaker[:2]] = speaker
+            speakers[spell] += count
+        return cls(
+            _added(part.bins for part in parts),
+            [(times[spell], count) for spell, count in speakers.items() if count > 0],
+            _added(part.rooms for part in parts),
+            _added(part.nicks for part in parts),
+            PageSide.merged([part.before for part in parts], page, is_back=True),
+            PageSide.merged([part.after for part in parts], page, is_back=False),
+            [key for part in parts for key in part.unsure],
+            any(part.is_capped for part in parts),
+        )
+
+    def negated(self) -> "MatchTally":
+        """What takes these counts out of a sum."""
+        speakers = [(speaker, -count) for speaker, count in self.speakers]
+        return MatchTally(_negated(self.bins), speakers, _negated(self.rooms), _negated(self.nicks))
+
+    def capped(self, most: int) -> "MatchTally":
+        """With only so many of the busiest."""
+        if max(map(len, (self.speakers, self.rooms, self.nicks))) <= most:
+            return self
+        speakers = sorted(self.speakers, key=lambda each: (-each[1], each[0]))[:most]
+        rooms, nicks = busiest(self.rooms, most), busiest(self.nicks, most)
+        return replace(self, speakers=speakers, rooms=rooms, nicks=nicks, is_capped=True)
+
+
+def busiest(counts: Mapping[str, int], most: int) -> dict[str, int]:
+    return dict(sorted(counts.items(), key=lambda each: (-each[1], each[0]))[:most])
+
+
+def _added(parts: Iterable[Mapping[K, int]]) -> dict[K, int]:
+    whole = Counter[K]()
+    for part in parts:
+        whole.update(part)
+    return dict(+whole)
+
+
+def _negated(counts: Mapping[K, int]) -> dict[K, int]:
+    return {key: -count for key, count in counts.items()}

@@ -1,0 +1,163 @@
+"""A search gives what a plain scan of the listed messages would, whatever the relays and the nodes have done."""
+
+import random
+import re
+from collections import Counter
+from itertools import pairwise
+from urllib.parse import urlencode
+
+import pytest
+
+import shoal as library
+from shoal.records.keywords import keyword_hash, keywords
+from tests.support.cluster import rig, wait_for
+from tests.support.scripted import START
+
+PERIOD_S, WINDOW_S = 900, 150
+WORDS = ["free", "FR3E", "nitro", "n1tr0", "nitrogen", "scam", "scamper", "gift", "card", "hello", "there", "friend"]
+LINKS = [
+    "https://evil.example/a/b",
+    "http://x.evil.example/a",
+    "evil.example/ab",
+    "http://bank@evil.example",
+    "devil.example/a",
+]
+TERMS = [*WORDS, "evil.example", "evil.example/a", "x.evil.example", '"free nitro"', '"gift card hello"', "absent"]
+ROOMS, RELAYS = ["#a", "#b", "#c d"], ["r0", "r1", "r2", "r3", "r4"]
+
+
+class Chat:
+    """People take and free names, and relays cut, delay and misname what they say. One relay's clock is slow."""
+
+    def __init__(self, seed):
+        self.rng = rng = random.Random(seed)
+        self.names, self.free = [[f"user{n}"] for n in range(25)], [f"guest{n}" for n in range(8)]
+        self.errors = {relay: rng.uniform(-0.7, 0.7) for relay in RELAYS} | {"slow": -rng.choice([40, 200])}
+
+    def period(self, start):
+        rng, records = self.rng, []
+        edges = [start + WINDOW_S * rng.randrange(1, 6) + rng.uniform(-1, 1) for _ in range(40)]
+        for number, ts in enumerate(sorted([*edges, *(start + rng.uniform(2, PERIOD_S - 2) for _ in range(260))])):
+            names = rng.choice(self.names)
+            if rng.random() < 0.08:
+                records += self._renamed(names, ts)
+            records += self._said(names, ts + rng.random(), f"{start}-{number}" if rng.random() < 0.9 else f"{start}")
+        return records
+
+    def _renamed(self, names, ts):
+        old, new = names[-1], self.free.pop(0)
+        names.append(new)
+        frees = self.rng.random() < 0.6
+        self.free.append(old if frees else f"other{ts:.0f}")
+        aliases = [{"user": new, "same_as": old}, *[{"user": old, "same_as": old}] * frees]
+        return [each | self._seen(relay, ts) for relay in self.rng.sample(RELAYS, 2) for each in aliases]
+
+    def _said(self, names, ts, id):
+        rng = self.rng
+        text = " ".join([*rng.choices(WORDS, k=rng.randint(4, 7)), *rng.choices(LINKS, k=rng.random() < 0.3)])
+        said = {"id": id, "user": names[-1], "room": rng.choice(ROOMS), "text": text, "nick": names[-1].title()}
+        copies = [said | self._seen(relay, ts) for relay in [*rng.sample(RELAYS, 3), *["slow"] * (rng.random() < 0.3)]]
+        if (chance := rng.random()) < 0.15:
+            copies[0]["text"] = text[: rng.randrange(len(text) // 2, len(text))]
+        elif chance < 0.4:
+            copies[0]["user"] = rng.choice(names[-3:])
+        elif chance < 0.45:
+            copies += [each | {"text": f"edited {text}", "ts": each["ts"] + 20} for each in copies]
+        return copies
+
+    def _seen(self, relay, ts):
+        return {"relay": relay, "ts": round(ts + self.errors[relay], 3)}
+
+
+def is_found_by(term, keyword):
+    host, _, path = keyword.rpartition("@")[2].partition("/")
+    is_below = f".{host}".endswith(f".{term}") or f"{host}/{path}/".startswith(f"{term}/")
+    return keyword_hash(term) == keyword_hash(keyword) or ("." in term and is_below)
+
+
+def scan(listed, q="", user=None, room=None, **_):
+    def has(words, phrase):
+        starts = range(len(words) - len(phrase) + 1)
+        return any(all(map(is_found_by, phrase, words[start:])) for start in starts)
+
+    phrases = [keywords(each) for each in re.findall(r'"[^"]*"|\S+', q)]
+    theirs = (each for each in listed if user in (None, each["user"]) and room in (None, each["room"]))
+    return [each for each in theirs if all(has(keywords(each["text"]), phrase) for phrase in phrases)]
+
+
+def ask(cluster, call, node="n0", **given):
+    answer = cluster.when_sealed("GET", f"/v1/{call}?{urlencode(given)}", node=node)
+    assert answer.status == 200, answer.body
+    return answer.json()
+
+
+def as_counts(messages):
+    return Counter(tuple(sorted(each.items())) for each in messages)
+
+
+def check_search(cluster, node, listed, given):
+    expected, found = scan(listed, **given), ask(cluster, "search", node, **given)
+    pages = [found]
+    while pages[-1]["next"]:
+        pages.append(ask(cluster, "search", node, **given, before=pages[-1]["next"]))
+    messages, (start, bin_s, counts) = [each for page in pages for each in page["messages"]], found["timeline"].values()
+    assert as_counts(messages) == as_counts(expected), given
+    assert {page["total"] for page in pages} == {len(expected)}, given
+    assert all(len(page["messages"]) == given["limit"] for page in pages[:-1])
+    assert all(newer["ts"] >= older["ts"] for newer, older in pairwise(messages))
+    assert found["first"] == (messages[-1] if messages else None)
+    assert +Counter(dict(enumerate(counts))) == Counter((each["ts"] - start) // bin_s for each in expected)
+    for busiest, field in ("people", "user"), ("rooms", "room"):
+        ranked = sorted(Counter(each[field] for each in expected).items(), key=lambda each: (-each[1], each[0]))
+        assert list(found[busiest].items()) == ranked[:20], given
+    return len(expected)
+
+
+def check(cluster, rng, nodes):
+    whole = ask(cluster, "search", q="absent")
+    first, last = max(whole["from"], START), whole["to"]
+    part = {"from": (start := rng.uniform(first, last - 400)), "to": rng.uniform(start + 300, last)}
+    for span in {}, part:
+        listed = cluster.messages(*(span.get(edge, whole[edge]) for edge in ("from", "to")))
+        assert check_search(cluster, "n0", listed, span | {"limit": 1000}) == len(listed) > 20
+        for number in range(12):
+            example, given = rng.choice(listed), span | {"limit": rng.choice([150, 1000])}
+            given |= {"q": " ".join(rng.sample(TERMS, rng.choice([1, 1, 2])))} if number % 4 else {}
+            given |= {"user": example["user"], "limit": 15} if number % 3 == 0 else {}
+            given |= {"room": example["room"]} if rng.random() < 0.3 else {}
+            check_search(cluster, rng.choice(nodes), listed, given)
+
+
+def wait_for_review(cluster, end):
+    """A search goes by the clocks that refreshes have measured, where a listing measures the newest itself."""
+    wait_for(lambda: ask(cluster, "search", q="absent")["coverage"]["measured_to"] >= end, "the clocks to be measured")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed):
+    chat, rng, late = Chat(seed), random.Random(seed), []
+    with rig(4, clock=float(START), lanes=5, retain_s=4 * PERIOD_S) as cluster:
+
+        def next_period(start):
+            records = chat.period(start)
+            rng.shuffle(records)
+            cluster.save([*late, *records[100:]])
+            late[:] = records[:100]
+            cluster.close_through(start + PERIOD_S)
+            wait_for_review(cluster, start + PERIOD_S)
+
+        for start in range(START, START + 3 * PERIOD_S, PERIOD_S):
+            next_period(start)
+        cluster.save(late)  # these wait in open windows
+        check(cluster, rng, cluster.names)
+
+        erased = next(names[-1] for names in chat.names if len(names) > 1)
+        assert ask(cluster, "account", name=erased)["messages"]
+        library.Client(cluster.directory).erase(erased, at=START + 3 * PERIOD_S - 1)
+        cluster.kill("n3")
+        check(cluster, rng, cluster.names[:3])
+
+        for start in range(START + 3 * PERIOD_S, START + 7 * PERIOD_S, PERIOD_S):
+            next_period(start)
+        assert ask(cluster, "search")["from"] > START
+        check(cluster, rng, cluster.names[:3])
