@@ -64,8 +64,8 @@ Time = float | str | datetime
 MOST_REJECTS_NAMED = 5
 
 
-def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1) -> Result:
-    """The groups in a file, several files or some records, as `shoal analyze --central` finds them.
+def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1, long: bool = False) -> Result:
+    """The groups in a file, several files or some records, as `shoal analyze --central` finds them, or `--long` does.
 
     Rejected lines give one warning. With more `processes` for reading, a script needs multiprocessing's usual
     `if __name__ == "__main__"`.
@@ -77,7 +77,7 @@ def analyze(source: Source, *, layout: Layout = OWN_LAYOUT, processes: int = 1) 
             named.append(f"{os.path.basename(file)}:{line}: {reason}")
 
     with _as_files(source) as paths:
-        result = central_result(files_in(paths, layout), on_rejected, layout=layout, processes=processes)
+        result = central_result(files_in(paths, layout), on_rejected, layout=layout, processes=processes, long=long)
     if named:
         problem = "\n".join([f"{counted(next(counter), 'line')} rejected", *named])
         if not result.messages:
