@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from shoal.windows.calendar import Page
 from shoal.windows.save.waiting import FairQueue
+from shoal.windows.settings import Window
 
 LIVE_FOR_S = 10.0
 MOST_BYTES = 24 << 20  # under way at once. More would add no throughput, and live records would queue behind it
@@ -13,6 +14,11 @@ MOST_BYTES_GIVING_WAY = 3 << 20
 def is_backlog(ts: float, now: float, page: Page) -> bool:
     """Under a replay clock, records are live until their slot has closed."""
     return ts < now - LIVE_FOR_S if page.clock is None else page.settings.slot(ts) <= page.closed
+
+
+def may_be_put_off(own_slot: int, window: Window) -> bool:
+    """A window that is full of backlog still takes the records that are only just late."""
+    return own_slot < window.slot - 1
 
 
 class BacklogQueue(FairQueue):

@@ -21,6 +21,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.clock import MachineClock
+from shoal.windows.save.backlog import may_be_put_off
 from shoal.windows.save.batching import Limit, Parcels
 from shoal.windows.save.heard import HeardRelays
 from shoal.windows.save.pieces import LanesGrew, Pieces
@@ -118,6 +119,8 @@ class Intake:
         self._heard.note_saved(key for key in heard if key[:2] not in late)
         if late and self.on_late:
             await self.on_late(parsed, dict(sorted((own.slot, window.slot) for own, window in late.items())))
+        if "later" in refused.values():
+            raise RetryLater("this window has taken all the backlog that it can; send the records again shortly")
         over = dict[int, Limit]()
         if refused:
             accounts = accounts_of(parsed.name_hash, ~parsed.is_message, slots).tolist()
@@ -126,8 +129,6 @@ class Intake:
             over = {row: refused[accounts[row]] for row, [key] in zip(rows, keys, strict=True) if key not in refused}
             kept = np.delete(np.arange(len(parsed.rows)), list(over))
             hands, _ = parsed.only(kept).deal(lanes[kept], slots[kept])
-        if "later" in over.values():
-            raise RetryLater("this window has taken all the backlog that it can; send the records again shortly")
         return blobs.count(blob for at, blob in hands if at in late) if late else 0, over
 
     def _now(self) -> float:
@@ -186,12 +187,13 @@ class Intake:
             pending = {own: some for own, some in pending.items() if sent.get(own, own) in unsaved} if unsaved else {}
             if settings.clock is None and "closed" in unsaved.values():
                 aim_at = self._now() + loop.time() - began if is_retry else self._first_aim()
-            for window, fate in unsaved.items():
+            full = {window for window, fate in unsaved.items() if isinstance(fate, dict) and "later" in fate.values()}
+            for fate in unsaved.values():
                 if isinstance(fate, dict):
-                    refused |= fate
-                    self._full_slot = window.slot if "later" in fate.values() else self._full_slot
+                    refused.update(each for each in fate.items() if each[1] != "later")
             for own in list(pending):
-                target = sent.get(own, own)
+                if (target := sent.get(own, own)) in full and may_be_put_off(own.slot, target):
+                    refused[own.slot], self._full_slot = "later", target.slot
                 if isinstance(fate := unsaved[target], dict):
                     del pending[own]
                 elif fate == "closed":

@@ -19,7 +19,7 @@ from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
-from shoal.windows.save.backlog import is_backlog
+from shoal.windows.save.backlog import is_backlog, may_be_put_off
 from shoal.windows.save.batching import Limit
 from shoal.windows.save.quota import (
     ALIAS_SHARE,
@@ -172,7 +172,7 @@ class SlotTallies:
         fresh, refused, is_full = list[Admitted](), dict[int, Limit](), self._is_full(window, state)
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
-            is_backlog, before, aliases_before = tally.slot < window.slot - 1, tally.nbytes, tally.alias_bytes
+            is_backlog, before, aliases_before = may_be_put_off(tally.slot, window), tally.nbytes, tally.alias_bytes
             admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, sender)
             state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
