@@ -48,7 +48,7 @@ def measure(requests, level):
         return answer
 
     def save(blob):
-        fresh, _ = tally.admit(blob, False, True, "")
+        fresh, _ = tally.admit(blob, True, "")
         batches.append(tally.saved.noted(fresh))
         tally.saved.hold(fresh)
 

@@ -16,7 +16,7 @@ from shoal.runtime import memory as memory_module
 from shoal.windows.calendar import Page
 from shoal.windows.erasures import Erased
 from shoal.windows.save import tallies
-from shoal.windows.save.quota import Bill, exemptions, name_bytes
+from shoal.windows.save.quota import Quota, exemptions, name_bytes
 from shoal.windows.seal.contents import pack, unpack
 from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import EarlierTiming, Settings, Window
@@ -219,7 +219,7 @@ async def test_a_refused_line_is_not_reported_as_saved_for_its_copy_from_another
     copies = saved(sighting("late", 90_001, "ann") | {"relay": relay} for relay in "ab")
     assert await save(FIRST, copies) == (0, {"name"})
     assert not exemptions(
-        copies, distinct(copies), b"", 600, dict.fromkeys(Bill(copies, 600, None).accounts.tolist(), "name")
+        copies, distinct(copies), b"", 600, dict.fromkeys(Quota(600, 1, 1).bill(copies).accounts.tolist(), "name")
     )
 
 

@@ -1,4 +1,5 @@
 /* Blobs: counting and splitting them, their union, and the MessagePack list that they are stored as. */
+#include "bytes.h"
 #include "record.h"
 #include "row.h"
 
@@ -65,6 +66,29 @@ static PyObject *rows(PyObject *module, PyObject *bytes) {
         *out++ = row;
     }
     take_gil(state);
+    return all;
+}
+
+static PyObject *slot_runs(PyObject *module, PyObject *args) {
+    PyObject *bytes;
+    long long window_s;
+    Span blob, record;
+    if (!PyArg_ParseTuple(args, "SL", &bytes, &window_s) || !span_of(bytes, &blob)) return NULL;
+    PyThreadState *state = release_gil(blob.size);
+    Bytes runs = {0};
+    Row run = {0};
+    for (double ts, since = 0, until = 0; next_record(&blob, &record, &ts); run.size += record.size) {
+        if (since <= ts && ts < until) continue;
+        if (run.size) write_bytes(&runs, &run, sizeof run);
+        run = (Row){.ts = ts, .start = run.start + run.size};
+        since = floor(floor(ts) / window_s) * window_s, until = since + window_s;
+    }
+    if (run.size) write_bytes(&runs, &run, sizeof run);
+    take_gil(state);
+    PyObject *all = blob.size         ? not_a_blob()
+                    : runs.has_failed ? PyErr_NoMemory()
+                                      : PyBytes_FromStringAndSize((char *)runs.at, runs.size);
+    free(runs.at);
     return all;
 }
 
@@ -221,4 +245,4 @@ static PyObject *ordered(PyObject *module, PyObject *bytes) {
 
 MODULE(blobs, find_hashes, FUNCTION_OF_ONE(count), FUNCTION_OF_ONE(split), FUNCTION_OF_ONE(rows),
        FUNCTION_OF_ONE(nicks), FUNCTION(starting_with), FUNCTION_OF_ONE(listed), FUNCTION(unlisted),
-       FUNCTION_OF_ONE(ordered))
+       FUNCTION(slot_runs), FUNCTION_OF_ONE(ordered))

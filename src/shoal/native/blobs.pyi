@@ -11,6 +11,9 @@ def split(blob: bytes, /) -> list[bytes]: ...
 def rows(blob: bytes, /) -> bytes:
     """A Row for each record, with only its `ts`, `start` and `size`, and a message's or an alias's `name_hash`."""
 
+def slot_runs(blob: bytes, window_s: int, /) -> bytes:
+    """A Row for each run of records in one slot, with only its `start`, its `size` and its first record's `ts`."""
+
 def nicks(blob: bytes, /) -> set[tuple[str, str]]:
     """Each name with each nick that its messages show. Other records are passed over."""
 

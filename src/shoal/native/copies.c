@@ -1,9 +1,11 @@
 /* Drops the copies among records: in a blob by comparing them, and over time by their fingerprints. */
-#include "buffer.h"
+#include "bytes.h"
+#include "prints.h"
 #include "sightings.h"
 
-#define FEWEST_PLACES 64
-#define GROUP 32
+enum { SAVED = FLAG };
+
+/* ---- Within a blob ---- */
 
 typedef struct {
     uint32_t hash, filled; /* one more than where the record starts in the blob, or 0 */
@@ -11,7 +13,7 @@ typedef struct {
 
 /* Distinct records as a blob, with an index that is at most half full. */
 typedef struct {
-    Buffer blob;
+    Bytes blob;
     Place *places;
     size_t count, size;
 } Set;
@@ -28,83 +30,76 @@ static inline Place *find(const Set *set, Span record, uint32_t hash) {
     }
 }
 
-static bool grow(Set *set) {
+static bool grow_index(Set *set) {
     size_t size = Py_MAX(4 * set->size, FEWEST_PLACES);
-    Place *places = PyMem_Calloc(size, sizeof(Place));
-    if (!places) return PyErr_NoMemory();
+    Place *places = calloc(size, sizeof(Place));
+    if (!places) return false;
     for (Place *old = set->places; set->size--; old++) {
         if (!old->filled) continue;
         size_t at = old->hash;
         while (places[at & (size - 1)].filled) at++;
         places[at & (size - 1)] = *old;
     }
-    PyMem_Free(set->places);
+    free(set->places);
     set->places = places, set->size = size;
     return true;
 }
 
+static inline bool copy_to(Bytes *out, Span record) { return write_bytes(out, record.at, record.size), !out->has_failed; }
+
 static inline bool add_one(Set *set, Span record, uint32_t hash) {
-    if (2 * set->count >= set->size && !grow(set)) return false;
+    if (2 * set->count >= set->size && !grow_index(set)) return false;
     Place *place = find(set, record, hash);
     if (place->filled) return true;
-    if (!append(&set->blob, record.at, record.size)) return false;
+    if (!copy_to(&set->blob, record)) return false;
     *place = (Place){hash, set->blob.size - record.size + 1};
     set->count++;
     return true;
 }
 
-/* 127 keyed bits of a record, and whether it is saved. `high` is 0 only in an empty place. */
+/* ---- Over time ---- */
+
+/* A sighting is known by 63 keyed bits, and whether it is saved. A message's sightings lie together in one run, so that
+ * all of them cost one visit to memory. A full run is moved to one of the next length, and is then used again. */
+static const uint32_t RUN_LENGTHS[] = {0, 2, 8, 24, 64};
+enum { RUN_KINDS = sizeof RUN_LENGTHS / sizeof *RUN_LENGTHS, LONGEST_RUN = 64 };
+
+/* Its print is of its body, and is flagged once it is held. */
 typedef struct {
-    uint64_t high, low;
-} Print;
+    Print print;
+    uint32_t run, count;
+} Sighted;
 
-enum { SAVED = 1 };
-
-/* Two indexes of fingerprints, each at most three quarters full. A sighted message is in `prints`, without its
- * sightings, only once it is held. Each sighting has 63 keyed bits in `sightings`, and whether it is saved. */
+/* `further` has the sightings that their messages' runs had no room for. */
 typedef struct {
     PyObject_HEAD
-    Print *prints;
-    uint64_t *sightings;
-    size_t count, size, sightings_count, sightings_size;
+    Table records, messages, further;
+    Bytes runs;
+    uint64_t spare_runs[RUN_KINDS]; /* one more than the first one's start, or 0. Each holds the same for the next */
+    size_t sightings;
+    bool is_in_use;
 } RecordSet;
 
-static inline Print *place_of(Print *prints, size_t size, Print print) {
-    for (size_t at = print.high;; at++) {
-        Print *place = &prints[at & (size - 1)];
-        if (!place->high || (place->high == print.high && (place->low ^ print.low) <= SAVED)) return place;
+static inline uint64_t *run_at(const RecordSet *set, size_t start) { return (uint64_t *)set->runs.at + start; }
+
+static inline int kind_of_run(size_t count) {
+    int kind = 0;
+    for (int i = 0; i < RUN_KINDS - 1; i++) kind += count > RUN_LENGTHS[i];
+    return kind;
+}
+
+static inline bool lengthen_run(RecordSet *set, Sighted *message, size_t more) {
+    int old = kind_of_run(message->count), new = kind_of_run(message->count + more);
+    if (new == old) return true;
+    size_t start = set->runs.size / sizeof(uint64_t), size = RUN_LENGTHS[new] * sizeof(uint64_t);
+    if (set->spare_runs[new]) start = set->spare_runs[new] - 1, set->spare_runs[new] = *run_at(set, start);
+    else if (start < UINT32_MAX && has_room(&set->runs, size)) set->runs.size += size;
+    else return false;
+    if (old) {
+        memcpy(run_at(set, start), run_at(set, message->run), message->count * sizeof(uint64_t));
+        *run_at(set, message->run) = set->spare_runs[old], set->spare_runs[old] = message->run + 1;
     }
-}
-
-static bool make_room(RecordSet *set) {
-    if (4 * (set->count + GROUP) <= 3 * set->size) return true;
-    size_t size = Py_MAX(2 * set->size, FEWEST_PLACES);
-    Print *prints = PyMem_Calloc(size, sizeof(Print));
-    if (!prints) return PyErr_NoMemory();
-    for (Print *old = set->prints; set->size--; old++)
-        if (old->high) *place_of(prints, size, *old) = *old;
-    PyMem_Free(set->prints);
-    set->prints = prints, set->size = size;
-    return true;
-}
-
-static inline uint64_t *sighting_place(uint64_t *places, size_t size, uint64_t print) {
-    for (size_t at = print >> 2;; at++) {
-        uint64_t *place = &places[at & (size - 1)];
-        if (!*place || (*place ^ print) <= SAVED) return place;
-    }
-}
-
-static bool make_sightings_room(RecordSet *set, size_t more) {
-    size_t size = Py_MAX(set->sightings_size, FEWEST_PLACES);
-    while (4 * (set->sightings_count + more) > 3 * size) size *= 2;
-    if (size == set->sightings_size) return true;
-    uint64_t *places = PyMem_Calloc(size, sizeof *places);
-    if (!places) return PyErr_NoMemory();
-    for (uint64_t *old = set->sightings; set->sightings_size--; old++)
-        if (*old) *sighting_place(places, size, *old) = *old;
-    PyMem_Free(set->sightings);
-    set->sightings = places, set->sightings_size = size;
+    message->run = start;
     return true;
 }
 
@@ -113,146 +108,182 @@ static inline uint64_t sighting_print(Print body, Sighting sighting) {
     return (print & ~(uint64_t)SAVED) ?: 2;
 }
 
+/* The word that has the sighting's flag, or NULL if it has not been met. */
+static inline uint64_t *find_sighting(const RecordSet *set, const Sighted *message, uint64_t print) {
+    for (size_t i = 0; i < message->count; i++)
+        if ((run_at(set, message->run)[i] ^ print) <= SAVED) return run_at(set, message->run) + i;
+    if (message->count < LONGEST_RUN || !set->further.count) return NULL;
+    Print *place = place_of(&set->further, sizeof(Print), (Print){print >> 1});
+    return place->high ? &place->low : NULL;
+}
+
+static inline bool add_sightings(RecordSet *set, Sighted *message, const uint64_t *prints, size_t count) {
+    size_t in_run = Py_MIN(count, LONGEST_RUN - message->count);
+    if (!lengthen_run(set, message, in_run) || (in_run < count && !make_room(&set->further, sizeof(Print), count)))
+        return false;
+    for (size_t i = 0; i < in_run; i++) run_at(set, message->run)[message->count++] = prints[i];
+    for (size_t i = in_run; i < count; i++) {
+        Print print = {prints[i] >> 1, prints[i] & SAVED};
+        fill(&set->further, place_of(&set->further, sizeof(Print), print), print);
+    }
+    set->sightings += count;
+    return true;
+}
+
 /* A record of the blob. `packed` has a count only if it is a sighted message, whose `print` is then of its body. */
 typedef struct {
     Span record;
     Print print;
-    Message message;
+    Body body;
     Packed packed;
 } Item;
 
 static inline const uint8_t *read_item(const uint8_t *at, const uint8_t *end, Item *item) {
     bool has_sightings = is_sighted(at, end);
+    Message message;
     item->packed.count = 0;
-    const uint8_t *next = has_sightings ? read_sightings(at, end, &item->message, &item->packed)
-                                        : read_record(at, end, &item->message.ts);
+    const uint8_t *next = has_sightings ? read_sightings(at, end, &message, &item->packed) : read_record(at, end, &message.ts);
     if (!next) return NULL;
     item->record = (Span){at, next - at};
     /* Less the number of fields too, so that a marked message is known from its copy with no mark. */
-    Hash128 hash = has_sightings ? secret_hash_of(body_of(at, &item->message))
-                                 : secret_hash(at + 1, unmarked_size(item->record) - 1);
-    item->print = (Print){hash.high ?: 1, hash.low & ~(uint64_t)SAVED};
+    item->print = print_of(has_sightings ? secret_hash_of(item->body = body_of(at, &message))
+                                         : secret_hash(at + 1, unmarked_size(item->record) - 1));
     return next;
 }
 
-typedef enum { DISTINCT, LACKING, MEET, ADD, HOLD } Pass;
+typedef enum { DISTINCT, NOTED, LACKING, MEET, ADD, HOLD } Kind;
+
+/* One pass over a blob. The `notes` make one record, at the time of the first. */
+typedef struct {
+    RecordSet *set;
+    Kind kind;
+    Set out;
+    Bytes spare, notes;
+    uint64_t notes_time;
+    bool is_broken;
+} Pass;
 
 /* Appends the message with those of its sightings that the pass picks, unless it picks none. */
-static inline bool pick_sightings(RecordSet *set, const Item *item, Pass pass, Buffer *out, Buffer *spare) {
-    size_t count = item->packed.count, kept = 0;
-    if (!reserve(spare, count * sizeof(Sighting)) || !make_sightings_room(set, pass == LACKING ? 0 : count)) return false;
-    Sighting *all = (Sighting *)spare->at;
+static inline bool pick_sightings(Pass *pass, const Item *item, Sighted *message) {
+    size_t count = item->packed.count, kept = 0, new = 0;
+    if (!has_room(&pass->spare, count * (sizeof(Sighting) + sizeof(uint64_t)))) return false;
+    Sighting *picked = (Sighting *)pass->spare.at;
+    uint64_t *prints = (uint64_t *)(picked + count), flag = pass->kind >= ADD ? SAVED : 0;
     for (size_t i = 0; i < count; i++) {
-        all[i] = sighting_at(&item->packed, i);
-        __builtin_prefetch(&set->sightings[sighting_print(item->print, all[i]) >> 2 & (set->sightings_size - 1)]);
+        Sighting sighting = sighting_at(&item->packed, i);
+        uint64_t print = sighting_print(item->print, sighting), *known = find_sighting(pass->set, message, print);
+        if (!known || (pass->kind == LACKING && !(*known & SAVED))) picked[kept++] = sighting;
+        if (known) *known |= flag;
+        else prints[new++] = print | flag;
     }
-    for (size_t i = 0; i < count; i++) {
-        uint64_t print = sighting_print(item->print, all[i]);
-        uint64_t *place = sighting_place(set->sightings, set->sightings_size, print);
-        if (pass == LACKING ? !(*place & SAVED) : !*place) all[kept++] = all[i];
-        if (pass != LACKING && !*place) *place = print, set->sightings_count++;
-        if (pass >= ADD) *place |= SAVED;
+    if (pass->kind != LACKING) {
+        fill(&pass->set->messages, &message->print, item->print);
+        if (!add_sightings(pass->set, message, prints, new)) return false;
+        if (pass->kind == HOLD) message->print.low |= FLAG;
     }
-    if (!kept || kept == count) return !kept || append(out, item->record.at, item->record.size);
-    if (!reserve(out, item->record.size + kept * MOST_SIGHTING_BYTES + MOST_FRAMING_BYTES)) return false;
-    out->size = put_sighted(out->at + out->size, body_of(item->record.at, &item->message), all, kept) - out->at;
+    Bytes *out = &pass->out.blob;
+    if (!kept || kept == count) return !kept || copy_to(out, item->record);
+    if (!has_room(out, item->record.size + kept * MOST_SIGHTING_BYTES + MOST_FRAMING_BYTES)) return false;
+    out->size = put_sighted(out->at + out->size, item->body, picked, kept) - out->at;
     return true;
 }
 
-static inline bool pick(RecordSet *set, const Item *item, Pass pass, Set *out, Buffer *spare) {
-    if (pass == DISTINCT) {
-        Print print = item->print;
-        if (item->packed.count) print.high = secret_hash(item->record.at, item->record.size).high;
-        return add_one(out, item->record, print.high >> 32);
-    }
-    if (item->packed.count && pass != HOLD) return pick_sightings(set, item, pass, &out->blob, spare);
-    Print *place = place_of(set->prints, set->size, item->print);
-    if (pass == LACKING) return place->low & SAVED || add_one(out, item->record, item->print.high >> 32);
-    bool is_new = !place->high;
-    if (is_new) *place = item->print, set->count++;
-    if (pass >= ADD) place->low |= SAVED;
-    if (item->packed.count) return pick_sightings(set, item, pass, &out->blob, spare);
-    return !is_new || append(&out->blob, item->record.at, item->record.size);
+static inline bool add_note(Pass *pass, const Item *item) {
+    Bytes *notes = &pass->notes;
+    if (!has_room(notes, item->record.size + MOST_FRAMING_BYTES)) return false;
+    if (!notes->size) pass->notes_time = item->packed.first;
+    notes->size = put_note(notes->at + notes->size, key_of(item->body), pass->notes_time, &item->packed) - notes->at;
+    return true;
 }
 
-/* Goes over a blob, and returns the distinct records that the pass picks. Places are fetched a group ahead. */
-static inline PyObject *picked(RecordSet *set, PyObject *blob, Pass pass) {
-    char *bytes;
-    Py_ssize_t size;
-    if (PyBytes_AsStringAndSize(blob, &bytes, &size) < 0) return NULL;
-    if (size >= UINT32_MAX) return PyErr_Format(PyExc_OverflowError, "a blob holds less than 4 GiB");
-    Set out = {0};
-    Buffer spare = {0};
-    bool is_sound = true;
-    for (const uint8_t *at = (uint8_t *)bytes, *end = at + size; is_sound && at < end;) {
-        Item items[GROUP];
-        size_t count = 0;
-        if (set && !make_room(set)) break;
-        for (; count < GROUP && at < end; count++) {
-            Item *item = &items[count];
-            if (!(at = read_item(at, end, item))) {
-                is_sound = not_a_blob();
-                break;
-            }
-            if (set && (!item->packed.count || pass == HOLD))
-                __builtin_prefetch(&set->prints[item->print.high & (set->size - 1)]);
-            if (set && item->packed.count && set->sightings) {
-                uint64_t first = sighting_print(item->print, sighting_at(&item->packed, 0));
-                __builtin_prefetch(&set->sightings[first >> 2 & (set->sightings_size - 1)]);
-            }
+static inline bool pick(Pass *pass, const Item *item) {
+    if (pass->kind == DISTINCT) {
+        uint64_t hash = item->packed.count ? secret_hash(item->record.at, item->record.size).high : item->print.high;
+        return add_one(&pass->out, item->record, hash >> 32);
+    }
+    if (item->packed.count) {
+        Sighted *message = (Sighted *)place_of(&pass->set->messages, sizeof(Sighted), item->print);
+        if (pass->kind != NOTED) return pick_sightings(pass, item, message);
+        if (message->print.low & FLAG) return add_note(pass, item);
+    }
+    if (pass->kind == NOTED) return copy_to(&pass->out.blob, item->record);
+    Print *place = place_of(&pass->set->records, sizeof(Print), item->print);
+    if (pass->kind == LACKING) return place->low & SAVED || add_one(&pass->out, item->record, item->print.high >> 32);
+    bool is_new = fill(&pass->set->records, place, item->print);
+    if (pass->kind >= ADD) place->low |= SAVED;
+    return !is_new || copy_to(&pass->out.blob, item->record);
+}
+
+/* Has the memory that these will need fetched meanwhile: first their entries, and then the runs that those point to. */
+static inline void fetch_ahead(const Pass *pass, const Item *items, const Item *end) {
+    const RecordSet *set = pass->set;
+    for (const Item *item = items; item < end; item++)
+        __builtin_prefetch(item->packed.count ? place_at(&set->messages, sizeof(Sighted), item->print.high)
+                                              : place_at(&set->records, sizeof(Print), item->print.high));
+    for (const Item *item = items; item < end && pass->kind != NOTED; item++) {
+        if (!item->packed.count) continue;
+        const Sighted *message = (Sighted *)place_of(&set->messages, sizeof(Sighted), item->print);
+        for (size_t i = 0; i < message->count; i += 8) __builtin_prefetch(run_at(set, message->run) + i);
+    }
+}
+
+HOT static bool go_over(Pass *pass, Span blob) {
+    RecordSet *set = pass->set;
+    for (const uint8_t *at = blob.at, *end = at + blob.size; at < end;) {
+        Item items[GROUP], *last = items;
+        for (; last < items + GROUP && at < end; last++)
+            if (!(at = read_item(at, end, last))) return !(pass->is_broken = true);
+        if (set) {
+            if (!make_room(&set->records, sizeof(Print), GROUP) || !make_room(&set->messages, sizeof(Sighted), GROUP))
+                return false;
+            fetch_ahead(pass, items, last);
         }
-        for (size_t i = 0; is_sound && i < count; i++) is_sound = pick(set, &items[i], pass, &out, &spare);
+        for (Item *item = items; item < last; item++)
+            if (!pick(pass, item)) return false;
     }
-    PyMem_Free(spare.at);
-    PyObject *answer = PyErr_Occurred() ? NULL : bytes_of(&out.blob);
-    PyMem_Free(out.blob.at);
-    PyMem_Free(out.places);
-    return answer;
+    Bytes *out = &pass->out.blob;
+    if (!pass->notes.size) return true;
+    if (!has_room(out, pass->notes.size + MOST_FRAMING_BYTES)) return false;
+    out->size = put_notes(out->at + out->size, pass->notes_time, (Span){pass->notes.at, pass->notes.size}) - out->at;
+    return true;
 }
 
-/* The blob, with a note in place of each held message. The notes make one record, at the time of the first. */
-static PyObject *noted(PyObject *self, PyObject *bytes) {
-    RecordSet *set = (RecordSet *)self;
+/* The distinct records of a blob that this kind of pass picks. */
+static PyObject *picked(PyObject *self, PyObject *bytes, Kind kind) {
+    Pass pass = {(RecordSet *)self, kind};
     Span blob;
-    if (!span_of(bytes, &blob) || !make_room(set)) return NULL;
-    Buffer out = {0}, notes = {0};
-    uint64_t first = 0;
-    bool is_sound = true;
-    for (const uint8_t *at = blob.at, *end = at + blob.size; is_sound && at < end;) {
-        Item item;
-        if (!(at = read_item(at, end, &item))) {
-            is_sound = not_a_blob();
-        } else if (!item.packed.count || !place_of(set->prints, set->size, item.print)->high) {
-            is_sound = append(&out, item.record.at, item.record.size);
-        } else if ((is_sound = reserve(&notes, item.record.size + MOST_FRAMING_BYTES))) {
-            if (!notes.size) first = item.packed.first;
-            uint64_t key = key_of(body_of(item.record.at, &item.message));
-            notes.size = put_note(notes.at + notes.size, key, first, &item.packed) - notes.at;
-        }
-    }
-    if (is_sound && notes.size && reserve(&out, notes.size + MOST_FRAMING_BYTES))
-        out.size = put_notes(out.at + out.size, first, (Span){notes.at, notes.size}) - out.at;
-    PyObject *answer = PyErr_Occurred() ? NULL : bytes_of(&out);
-    PyMem_Free(out.at), PyMem_Free(notes.at);
+    if (!span_of(bytes, &blob) || (self && !is_free(pass.set->is_in_use))) return NULL;
+    if (blob.size >= UINT32_MAX) return PyErr_Format(PyExc_OverflowError, "a blob holds less than 4 GiB");
+    if (self) pass.set->is_in_use = true;
+    PyThreadState *state = release_gil(blob.size);
+    bool is_sound = go_over(&pass, blob);
+    take_gil(state);
+    if (self) pass.set->is_in_use = false;
+    PyObject *answer = is_sound         ? PyBytes_FromStringAndSize((char *)pass.out.blob.at, pass.out.blob.size)
+                       : pass.is_broken ? not_a_blob()
+                                        : PyErr_NoMemory();
+    free(pass.out.blob.at), free(pass.out.places), free(pass.spare.at), free(pass.notes.at);
     return answer;
 }
 
 static PyObject *distinct(PyObject *module, PyObject *blob) { return picked(NULL, blob, DISTINCT); }
-static PyObject *lacking(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, LACKING); }
-static PyObject *meet(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, MEET); }
-static PyObject *add(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, ADD); }
-static PyObject *hold(PyObject *self, PyObject *blob) { return picked((RecordSet *)self, blob, HOLD); }
+static PyObject *noted(PyObject *self, PyObject *blob) { return picked(self, blob, NOTED); }
+static PyObject *lacking(PyObject *self, PyObject *blob) { return picked(self, blob, LACKING); }
+static PyObject *meet(PyObject *self, PyObject *blob) { return picked(self, blob, MEET); }
+static PyObject *add(PyObject *self, PyObject *blob) { return picked(self, blob, ADD); }
+static PyObject *hold(PyObject *self, PyObject *blob) { return picked(self, blob, HOLD); }
 
 static PyObject *nbytes(PyObject *self, void *unused) {
     RecordSet *set = (RecordSet *)self;
-    return PyLong_FromSize_t(set->size * sizeof(Print) + set->sightings_size * sizeof(uint64_t));
+    size_t prints = set->records.size + set->further.size;
+    return PyLong_FromSize_t(prints * sizeof(Print) + set->messages.size * sizeof(Sighted) + set->runs.room);
 }
 
-static Py_ssize_t length(PyObject *self) { return ((RecordSet *)self)->count + ((RecordSet *)self)->sightings_count; }
+static Py_ssize_t length(PyObject *self) { return ((RecordSet *)self)->records.count + ((RecordSet *)self)->sightings; }
 
 static void deallocate(PyObject *self) {
-    PyMem_Free(((RecordSet *)self)->prints);
-    PyMem_Free(((RecordSet *)self)->sightings);
+    RecordSet *set = (RecordSet *)self;
+    free(set->records.places), free(set->messages.places), free(set->further.places), free(set->runs.at);
     Py_TYPE(self)->tp_free(self);
 }
 

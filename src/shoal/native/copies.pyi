@@ -4,8 +4,8 @@ def distinct(blob: bytes, /) -> bytes:
 class RecordSet:
     """Knows each record by 127 bits of a hash with a secret key, so it takes 21 to 43 bytes for one of any length.
 
-    A sighted message counts as its sightings, which take 11 to 21 bytes each. It is returned with just those that are
-    picked, so it is best to unite a blob first.
+    A sighted message counts as its sightings, which take about 15 bytes each. It is returned with just those that are
+    picked, so it is best to unite a blob first. Only one thread may use it at a time.
     """
 
     def meet(self, blob: bytes, /) -> bytes:

@@ -40,9 +40,7 @@ def joined(blob: bytes, rows: NDArray[np.void]) -> bytes:
 
 def by_slot(blob: bytes, window_s: int) -> dict[int, bytes]:
     """The records of each slot, going by their own times."""
-    if not blob:
-        return {}
-    ts = (rows := rows_of(blob))["ts"]
-    if (first := int(ts.min()) // window_s) == int(ts.max()) // window_s:
-        return {first: blob}
-    return _grouped(blob, rows, ts.astype(np.int64) // window_s)
+    runs = np.frombuffer(blobs.slot_runs(blob, window_s), ROW)
+    if len(runs) == 1:
+        return {int(runs["ts"].item()) // window_s: blob}
+    return _grouped(blob, runs, runs["ts"].astype(np.int64) // window_s)

@@ -19,22 +19,16 @@ Aliases stay in memory for their whole life, so a window may also take only half
 windows have left for them.
 """
 
-from collections.abc import Callable
-from functools import partial
-
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from shoal.native import blobs
-from shoal.native.copies import RecordSet
+from shoal.native.accounts import Accounts
 from shoal.native.sightings import timeless
 from shoal.records.marks import unmarked
 from shoal.records.record import SIGHTED_PREFIX, mixed
-from shoal.records.reported import REPORTED_PREFIX, aliases_in, packed_relays
-from shoal.records.seconds import messages_at
 from shoal.records.sightings import Sightings
-from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, are_sighted, joined, rows_of, tags_of
+from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
 from shoal.windows.save.reserve import Reserve
 from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
@@ -54,6 +48,7 @@ MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged
 QUIET_NAME, QUIET_LANE = 1 / 64, 1 / 16  # of their limits; below both, telling copies apart is not worth its cost
 UNLIMITED = 1 << 60
 
+_PRICES = ROW_BYTES, COPY_BYTES, TIMES_HELD, DECODED_ALIAS_BYTES
 _SLOT_MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -98,8 +93,6 @@ class _Charged:
         tags = tags_of(blob, self.all_rows)
         self.places = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
         self.rows, self.is_alias = self.all_rows[self.places], tags[self.places] == ALIAS_TAG
-        self.is_note = self.is_alias & (np.frombuffer(blob, np.uint8)[self.rows["start"]] == REPORTED_PREFIX[0])
-        self.is_sighted = are_sighted(blob, self.rows)
         self.accounts = accounts_of(self.rows["name_hash"], self.is_alias, np.array([slot], np.int64))
 
 
@@ -109,64 +102,21 @@ class Bill:
     `bytes` are for the messages and aliases that are new, and `held_bytes` add the sizes of their copies.
     """
 
-    def __init__(self, blob: bytes, slot: int, unmet: Callable[[bytes], bytes] | None) -> None:
-        """`unmet` picks the distinct records that have not been charged yet. Without it, copies cost in full."""
-        self._blob, self._own = blob, (own := _Charged(blob, slot))
-        self.accounts, self._places = np.unique(own.accounts, return_inverse=True)
-        self._timeless, self._new = b"", b""
-        messages = own
-        if unmet:
-            self._timeless = timeless(blob)
-            self._new = unmet(self._timeless)
-            messages = _Charged(self._new, slot)
-        self.bytes = self._sums(messages, (messages.rows["size"] + ROW_BYTES) * ~messages.is_note)
-        charge = self._charge_sightings if unmet and own.is_sighted.any() else partial(self._charge_copies, slot, unmet)
-        self.held_bytes, in_tables = charge(messages)
-        self.lane_bytes = int(self.held_bytes.sum()) + in_tables
-        self.of_aliases = self._places[own.is_alias]  # places among the accounts
-        self.alias_bytes = int((own.rows["size"][own.is_alias & ~own.is_note] + DECODED_ALIAS_BYTES).sum())
-        if own.is_note.any():
-            self.alias_bytes += sum(
-                len(packed_relays(each)) for each in aliases_in(joined(blob, own.rows[own.is_note]))
-            )
-
-    def _charge_sightings(self, new: _Charged) -> tuple[NDArray[np.int64], int]:
-        """Each account's held bytes, and what tables take besides. A message's text is held once."""
-        own = self._own
-        sightings = (own.rows["size"] - rows_of(self._timeless)["size"][own.places]) * own.is_sighted
-        texts = new.rows["size"] * ~new.is_alias
-        held = self._sums(own, np.where(own.is_sighted, sightings, own.rows["size"]))
-        held += self._sums(new, texts + ROW_BYTES * ~new.is_note)
-        return held, (TIMES_HELD - 1) * int(new.rows["size"][~new.is_note].sum() + sightings.sum())
-
-    def _charge_copies(
-        self, slot: int, unmet: Callable[[bytes], bytes] | None, new: _Charged
-    ) -> tuple[NDArray[np.int64], int]:
-        """The same for whole copies, of which a table has the first in each second."""
-        own = seconds = self._own
-        if unmet:
-            messages = own.rows[~own.is_alias]
-            seconds = _Charged(unmet(messages_at(self._blob, messages, np.floor(messages["ts"]))), slot)
-        held = self._sums(own, own.rows["size"]) + self._sums(new, ROW_BYTES * ~new.is_note)
-        counted, rows = (each.rows["size"][~each.is_note] for each in (new, seconds))
-        return held, int((TIMES_HELD - 2) * rows.sum() + COPY_BYTES * (len(rows) - len(counted)) + counted.sum())
-
-    @property
-    def has_sightings(self) -> bool:
-        return bool(self._own.is_sighted.any())
-
-    def _sums(self, some: _Charged, costs: NDArray[np.int64]) -> NDArray[np.int64]:
-        places = self.accounts.searchsorted(some.accounts)
-        return np.bincount(places, costs, len(self.accounts)).astype(np.int64)
+    def __init__(self, blob: bytes, slot: int, spending: Accounts) -> None:
+        self._blob, self._own = blob, _Charged(blob, slot)
+        self.accounts, self._places = np.unique(self._own.accounts, return_inverse=True)
+        self.of_aliases = self._places[self._own.is_alias]  # places among the accounts
+        self.lane_bytes, costs = spending.bill(blob)
+        *columns, self._is_unmet = np.frombuffer(costs, np.int64).reshape(-1, 3).T
+        self.bytes, self.held_bytes = (np.bincount(self._places, each).astype(np.int64) for each in columns)
 
     def without(self, is_refused: NDArray[np.bool_], but_copies: bool) -> bytes:
         """The blob, less the records of some accounts."""
         if not is_refused.any():
             return self._blob
         own, goes = self._own, is_refused[self._places]
-        if but_copies and self._timeless:
-            new, each = set(blobs.split(self._new)), blobs.split(self._timeless)
-            goes &= own.is_alias | np.array([each[place] in new for place in own.places.tolist()])
+        if but_copies:
+            goes &= own.is_alias | (self._is_unmet > 0)
         return joined(self._blob, np.delete(own.all_rows, own.places[goes]))
 
 
@@ -189,60 +139,41 @@ class Quota:
     def __init__(self, slot: int, most_of_name: int, most_of_lane: int, reserve: int = 0) -> None:
         self._slot, self._most_of_name, self._most_of_lane = slot, most_of_name, most_of_lane
         self._full_at, self._reserve = most_of_lane - reserve // 2, Reserve(reserve)
-        self._lane_bytes = self._loudest_bytes = 0
-        self._accounts = np.array([2**64 - 1], np.uint64)  # ascending, and ending in one that every search can find
-        self._spent = np.zeros((1, 2), np.int64)  # each one's bytes, and held bytes
-        self._met: RecordSet | None = None  # each message without its time, and with each of its whole seconds
+        self._lane_bytes, self._spending = 0, Accounts(slot * int(_SLOT_MIXER), _PRICES)
 
     @property
     def nbytes(self) -> int:
-        return self._accounts.nbytes + self._spent.nbytes + (self._met.nbytes if self._met is not None else 0)
+        return self._spending.nbytes
 
     def forget_copies(self) -> int:
         """Returns the bytes that it frees. The next copy of each message is then charged, which is safe for memory."""
-        before, self._met = self.nbytes, None
+        before = self.nbytes
+        self._spending.forget_copies()
         return before - self.nbytes
 
-    def surely_takes(self, size: int) -> bool:
-        """Whether no records of so many bytes could be refused, whoever's they are."""
-        most = size * MOST_COST_A_BYTE
-        return self._loudest_bytes + most < self._most_of_name and 2 * (self._lane_bytes + most) <= self._most_of_lane
+    def surely_takes(self, blob: bytes) -> bool:
+        """Whether none of the records could be refused, whoever's they are. Their size alone usually shows that."""
+        room = min(self._most_of_name - self._spending.loudest - 1, self._most_of_lane // 2 - self._lane_bytes)
+        return len(blob) * MOST_COST_A_BYTE <= room or (room > 0 and self._spending.bill(blob)[0] <= room)
 
     def bill(self, blob: bytes) -> Bill:
         """What the records would cost."""
-        return self._bill(blob, RecordSet.lacking)
-
-    def _bill(self, blob: bytes, unmet: Callable[[RecordSet, bytes], bytes]) -> Bill:
-        if self._met is None:
-            bill = Bill(blob, self._slot, None)
-            is_quiet = self._loudest_bytes + bill.bytes.max(initial=0) < QUIET_NAME * self._most_of_name
-            is_quiet &= self._lane_bytes + bill.lane_bytes < QUIET_LANE * self._most_of_lane
-            if is_quiet and not bill.has_sightings:
-                return bill
-            self._met = RecordSet()
-        return Bill(blob, self._slot, partial(unmet, self._met))
+        return Bill(blob, self._slot, self._spending)
 
     def refusals(self, bill: Bill, sender: str = "") -> tuple[NDArray[np.bool_], Limit]:
         """Which of the bill's accounts are refused, and why. With a sender, the bill may draw on the reserve."""
         has_share = sender and self._reserve.has_room(sender, bill.lane_bytes)
         if self._lane_bytes >= self._full_at and not has_share:
             return np.ones(len(bill.accounts), np.bool_), "lane"
-        places = self._accounts.searchsorted(bill.accounts)
-        spent, held = np.where((self._accounts[places] == bill.accounts)[:, None], self._spent[places], 0).T
+        spent, held = np.frombuffer(self._spending.spent(bill.accounts.tobytes()), np.int64).reshape(-1, 2).T
         if 2 * (self._lane_bytes + bill.lane_bytes) > self._most_of_lane:
             return held + bill.held_bytes > FAIR_BYTES, "crowded"
         return (spent >= self._most_of_name) & (bill.bytes > 0), "name"
 
-    def charge(self, blob: bytes, sender: str = "") -> Bill:
-        bill = self._bill(blob, RecordSet.add)
+    def charge(self, blob: bytes, sender: str = "") -> int:
+        """Returns the memory that the aliases among the records will take."""
+        lane_bytes, alias_bytes = self._spending.charge(blob)
         if sender and self._lane_bytes >= self._full_at:
-            self._reserve.take(sender, bill.lane_bytes)
-        self._lane_bytes += bill.lane_bytes
-        places, costs = self._accounts.searchsorted(bill.accounts), np.column_stack([bill.bytes, bill.held_bytes])
-        is_new = self._accounts[places] != bill.accounts
-        self._spent[places[~is_new]] += costs[~is_new]
-        if is_new.any():
-            self._accounts = np.insert(self._accounts, places[is_new], bill.accounts[is_new])
-            self._spent = np.insert(self._spent, places[is_new], costs[is_new], axis=0)
-        self._loudest_bytes = int(self._spent[:, 0].max())
-        return bill
+            self._reserve.take(sender, lane_bytes)
+        self._lane_bytes += lane_bytes
+        return alias_bytes

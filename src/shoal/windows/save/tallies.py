@@ -14,6 +14,7 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
+from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.sightings import united
 from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
@@ -45,7 +46,6 @@ MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
 REPLAY_MEMORY_SHARE = 1 / 6  # a replay's window may stay open for a whole day's backlog
 CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
 OBJECT_RECORDS = 2_000  # opening an object costs as much as reading so many
-MOST_UNBILLED_BYTES = 16 << 10  # a bill costs as much for one record as for hundreds
 READ_WAIT_S = 0.25
 LEAST_INHERITED_BYTES = 4 << 20  # less than this is no danger to a quota, and a fail-over is no time for needless work
 LIST_HEADER_BYTES = 5
@@ -59,55 +59,51 @@ class SlotTally:
     def __init__(self, slot: int, quota: Quota) -> None:
         self.slot, self.quota, self.saved = slot, quota, RecordSet()
         self.offered = self.sources_read = self.alias_bytes = 0
-        self._unbilled = bytearray()
         self._inherited: RecordSet | None = None
 
     @property
     def nbytes(self) -> int:
         inherited = self._inherited.nbytes if self._inherited is not None else 0
-        return self.saved.nbytes + self.quota.nbytes + len(self._unbilled) + inherited
+        return self.saved.nbytes + self.quota.nbytes + inherited
 
     def inherit(self, records: bytes) -> None:
         """Charges what another owner took. It may be on only this disk, so a copy is saved again, and never refused."""
         if new := self.saved.meet(records):
             self._inherited = self._inherited if self._inherited is not None else RecordSet()
-            self.alias_bytes += self.quota.charge(self._inherited.add(new)).alias_bytes
+            self.alias_bytes += self.quota.charge(self._inherited.add(new))
 
-    def admit(
-        self, records: bytes, is_put_off: bool, has_alias_room: bool, sender: str
-    ) -> tuple[bytes, dict[int, Limit]]:
+    def admit(self, records: bytes, has_alias_room: bool, sender: str) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
         if not (fresh := self.saved.lacking(records)):
             return b"", {}
         refused: dict[int, Limit] = {}
-        if sender or is_put_off or not has_alias_room or not self.quota.surely_takes(len(self._unbilled) + len(fresh)):
-            self._charge()
+        if sender or not has_alias_room or not self.quota.surely_takes(fresh):
             unpaid = fresh if self._inherited is None else self._inherited.lacking(fresh)
-            taken, refused = self._within_limits(self.quota.bill(unpaid), is_put_off, has_alias_room, sender)
-            if refused and not is_put_off:
+            taken, refused = self._within_limits(self.quota.bill(unpaid), has_alias_room, sender)
+            if refused:
                 refused |= exemptions(records, unpaid, taken, self.slot, refused)
             fresh = taken if len(unpaid) == len(fresh) else taken + _without(fresh, unpaid)
-        self._unbilled += self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
-        if sender or len(self._unbilled) > MOST_UNBILLED_BYTES:
-            self._charge(sender)
+        unmet = self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
+        self.alias_bytes += self.quota.charge(unmet, sender)
         return fresh, refused
 
-    def _within_limits(
-        self, bill: Bill, is_put_off: bool, has_alias_room: bool, sender: str
-    ) -> tuple[bytes, dict[int, Limit]]:
+    def put_off(self, records: bytes, level: int) -> tuple[bytes, dict[int, Limit]]:
+        """The same, when all that is not saved yet must wait. Only release 0.4.0 must be told each account."""
+        if not (fresh := self.saved.lacking(records)):
+            return b"", {}
+        if level >= SIGHTED_LEVEL:
+            return b"", {self.slot: "later"}
+        bill = self.quota.bill(fresh)
+        uncharged = bill.without(np.ones(len(bill.accounts), np.bool_), but_copies=False)
+        return uncharged, dict.fromkeys(bill.accounts.tolist(), "later")
+
+    def _within_limits(self, bill: Bill, has_alias_room: bool, sender: str) -> tuple[bytes, dict[int, Limit]]:
         is_refused, limit = self.quota.refusals(bill, sender)
-        if is_put_off:
-            is_refused, limit = np.ones_like(is_refused), "later"
         refused = dict.fromkeys(bill.accounts[is_refused].tolist(), limit)
-        if not (has_alias_room or is_put_off):
+        if not has_alias_room:
             is_refused[bill.of_aliases] = True
             refused.update((account, "aliases") for account in bill.accounts[bill.of_aliases].tolist())
         return bill.without(is_refused, but_copies=limit == "name"), refused
-
-    def _charge(self, sender: str = "") -> None:
-        if self._unbilled:
-            self.alias_bytes += self.quota.charge(bytes(self._unbilled), sender).alias_bytes
-            self._unbilled.clear()
 
 
 class Admitted(NamedTuple):
@@ -173,7 +169,10 @@ class SlotTallies:
         has_alias_room = self._has_alias_room(window, state)
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = may_be_put_off(tally.slot, window), tally.nbytes, tally.alias_bytes
-            admitted, its_refused = tally.admit(blob, is_backlog and is_full, has_alias_room, sender)
+            if is_backlog and is_full:
+                admitted, its_refused = tally.put_off(blob, self._calendar.page.level)
+            else:
+                admitted, its_refused = tally.admit(blob, has_alias_room, sender)
             state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
             if admitted:
