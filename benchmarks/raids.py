@@ -29,7 +29,7 @@ def read_arguments():
     for name, default in (numbers | {"window": 30, "every": 30, "horizon": 900}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--own-times", action="store_true")
-    parser.set_defaults(backfill=True)
+    parser.add_argument("--backfill", action=argparse.BooleanOptionalAction, default=True)
     arguments = parser.parse_args()
     arguments.users = arguments.users or USERS_A_NODE * arguments.nodes
     return arguments

@@ -26,7 +26,15 @@ from pathlib import Path
 import msgspec
 
 from benchmarks import regions
-from benchmarks.refresh_figures import Refresh, print_acknowledgements, print_answers, print_costs, print_refresh
+from benchmarks.refresh_figures import (
+    Refresh,
+    print_acknowledgements,
+    print_answers,
+    print_costs,
+    print_refresh,
+    print_reissues,
+)
+from shoal import Client
 from shoal.client.cluster import Cluster, Refused
 from shoal.deploy.local import cluster as local
 from shoal.node.status import Status
@@ -164,6 +172,13 @@ async def watch(arguments, directory, running):
         return refreshes, counts
 
 
+def reissues_of(refreshes, directory):
+    """The newest version of each of their ranges that has had another by now."""
+    client, firsts = Client(directory), {refresh.result.version for refresh in refreshes}
+    listed = (each for each in client.request("GET", "/v1/results")["versions"] if each["version"] in firsts)
+    return [client.result(each["superseded_by"]) for each in listed if each["superseded_by"]][::-1]
+
+
 def restart(running):
     """Frees the nodes' memory for the central run, which then reads only what was on their disks."""
     for name in running.configs:
@@ -195,6 +210,7 @@ def main():
         directory = arguments.cluster or running.directory
         with relays_feeding(arguments, directory) if running else contextlib.nullcontext():
             refreshes, counts = asyncio.run(watch(arguments, directory, running))
+            reissues = reissues_of(refreshes, directory)
         print_costs(counts)
         if sent := reports(arguments):
             print_acknowledgements(sent, counts[0][0], counts[1][0], refreshes)
@@ -202,6 +218,7 @@ def main():
             Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed, own_times=arguments.own_times)
         )
         right = print_answers(refreshes, network)
+        print_reissues(reissues, network)
         if running and arguments.verify:
             restart(running)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)

@@ -8,6 +8,7 @@ from shoal.traffic.score import score
 from shoal.traffic.truth import held_back, truth
 
 LEAST_SHARE = 0.999
+CLOSED_WITHIN_S = 3
 
 
 class Refresh(NamedTuple):
@@ -70,9 +71,21 @@ def print_acknowledgements(reports, start, stop, refreshes):
 
 
 def is_whole(messages, facts, network):
-    """A first result cannot have what cut-off relays still held at the period's end. The grace is for delivery."""
+    """A first result cannot have what cut-off relays still held at the period's end. The grace is for delivery.
+
+    It may have what was said in the grace, if a slow clock dated that earlier. A reissue must take it out.
+    """
+    slow_clocks = sum(error < 0 for error in (facts.wrong_clocks or {}).values())
+    in_grace = truth(network, facts.end, facts.end + CLOSED_WITHIN_S).unique_messages if slow_clocks else 0
+    early = in_grace * min(slow_clocks * network.people.cohort_relays.shape[1] / network.scenario.relays, 1)
     on_time = facts.unique_messages - held_back(network, facts.start, facts.end, facts.end)
-    return LEAST_SHARE * on_time <= messages <= facts.unique_messages
+    return LEAST_SHARE * on_time <= messages <= facts.unique_messages + early
+
+
+def print_reissues(results, network):
+    for result in results:
+        surplus = result.messages - truth(network, result.start, result.end, workers=4).unique_messages
+        print(f"version {result.version}, a reissue: {result.messages:,} messages, which is the truth {surplus:+}")
 
 
 def print_answers(refreshes, network):
@@ -86,7 +99,7 @@ def print_answers(refreshes, network):
         missing = sum(window.state == "missing" for window in result.coverage.windows)
         right &= is_whole(result.messages, facts, network) and not missing
         print(
-            f"version {result.version}: {share:.2%} of sighted messages, {missing} windows missing; "
+            f"version {result.version}: {share:.3%} of sighted messages, {missing} windows missing; "
             f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}; "
             f"{len(marks.false_groups)} false groups"
         )
