@@ -202,6 +202,41 @@ count against the blend. "To", "is" and "it" cannot serve as grammar, because th
 The price is that the 200 scenes have 75 fragments of campaigns, where they had 59. Innocent groups stayed at 26. Long ranges now use the same rule, unless
 two crews share over three quarters of their scripts. F1 did not move on the six presets (3 seeds), on the second generator (10 runs, 0.996), or on days of chat (2 runs, 0.879).
 
-Three kinds of join remain, each with a test that is expected to fail. Texts that share most of their words look like one spun script. A foreign word in English
+Three kinds of join remained. Texts that share most of their words look like one spun script. A foreign word in English
 sentences looks like a name. And five long texts that share only "und" look like five roles in coined words. Word lists for other languages could
 part the last two, and we did not try them.
+
+## No plain word joins two crews
+
+"Get your free skins today, quorvex" and "Get your free skins today, kostenlos" give the same counts, in a range of any size. So
+every rule above was a guess, and each had left a new kind of join. We deleted them all: the list of English grammar, the share of
+listed words, the 300 times and the four texts.
+
+| Option | Outcome |
+|---|---|
+| A name must be far rarer in the range than the words around it | This was the rule so far. It passes a foreign word in English sentences. |
+| Frequency lists for some 40 languages | Not built. It would keep the roles together, but moves the same fault to the next language. |
+| Only links, sites, routes, shared accounts and one script join crews | Kept. |
+
+One script means three quarters of each text, or all of it but one word. Three things carry that out. An act must hold three quarters of its group's
+fixed words, so two crews no longer drift into one candidate. A shared name no longer stops a candidate from being parted, unless its accounts send both sides'
+texts. And a crew that has words of its own, and sends none of a larger candidate's other texts, is reported before that candidate.
+
+These are 200 new scenes of `training` and 15 runs of the second generator.
+
+| Each step adds to the last | F1 | F1 of roles | Fragments | F1 on the second generator |
+|---|---|---|---|---|
+| Before | 0.903 | 0.74 | 78 | 0.996 |
+| Names join no groups | 0.898 | 0.61 | 127 | 0.992 |
+| The three rules, in their first form | 0.895 | 0.60 | 143 | 0.995 |
+| A crew's own words must be missing from the rest beyond chance, and it takes the larger candidate's rank | 0.897 | 0.60 | 130 | 0.996 |
+
+The first form sent the larger candidate to the back. A poor version with eight bystanders then outranked it. It also let five copies of one sentence
+hide a hundred accounts that drop the name in sentences of their own. Now those stand as a group, without the five.
+
+We drew 300 scenes of two to five crews, with 6 to 100 accounts each, whose texts share one to four unknown words. No group held two crews, and 889 of the 892 crews were
+reported exactly. The price is that a campaign whose roles share only a name is now several groups.
+
+Two of the other expected failures were wrong answers as well. A talker who kept 9 of a timing group's 14 moments had 7.0 nats against a bar of 6.9. Raising the bar
+to log(users) for everybody lost talkers who kept every moment, so it applies only to those who miss more moments than members do. And somebody whose acts fitted both of two
+parted crews was in both. They are now in neither.

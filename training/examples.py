@@ -47,7 +47,11 @@ class Examined(NamedTuple):
         verdicts = [one.verdict._replace(probability=p) for one, p in zip(self.examples, probabilities, strict=True)]
         members = {one.verdict.candidate: one.members for one in self.examples}
         groups = campaigns_of([one for one in verdicts if one.probability >= threshold])
-        people = (frozenset().union(*(members[part.candidate] for part in parts)) for parts in groups)
+        own = (
+            [members[one.candidate].difference(*map(members.__getitem__, one.without)) for one in parts]
+            for parts in groups
+        )
+        people = (frozenset[str]().union(*each) for each in own)
         return [each for each in people if len(each) >= FEWEST_MEMBERS]
 
 

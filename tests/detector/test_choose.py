@@ -18,7 +18,8 @@ def chosen(*versions):
         fields |= {"candidate": number, "size": len(members), "strength": len(members), "anchor": 1, "repeats": 1}
         fields |= {"features": np.zeros(len(NAMES)), "said": np.ones((2, 1))}
         fields |= {"others": np.flatnonzero(common), "common": common[common > 0]}
-        fields |= {"borrowed": np.zeros(np.count_nonzero(common))}
+        fields |= {"borrowed": np.zeros(np.count_nonzero(common)), "confined": common[common > 0] > 0}
+        fields |= {"share": len(members) / 1000}
         verdicts.append(Verdict(*(given.get(name, fields.get(name)) for name in Verdict._fields)))
     return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts)))
 

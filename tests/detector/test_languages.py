@@ -1,12 +1,12 @@
 """Crews are not joined by a common word of a language that nobody else in the range speaks."""
 
 import itertools
+import random
 import tomllib
 from pathlib import Path
 
 import pytest
 
-from shoal.detector.stitch import stitched
 from tests.detector.test_long_range import group, sizes
 from tests.detector.test_own_evidence import members, post
 from tests.support.chat import Chat
@@ -38,7 +38,6 @@ def test_one_flood_is_not_the_ordinary_talk_of_another():
     assert_apart(["jetzt kostenlos spielen", "Kredit kostenlos anfragen"], size=400)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The shared words pass for a name, or for one script.")
 @pytest.mark.parametrize(
     "texts",
     [
@@ -62,6 +61,9 @@ def test_adverts_that_look_like_the_roles_of_one_campaign_stay_apart(texts):
     "scripts",
     [
         ("jetzt kostenlos spielen", "jetzt kostenlos Kredit anfragen"),
+        ("quorvex", "have you tried quorvex"),
+        ("click here free games download", "click here free loan request"),
+        ("das ist auch für dich Spiele laden", "das ist auch für dich Kredit anfragen"),
         ("skins gratis para", "casino bonus gratis para"),
         ("бесплатно", "Steam skins бесплатно"),
         ("pour les gamers", "crédit rapide pour les étudiants"),
@@ -76,18 +78,31 @@ def test_crews_of_different_hours_stay_apart(scripts):
     "scripts",
     [
         ("quorvex", "quorvex"),
-        ("quorvex", "have you tried quorvex"),
         ("jetzt kostenlos spielen", "jetzt kostenlos spielen"),
         ("stall.example/go", "jetzt spielen stall.example/go"),
     ],
 )
-def test_crews_of_different_hours_are_joined_by_a_script_a_name_or_a_link(scripts):
+def test_crews_of_different_hours_are_joined_by_a_script_or_a_link(scripts):
     assert sizes([], in_turns(scripts)) == [20]
 
 
-@pytest.mark.parametrize(("messages", "groups"), [(500, 2), (50_000, 1)])
-def test_a_name_joins_crews_of_different_hours_if_there_is_enough_talk_in_their_language(messages, groups):
-    parts = in_turns(["quorvex", "quorvex schmeckt lecker"])
-    for rate in parts[1][0].rates[1:]:
-        rate.background = 0.05
-    assert len(stitched([], parts, messages)) == groups
+@pytest.mark.parametrize("seed", range(30))
+def test_no_group_holds_two_crews_whose_texts_share_only_some_unknown_words(seed):
+    draw, chat, crews = random.Random(seed), Chat(users=100, seed=seed), []
+    shared, acts, gap = chat.rare(draw.randint(1, 4)), draw.randint(1, 3), draw.choice([0, 160])
+    for at in range(draw.choice([2, 3, 5])):
+        words = shared + chat.rare(draw.choice([2, 3, 4, 7, 12]))
+        text = " ".join(draw.sample(words, len(words)))
+        crews.append(set(post(chat, text, draw.choice([8, 16, 30, 100]), [50 + gap * at] * acts)))
+    groups = members(chat)
+    assert groups
+    assert all(any(crew.issuperset(group) for crew in crews) for group in groups)
+
+
+def test_a_small_crew_that_says_a_campaigns_name_neither_joins_nor_hides_it(seed):
+    chat = Chat(users=1200, seed=seed)
+    people = chat.newcomers(80)
+    for person in people * 2:
+        chat.say(person, chat.any_time(), ["quorvex", *chat.filler(8), *chat.filler(4)], chat.any_room())
+    crew = post(chat, "Edle Uhren quorvex Taschen heute stark reduziert", 8, [300] * 3)
+    assert members(chat) == sorted([sorted(people), crew])

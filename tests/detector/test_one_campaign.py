@@ -16,12 +16,19 @@ def one_advert_once_each_all_period(chat):
     return [people]
 
 
-def a_role_for_each_account_and_one_name(chat):
-    crews, name = [chat.newcomers(size) for size in (30, 12, 3, 3, 3)], chat.rare(1)
+def a_role_for_each_account_and_one_link(chat):
+    crews = [chat.newcomers(size) for size in (30, 12, 3, 3, 3)]
     for crew in crews:
-        line = chat.rare(7) + name
+        line = [*chat.rare(7), "https://stall.example"]
         post(chat, crew, lambda line=line: line, times=2)
     return [[person for crew in crews for person in crew]]
+
+
+def several_lines_for_each_account_and_one_name(chat):
+    people, name = chat.newcomers(40), chat.rare(1)
+    lines = [" ".join(chat.rare(7) + name) for _ in range(4)]
+    post(chat, people, lambda: chat.pick(lines, 1), times=2)
+    return [people]
 
 
 def two_pitches_and_one_link_in_half_of_the_messages(chat):
@@ -159,7 +166,8 @@ def a_link_from_half_of_the_network(chat):
     "campaign",
     [
         one_advert_once_each_all_period,
-        a_role_for_each_account_and_one_name,
+        a_role_for_each_account_and_one_link,
+        several_lines_for_each_account_and_one_name,
         two_pitches_and_one_link_in_half_of_the_messages,
         two_pitches_and_a_new_link_each_to_one_site,
         one_asks_and_another_answers,
@@ -191,7 +199,7 @@ def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats(se
     for person in chat.newcomers(20):
         for room in chat.pick(chat.rooms, 4):
             chat.say(person, chat.any_time(), [f"<@{person}>", "has joined the channel"], room)
-    a_role_for_each_account_and_one_name(chat)
+    a_role_for_each_account_and_one_link(chat)
     table = chat.table()
     findings = central(table)
     [group] = findings.groups

@@ -46,10 +46,11 @@ def test_two_scripts_are_not_joined_by_something_common(word, links, seed):
     assert members(chat) == sorted(crews)
 
 
-def test_two_scripts_are_joined_by_a_name_that_nobody_else_says(seed):
+@pytest.mark.parametrize(("shared", "are_joined"), [("quorvex.example", True), ("quorvex", False), ("sasa", False)])
+def test_two_scripts_are_joined_by_a_link_but_not_by_what_may_be_a_name_or_a_foreign_word(shared, are_joined, seed):
     chat = Chat(users=100, seed=seed)
-    crews = [post(chat, text.format("quorvex", ""), waves=[at] * 3) for text, at in ((ADVERT, 100), (NOTICE, 600))]
-    assert members(chat) == [sorted(crews[0] + crews[1])]
+    crews = [post(chat, text.format(shared, ""), waves=[at] * 3) for text, at in ((ADVERT, 100), (NOTICE, 600))]
+    assert members(chat) == ([sorted(crews[0] + crews[1])] if are_joined else sorted(crews))
 
 
 def test_two_scripts_are_not_joined_by_a_word_that_others_say_now_and_then(seed):

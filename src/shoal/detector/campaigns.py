@@ -140,6 +140,8 @@ def campaigns(
 
     def acts_of(verdict: Verdict) -> Array:
         acts = matches.acts_of(verdict.candidate)
+        for other in verdict.without:
+            acts = acts[~np.isin(index.user[acts], index.user[matches.acts_of(other)])]
         return acts if verdict.rejected else without_bystanders(index, verdict, acts)
 
     groups = accepted + [[rejected[at]] for at in worth_showing(rejected)]

@@ -5,14 +5,13 @@ pass for the name of a campaign.
 """
 
 import functools
-from collections.abc import Iterable
 from importlib import resources
 from itertools import chain
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.index.tokens import is_address, word_of
+from shoal.detector.index.tokens import word_of
 from shoal.records.keywords import keyword_hash
 
 OF_CHAT = frozenset(
@@ -32,8 +31,6 @@ HOSTS = frozenset(
 """Sites on which anybody can have a page or a short link."""
 _NUMBERS = *range(1000), *range(1000, 10_001, 500)
 _EMOJI = *range(0x2600, 0x27C0), *range(0x1F300, 0x1FB00)
-STANDS_OUT, COMMONEST = 300, 0.25
-"""A name is this many times rarer in ordinary talk than the commonest quarter of the words around it."""
 IN_ENGLISH = 0.6
 GRAMMAR = frozenset(
     """about and any are been but can could does for from has have how i'm if it's just my not of our she should
@@ -45,48 +42,13 @@ GRAMMAR = frozenset(
 
 
 def is_everyday(words: Array) -> Array:
-    return np.asarray(_among(_english(), words) | _among(_of_no_language(), words))
-
-
-def most_uses_of_a_name(around: Array, said: Array, uses: Array) -> float:
-    """How often ordinary talk may hold a word that is to pass for a name. It is negative if no word can.
-
-    Talk lacks common words too, if little of it is in their language. The words `around` the name show how much is, by
-    their `uses` in it. Each counts by how often it is `said` beside the name. An English text needs no talk, since
-    the list would have its common words. In any other text, the English words are loans and show nothing.
-    """
-    has_language = ~is_address(around) & ~_among(_of_no_language(), around)
-    if not said[has_language].any():
-        return -1.0
-    is_english, said, uses = _among(_english(), around[has_language]), said[has_language], uses[has_language]
-
-    def reached_by(share: float, english: float | Array) -> float:
-        return float(np.quantile(np.where(is_english, english, uses), 1 - share, weights=said, method="inverted_cdf"))
-
-    if not _among(_grammar(), around).any():
-        return reached_by(COMMONEST, 0) / STANDS_OUT - 1
-    return max(reached_by(IN_ENGLISH, np.inf), reached_by(COMMONEST, uses)) / STANDS_OUT - 1
-
-
-def _among(known: Array, words: Array) -> Array:
+    known = _listed()
     return np.asarray(known.take(np.searchsorted(known, words), mode="clip") == words)
 
 
-def _hashed(words: Iterable[str]) -> Array:
-    return np.sort(word_of(np.fromiter(map(keyword_hash, words), np.uint64)))
-
-
 @functools.cache
-def _english() -> Array:
+def _listed() -> Array:
     lines = resources.files(__package__).joinpath("everyday.txt").read_text().splitlines()
-    return _hashed(chain((word for line in lines if not line.startswith("#") for word in line.split()), OF_CHAT))
-
-
-@functools.cache
-def _grammar() -> Array:
-    return _hashed(GRAMMAR)
-
-
-@functools.cache
-def _of_no_language() -> Array:
-    return _hashed(chain(HOSTS, map(str, _NUMBERS), map(chr, _EMOJI)))
+    english = (word for line in lines if not line.startswith("#") for word in line.split())
+    words = chain(english, OF_CHAT, HOSTS, map(str, _NUMBERS), map(chr, _EMOJI))
+    return np.sort(word_of(np.fromiter(map(keyword_hash, words), np.uint64)))

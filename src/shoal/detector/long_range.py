@@ -117,7 +117,7 @@ class _Searches:
     def __init__(self, question: Question, team: Team, moments_in_parts: bool) -> None:
         self._question, self._team, self._moments_in_parts = question, team, moments_in_parts
         self._wide, self._parts, self._acts = _Finds(), _Finds(), list[Acts]()
-        self._edges, self._searched = list[int](), list[int]()
+        self._edges = list[int]()
 
     def of_whole(self, whole: Piece) -> None:
         self._search(whole.table, self._question, self._wide)
@@ -144,9 +144,7 @@ class _Searches:
     def _search_part(self, table: Table, start: int, end: int) -> Index:
         asked = Question(max(start, self._question.start), min(end, self._question.end))
         self._edges += asked.start, asked.end
-        index = self._search(table, asked, self._parts)
-        self._searched.append(index.totals.messages)
-        return index
+        return self._search(table, asked, self._parts)
 
     def _search(self, table: Table, question: Question, finds: _Finds) -> Index:
         index = index_of(table, question, self._team)
@@ -166,7 +164,7 @@ class _Searches:
         in_parts = [each.groups for each in self._parts.findings]
         campaigns = [(group, [at]) for at, group in enumerate(slow)]
         if self._edges:
-            campaigns = stitched(slow, in_parts, fmean(self._searched))
+            campaigns = stitched(slow, in_parts)
         start, *_, end = self._edges or (question.start, question.end)
         with self._team.phase("describe", "evidence"):
             recount = Recount([(g, [numbers[at] for at in its]) for g, its in campaigns], self._acts, self._team)

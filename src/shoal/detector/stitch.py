@@ -8,15 +8,15 @@ import msgspec
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.confirm.profile import LONG_TEXT, MINORITY, PHRASE, RARE
-from shoal.detector.everyday import is_everyday, most_uses_of_a_name
+from shoal.detector.confirm.profile import LONG_TEXT, PHRASE, RARE, SAME_SCRIPT
+from shoal.detector.everyday import is_everyday
 from shoal.detector.findings import Group
 from shoal.detector.index.tokens import is_address, word_of
 from shoal.records.keywords import keyword_hash
 
 SAME_PEOPLE = 0.7
 """Two finds are of one crew at this member F1, and a crew is nothing new if others hold this share of it."""
-SAME_SCRIPT = 0.6
+SAME_KEYWORDS = 0.6
 """The share of the shorter list of keywords that the other holds."""
 SELDOM = 1 / 3
 """Whoever is in a smaller share of a crew's finds was a bystander in those."""
@@ -42,11 +42,10 @@ class _Stitched:
         return {find.part for find in self.finds if find.part is not None}
 
 
-def stitched(whole: list[Group], parts: list[list[Group]], messages: float = 0) -> list[tuple[Group, list[int]]]:
+def stitched(whole: list[Group], parts: list[list[Group]]) -> list[tuple[Group, list[int]]]:
     """Strongest first, each with the numbers of its finds, which count through the whole and then through the parts.
 
     The groups have yet to be counted: their messages, rates and timelines are those of one find.
-    A part has so many `messages` on average.
     """
     given = [(None, group) for group in whole] + [(at, group) for at, groups in enumerate(parts) for group in groups]
     finds = [_Find(part, group, number) for number, (part, group) in enumerate(given)]
@@ -55,7 +54,7 @@ def stitched(whole: list[Group], parts: list[list[Group]], messages: float = 0) 
     holding: dict[object, list[_Stitched]] = defaultdict(list)
     for crew in sorted(crews, key=lambda crew: (-len(crew.parts), -len(crew.members))):
         near = dict.fromkeys(one for key in [*sorted(crew.members), *sorted(crew.words)] for one in holding[key])
-        if (campaign := _campaign_of(crew, list(near), messages)) is None:
+        if (campaign := _campaign_of(crew, list(near))) is None:
             continue
         if not campaign.finds:
             campaigns.append(campaign)
@@ -94,7 +93,7 @@ def _crews(finds: list[_Find]) -> list[_Stitched]:
     return crews
 
 
-def _campaign_of(crew: _Stitched, near: list[_Stitched], messages: float) -> _Stitched | None:
+def _campaign_of(crew: _Stitched, near: list[_Stitched]) -> _Stitched | None:
     """The campaign that the crew belongs to, which may be a new one. None if it is a blend of known ones."""
     alike = [one for one in near if one.words & crew.words or not (one.words and crew.words)]
     known = SAME_PEOPLE * len(crew.members)
@@ -103,39 +102,29 @@ def _campaign_of(crew: _Stitched, near: list[_Stitched], messages: float) -> _St
             return one
     if sum(any(member in one.members for one in alike) for member in crew.members) >= known:
         return None
-    return next((one for one in alike if _take_turns(crew, one, messages)), _Stitched())
+    return next((one for one in alike if _take_turns(crew, one)), _Stitched())
 
 
-def _take_turns(crew: _Stitched, other: _Stitched, messages: float) -> bool:
+def _take_turns(crew: _Stitched, other: _Stitched) -> bool:
     """Whether they run one script, and were not told apart in most of the parts that hold the rarer."""
-    shared, parts = crew.words & other.words, crew.parts
-    if len(shared) < SAME_SCRIPT * min(len(crew.words), len(other.words)) or 2 * len(parts & other.parts) > len(parts):
+    shared, shorter = len(crew.words & other.words), min(len(crew.words), len(other.words))
+    if shared < SAME_KEYWORDS * shorter or 2 * len(crew.parts & other.parts) > len(crew.parts):
         return False
-    return len(shared) >= LONG_TEXT or _have_a_rare_phrase(crew, other, messages)
-
-
-def _have_a_rare_phrase(crew: _Stitched, other: _Stitched, messages: float) -> bool:
-    """A few common words make no script. A name does, and so do several seldom words, unless the links differ."""
-    ours, theirs = _seldom_words(crew), _seldom_words(other)
-    shared = np.intersect1d(ours, theirs)
-    links_differ = is_address(ours).any() and is_address(theirs).any() and not is_address(shared).any()
-    names = shared[~is_everyday(shared)]
-    if links_differ or not len(names):
-        return not links_differ and len(shared) >= PHRASE
-    pairs = (crew, other), (other, crew)
-    return bool(is_address(names).any()) or all(_is_bound_by(names, *pair, messages) for pair in pairs)
-
-
-def _is_bound_by(names: Array, crew: _Stitched, other: _Stitched, messages: float) -> bool:
-    """Whether the other has nearly all of the crew's script, or a name is shown to be rare in its language."""
-    rates = [rate for find in crew.finds for rate in find.group.rates]
-    hashes = [keyword_hash(rate.keyword) for rate in rates]
-    said, uses = np.array([(rate.members, rate.background * messages) for rate in rates]).T
-    if said[[word not in other.words for word in hashes]].sum() < MINORITY * said.sum():
+    alike = shorter >= SHOWN_WORDS or (_has_script_of(crew, other) and _has_script_of(other, crew))
+    if alike and shared >= LONG_TEXT:
         return True
-    words = word_of(np.array(hashes, np.uint64))
-    around = ~np.isin(words, names)
-    return bool(uses[~around].min() <= most_uses_of_a_name(words[around], said[around], uses[around]))
+    ours, theirs = _seldom_words(crew), _seldom_words(other)
+    seldom = np.intersect1d(ours, theirs)
+    rare = seldom[~is_everyday(seldom)]
+    if is_address(ours).any() and is_address(theirs).any():
+        return bool(is_address(rare).any())
+    return alike and (len(rare) > 0 or len(seldom) >= PHRASE)
+
+
+def _has_script_of(crew: _Stitched, other: _Stitched) -> bool:
+    rates = [rate for find in crew.finds for rate in find.group.rates]
+    shared = sum(rate.members for rate in rates if keyword_hash(rate.keyword) in other.words)
+    return shared > SAME_SCRIPT * sum(rate.members for rate in rates)
 
 
 def _seldom_words(crew: _Stitched) -> Array:

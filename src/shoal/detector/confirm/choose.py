@@ -11,9 +11,9 @@ from scipy.sparse.csgraph import connected_components
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.profile import MINORITY, MOST, PHRASE, RARE
+from shoal.detector.confirm.profile import ALONE, MINORITY, MOST, PHRASE, SAME_SCRIPT
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
-from shoal.detector.everyday import is_everyday, most_uses_of_a_name
+from shoal.detector.everyday import is_everyday
 from shoal.detector.index.bins import MAX_BINS
 from shoal.detector.index.tokens import is_address
 from shoal.detector.judge.features import NAMES
@@ -24,8 +24,10 @@ BORROWED = 0.5
 """A candidate with more of its acts in better groups was judged on their evidence, and has none against its others."""
 DOUBT_POWER = 4
 """A blend of two campaigns is larger than either, so doubt must count for more than size."""
-BOND, LINK_BOND = 0.7, 0.3
-"""A word joins two groups when this share of each one's acts hold it, and a link with less."""
+FEWEST_MISSED = 4.5
+"""A word is a crew's own only if the others, had they its script, would have said it this often."""
+LINK_BOND = 0.3
+"""A link joins two groups when this share of each one's acts hold it."""
 STRAY_USES = 0.25
 """Nor may anyone else say it more than this share as often as the lesser of them does."""
 IN_TOW, ELSEWHEN = 0.5, 7
@@ -54,57 +56,71 @@ def distinct_groups(verdicts: Sequence[Verdict], before: Sequence[Verdict] = ())
 
 
 def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
-    """Words explain more than moments do, and a candidate that would still come apart gives way to its parts."""
+    """Words explain more than moments do, and a candidate that would still come apart gives way to its parts.
+
+    Crews with scripts of their own come before the candidate that holds them. If they are few of its members, it was
+    judged on the rest, and stands without them.
+    """
     by_number = {one.candidate: one for one in verdicts if one.pattern != "conversation"}
 
+    def parts_among(whole: Verdict, among: Array) -> list[Verdict]:
+        shared = zip(whole.others[among].tolist(), whole.common[among].tolist(), strict=True)
+        return [part for other, common in shared if (part := by_number.get(other)) and _is_part(whole, part, common)]
+
     def order(one: Verdict) -> tuple[bool, bool, float]:
-        shared = zip(one.others.tolist(), one.common.tolist(), strict=True)
-        blend = any(_dilutes(one, by_number[other], common) for other, common in shared if other in by_number)
+        blend = any(_dilutes(one, part) for part in parts_among(one, one.common >= MINORITY * one.size))
         return one.pattern == "timing", one.divisible or blend, -(one.probability**DOUBT_POWER) * one.strength
 
-    return sorted(verdicts, key=order)
+    ranked: dict[int, Verdict] = {}
+
+    def place(whole: Verdict) -> None:
+        if whole.candidate in ranked:
+            return
+        crews = [part for part in parts_among(whole, whole.confined) if _has_own_script(whole, part)]
+        crews = distinct_groups(sorted(crews, key=order))
+        for crew in crews:
+            place(crew)
+        are_few = sum(crew.size for crew in crews) < MINORITY * whole.size
+        ranked[whole.candidate] = whole._replace(without=[crew.candidate for crew in crews if are_few])
+
+    for one in sorted(verdicts, key=order):
+        place(one)
+    return list(ranked.values())
 
 
-def _dilutes(whole: Verdict, part: Verdict, common: int) -> bool:
+def _is_part(whole: Verdict, part: Verdict, common: int) -> bool:
+    return common >= MOST * part.size and part.probability >= MOST * whole.probability
+
+
+def _dilutes(whole: Verdict, part: Verdict) -> bool:
     """Whether the whole only adds people who lack the word that marks out the part, or its waves and words."""
-    if common < MOST * part.size or part.probability < MOST * whole.probability:
-        return False
-    if common < MINORITY * whole.size and not _keeps_only_common_words(whole, part):
-        return False
     less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
     out_of_step = (
         part.pattern == "lockstep"
         and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
         and whole.features[_SHARED_WORDS] < MOST * part.features[_SHARED_WORDS]
     )
-    return bool(less_marked or out_of_step or _loses_script(whole, part)) and whole.repeats < SAME_HABITS * part.repeats
+    return bool(less_marked or out_of_step) and whole.repeats < SAME_HABITS * part.repeats
 
 
-def _loses_script(whole: Verdict, part: Verdict) -> bool:
-    """Two adverts may share words, and all who say those are no campaign if they are common or the links differ."""
-    if _keeps_only_common_words(whole, part):
-        return True
-    if not _is_halved(whole, part):
+def _has_own_script(whole: Verdict, part: Verdict) -> bool:
+    """Whether some plain words of the part's script are all that the rest of the whole has of it."""
+    rest = whole.share - part.share
+    if whole.linked or whole.size <= part.size or rest <= 0 or part.features[_SHARED_WORDS] < PHRASE:
         return False
-    links = part.words[is_address(part.words) & (part.said[0] >= CLEAR_ANCHOR)]
-    return bool(len(links) and not (whole.said[0][np.isin(whole.words, links)] >= MOST).any())
-
-
-def _keeps_only_common_words(whole: Verdict, part: Verdict) -> bool:
-    """Whether a few words of the part's script hold the whole together, and none is a name."""
-    if whole.named or part.features[_SHARED_WORDS] < PHRASE:
-        return False
-    in_whole, in_part = (np.count_nonzero(one.said[0] >= CLEAR_ANCHOR) for one in (whole, part))
-    return bool(in_whole and (_is_halved(whole, part) or 2 * in_whole < in_part))
-
-
-def _is_halved(whole: Verdict, part: Verdict) -> bool:
-    return bool(whole.features[_SHARED_WORDS] < 0.5 * part.features[_SHARED_WORDS])
+    (inside, ours), in_whole = part.said, dict(zip(whole.words.tolist(), whole.said[0].tolist(), strict=True))
+    unlisted = float(len(whole.words) == SHOWN_WORDS)
+    most = np.array([in_whole.get(word, unlisted) for word in part.words.tolist()]) * whole.share
+    in_rest = np.minimum(most, inside * part.share / ours) - inside * part.share
+    expected = inside * whole.size * whole.repeats * rest / whole.share
+    own = inside[(in_rest <= MINORITY * inside * min(rest, part.share)) & (expected >= FEWEST_MISSED)]
+    return bool(own @ own > max(ALONE, (1 - SAME_SCRIPT) * inside @ inside))
 
 
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
     """Whether its people or its acts are mostly in other groups, or it swallows groups that have its keywords."""
     others = [each for each in others if words & each[1] or not _is_side_flood(verdict, each[0])]
+    others = [each for each in others if not _is_left_out(verdict, each[0])]
     if all(_is_another_line(verdict, words, *each) for each in others):
         return False
     if sum(common for _, _, common in others) > SAME_GROUP * verdict.size:
@@ -114,6 +130,10 @@ def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[
         return True
     alike = [(other, common) for other, theirs, common in others if not words or words & theirs]
     return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP
+
+
+def _is_left_out(one: Verdict, other: Verdict) -> bool:
+    return one.candidate in other.without or other.candidate in one.without
 
 
 def _has_playbook(verdict: Verdict) -> bool:
@@ -134,15 +154,15 @@ def _is_side_flood(flood: Verdict, host: Verdict) -> bool:
 
 
 def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
-    """Groups that push one rare name or link, tour the same rooms or share a playbook are one campaign.
+    """Groups that push one link, tour the same rooms or share a playbook are one campaign.
 
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
     groups = distinct_groups(best_first(accepted))
     pairs: list[tuple[int, int]] = []
-    for bound in chain(_by_word(groups), _by_site(groups), _by_route(groups), _by_playbook(groups)):
+    for bound in chain(_by_link(groups), _by_site(groups), _by_route(groups), _by_playbook(groups)):
         if loose := [at for at in bound if groups[at].pattern != "lockstep"]:
-            pairs += [(loose[0], at) for at in (bound[0], *loose)]
+            pairs += [(loose[0], at) for at in (bound[0], *loose) if not _is_left_out(groups[loose[0]], groups[at])]
     bonds = scipy.sparse.coo_array(
         (np.ones(len(pairs), bool), np.array(pairs, int).reshape(-1, 2).T), shape=(len(groups), len(groups))
     )
@@ -152,43 +172,15 @@ def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
     return list(campaigns.values())
 
 
-def _by_word(groups: Sequence[Verdict]) -> Iterator[list[int]]:
-    sayers: dict[int, dict[int, Array]] = defaultdict(dict)
+def _by_link(groups: Sequence[Verdict]) -> Iterator[list[int]]:
+    shares: dict[int, dict[int, float]] = defaultdict(dict)
     for at, group in enumerate(groups):
-        said_by_most = group.said[0] >= np.where(is_address(group.words), LINK_BOND, BOND)
-        for place in np.flatnonzero(said_by_most & ~is_everyday(group.words)).tolist():
-            sayers[int(group.words[place])][at] = group.said[:, place]
-    for word, said in sayers.items():
-        if len(said) > 1 and _is_theirs(word, [groups[at] for at in said], np.array(list(said.values()))):
-            yield list(said) if is_address(np.array(word, np.uint64)) else _named_by(word, groups, list(said))
-
-
-def _is_theirs(word: int, groups: list[Verdict], said: Array) -> bool:
-    """Whether a word is these groups' own. If they push different sites, it is rather the stock of their trade."""
-    inside, ours = said.T
-    strays = 1 - ours.sum()
-    if strays > STRAY_USES * ours.min():
-        return False
-    of_all_messages, other_talk = inside[0] * groups[0].share / ours[0], 1 - sum(group.share for group in groups)
-    is_rare = (strays - _ROUNDING) * of_all_messages <= RARE * max(other_talk, 0)
-    return bool(is_address(np.array(word, np.uint64)) or (is_rare and len({group.site for group in groups} - {0}) < 2))
-
-
-def _named_by(name: int, groups: Sequence[Verdict], sayers: list[int]) -> list[int]:
-    """The sayers in whose language the word is shown to be rare. What they say themselves is not ordinary talk."""
-    theirs, elsewhere = defaultdict[int, float](float), dict[int, float]()
-    for group in (groups[at] for at in sayers):
-        for word, (inside, ours) in zip(group.words.tolist(), group.said.T.tolist(), strict=True):
-            theirs[word] += ours
-            elsewhere[word] = max(1 - theirs[word] - _ROUNDING, 0) * inside * group.size * group.repeats / ours
-
-    def stands_out(group: Verdict) -> bool:
-        if not (around := group.words != name).any():
-            return True
-        uses = np.array([elsewhere[word] for word in group.words[around].tolist()])
-        return elsewhere[name] <= most_uses_of_a_name(group.words[around], group.said[0][around], uses)
-
-    return [at for at in sayers if stands_out(groups[at])]
+        pushed = is_address(group.words) & (group.said[0] >= LINK_BOND) & ~is_everyday(group.words)
+        for link, ours in zip(group.words[pushed].tolist(), group.said[1][pushed].tolist(), strict=True):
+            shares[link][at] = ours
+    for each in shares.values():
+        if len(each) > 1 and 1 - sum(each.values()) <= STRAY_USES * min(each.values()):
+            yield list(each)
 
 
 def _by_site(groups: Sequence[Verdict]) -> Iterator[list[int]]:

@@ -76,7 +76,7 @@ class Counter:
             self._rooms(candidate, message) if judging else no_rows(3, facts=2),
             self._stops(candidate, message) if judging else no_rows(1),
             no_rows(MOMENT_COUNTS),
-            self._overlaps(matches) if judging else no_rows(2),
+            self._overlaps(matches) if judging else no_rows(3),
             rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
             self._texts(candidate, message, np.flatnonzero(index.copied[message] | judging)),
             self._traits(candidate, message, starts, tokens, signatures),
@@ -163,11 +163,15 @@ class Counter:
 
     def _overlaps(self, matches: MatchedMessages) -> Rows:
         candidates, index = len(matches.evidence), self._index
-        pairs = distinct(matches.candidate << 32 | index.user[matches.message])
-        members = _in_common(*np.divmod(pairs, 1 << 32), (candidates, len(index.activity)))
-        acts = _in_common(matches.candidate, matches.message, (candidates, len(index.user)))
-        counts = [np.pad(members.data, (0, acts.nnz)), np.pad(acts.data, (members.nnz, 0))]
-        return rows_of(np.append(members.row, acts.row), np.append(members.col, acts.col), counts)
+        pairs, times = counts_of(matches.candidate << 32 | index.user[matches.message])
+        acted = scipy.sparse.csr_array((times, np.divmod(pairs, 1 << 32)), shape=(candidates, len(index.activity)))
+        sent = scipy.sparse.csr_array((np.ones_like(matches.message), matches[:2]), shape=(candidates, len(index.user)))
+        belongs = acted.sign()
+        members, *acts = belongs @ belongs.T, sent @ sent.T, acted @ belongs.T
+        if not members.nnz:
+            return no_rows(3)
+        one, other = members.nonzero()
+        return rows_of(one, other, [each[one, other] for each in (members, *acts)])
 
     def _words(self, candidate: Array, message: Array, tokens: Array, uses: Array) -> Rows:
         word, act = word_of(tokens), message_of(tokens)
@@ -211,12 +215,6 @@ class Counter:
         millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)
         first = np.minimum.reduceat(millisecond, starts)
         return np.column_stack([keys_of(candidate[starts], np.uint64(0)), first, np.bitwise_or.reduceat(masks, starts)])
-
-
-def _in_common(candidate: Array, item: Array, shape: tuple[int, int]) -> scipy.sparse.coo_array:
-    """How many items each two candidates both have."""
-    has = scipy.sparse.csr_array((np.ones(len(item), np.int32), (candidate, item)), shape=shape)
-    return (has @ has.T).tocoo()
 
 
 def _word_counts(candidate: Array, tokens: Array) -> Rows:

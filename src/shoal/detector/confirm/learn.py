@@ -22,6 +22,7 @@ from shoal.detector.confirm.profile import (
     MOST_WORDS,
     PHRASE,
     RAREST,
+    SAME_SCRIPT,
     SENTENCE,
     Profile,
 )
@@ -188,12 +189,19 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
         least_evidence=least_evidence,
         least_alone=least_alone,
         base=base,
-        fewest_words=1 if own_words < PHRASE or len(anchors) else 2 if own_words < SENTENCE else 3,
+        fewest_words=1 if len(anchors) else _fewest_words(profile, with_leads=bool(len(leads))),
         fewest_acts=fewest_acts,
         most_talk=0 if _are_throwaway(profile) else ANY_TALK,
         timed=recurs and not len(leads),
         text=tally.text,
     )
+
+
+def _fewest_words(profile: Profile, *, with_leads: bool) -> int:
+    """An act holds most of a fixed script. Another crew's may share the rest, in a language that nobody else speaks."""
+    fixed = 0 if with_leads else np.count_nonzero(profile.inside >= LIKELIEST)
+    some = 1 if profile.own_words < PHRASE else 2 if profile.own_words < SENTENCE else 3
+    return max(some, math.ceil(SAME_SCRIPT * fixed))
 
 
 def _bars(profile: Profile, *, last: bool) -> tuple[float, float]:

@@ -141,7 +141,8 @@ def _members(index: Index, signatures: Signatures, candidate: Array, message: Ar
     is_act = (ratio > 1).astype(np.int64)
     acts = by_user(is_act)
     acts *= ~signatures.timed[of] | (evidence > at_any_time - TIME_SLACK)
-    acts *= by_user(is_act * signatures.leaning[candidate, index.ticks(TICKS_PER_BIN, message)]) >= 0
+    leaning = by_user(is_act * signatures.leaning[candidate, index.ticks(TICKS_PER_BIN, message)])
+    acts *= leaning >= np.take(signatures.leaning.any(1), of)
 
     fewest, other_talk = signatures.fewest_acts[of], index.activity[user[starts]] - acts
     single = (acts == 1) & (evidence > signatures.least_alone[of]) & (other_talk <= signatures.most_talk[of])

@@ -12,7 +12,7 @@ from shoal.arrays.runs import runs
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.signature import ANY_TALK
 from shoal.detector.confirm.tally import FEW_LINES, Tally
-from shoal.detector.everyday import is_everyday, most_uses_of_a_name
+from shoal.detector.everyday import is_everyday
 from shoal.detector.index.tokens import Index, is_address
 
 FEWEST_MEMBERS = 5
@@ -34,12 +34,14 @@ ALIKE, LONG_TEXT = 0.7, 5
 """Near copies have this share of their words in common. So many words in common are no accident."""
 ALONE, PHRASE, SENTENCE = 1.5, 2.5, 5.0
 """With so many own words in an act, it is one word; or a message needs two of them, or three."""
+SAME_SCRIPT = 0.75
+"""Crews run one script if they have this share of its words in common. Fewer plain words never join them, since no
+count in the range can tell a coined name from a common word of a language that nobody else speaks."""
 RARE = 1e-3
 """A word that is in a greater share of ordinary messages is nobody's name."""
 
 _COMMONEST = 0.95
 _NEARLY_ALL = 0.9
-_MANY_TEXTS, _MANY_WORDS = 4, 30
 _PASSING_SIGMAS = 4.0
 _PRIOR_TALK = 50
 """Stands in for ordinary messages, where a range has none."""
@@ -103,26 +105,6 @@ class Profile:
         return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
 
     @property
-    def named(self) -> bool:
-        """Whether most acts hold one link, or one word that is shown to be rare in their language."""
-        is_name = self.rare & (self.inside >= MOST)
-        if not is_name.any():
-            return False
-        if is_address(self.words[is_name]).any() or self._texts_share_one_word:
-            return True
-        words, sums = self.tally.words, self.tally.sums
-        elsewhere = np.maximum(words.uses - words.messages * sums.acts / sums.sampled_acts, 0)
-        around = ~np.isin(words.word, self.words[is_name])
-        most = most_uses_of_a_name(words.word[around], words.messages[around], elsewhere[around])
-        return bool(elsewhere[~around].min() <= most)
-
-    @property
-    def _texts_share_one_word(self) -> bool:
-        """Whether much text has next to no other word in common. A language's common words would not come alone."""
-        texts, others = len(self.tally.texts.text), len(self.tally.words.word) - 1
-        return texts >= _MANY_TEXTS and others >= max(_MANY_WORDS, _NEARLY_ALL * texts * (self.length - 1))
-
-    @property
     def most_talk(self) -> int:
         """The other messages beyond which a member is unlike the rest, if nearly all of those say little else."""
         sums, nearly_all = self.tally.sums, max(FEWEST_MEMBERS, min(_NEARLY_ALL * self.size, self.size - 1))
@@ -177,6 +159,11 @@ class Profile:
     def has_one_name(self) -> bool:
         """Whether most acts hold one word that hardly anyone else says."""
         return bool(((self.inside >= MOST) & (self.ours >= MOST) & self.rare).any())
+
+    @property
+    def has_one_link(self) -> bool:
+        """Whether most acts hold one link that hardly anyone else posts."""
+        return bool(((self.inside >= MOST) & is_address(self.words) & self.rare).any())
 
     @property
     def occasions(self) -> float:

@@ -21,8 +21,8 @@ class Signature(NamedTuple):
     """A message's log odds are `base` plus the `weights` of its `words`: one for most rooms, one where it is talk.
 
     Someone with a single act needs `least_alone` nats in place of `least_evidence`, and may send `most_talk` other
-    messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to 0
-    or more. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
+    messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to
+    over 0. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
     only one is followed. A copy of `text` is an act wherever its words are broken.
     """
 

@@ -67,12 +67,18 @@ def parts_of(profile: Profile) -> list[Profile]:
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
     own = np.isin(tally.trait_words, profile.words)
     said = bits(tally.traits[:, :1], len(own))[:, own]
-    if not (profile.has_one_name or tally.text) and (sides := _sides(said, *_poles(said))):
+    sides = None if profile.has_one_link or tally.text else _sides(said, *_poles(said))
+    if sides and not (profile.has_one_name and _are_mixed(said, *sides)):
         parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
-        return [_with_words(replace(profile, tally=without_leads), part) for part in parts]
+        return [_with_words(replace(profile, tally=without_leads), part, parts[0] & parts[1]) for part in parts]
     if not profile.recurs:
         return [profile]
     return _parts_by_time(replace(profile, tally=without_leads)) or [profile]
+
+
+def _are_mixed(said: Array, left: Array, right: Array) -> bool:
+    """Whether many members say words of both sides, which shows one hand behind them."""
+    return bool((said[:, left & ~right].any(1) & said[:, right & ~left].any(1)).mean() >= SMALLEST_PART)
 
 
 def _parts_by_time(profile: Profile) -> list[Profile]:
@@ -153,9 +159,11 @@ def bits(masks: Array, count: int) -> Array:
     return np.unpackbits(octets, axis=1, count=count, bitorder="little").view(bool)
 
 
-def _with_words(profile: Profile, kept: Array) -> Profile:
-    part = profile.with_words(kept)
-    return replace(part, inside=part.inside * profile.own_words / part.own_words)
+def _with_words(profile: Profile, kept: Array, shared: Array) -> Profile:
+    """A part's acts are as long as the whole's, so it says the words that are not `shared` that much more often."""
+    inside = profile.inside
+    oftener = np.minimum(inside * inside[~shared].sum() / inside[kept & ~shared].sum(), 1)
+    return replace(profile, inside=np.where(shared, inside, oftener)).with_words(kept)
 
 
 def _poles(has: Array) -> tuple[Array, Array]:

@@ -97,11 +97,14 @@ class Texts(NamedTuple):
 
 
 class Overlaps(NamedTuple):
-    """The other candidates that have some of the members, how many, and how many of the acts."""
+    """The other candidates that have some of the members, how many, and how many of the acts. Those members have
+    `their_acts` in all.
+    """
 
     other: Array
     members: Array
     acts: Array
+    their_acts: Array
 
 
 class Tallies(NamedTuple):
@@ -220,7 +223,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             Rooms(*_columns(own.rooms)),
             _columns(own.stops)[0],
             own.moments[1],
-            Overlaps(*_columns(own.overlaps)[:3]),
+            Overlaps(*_columns(own.overlaps)[:4]),
             _commonest(own.sites[0] & _ID_MASK, own.sites[1][:, 0], Sums(*sums).sampled_members),
             Texts(*_columns(own.texts)[:4]),
             np.sort(own.traits[:, 1].astype(np.int64)),

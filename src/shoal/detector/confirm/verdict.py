@@ -13,6 +13,7 @@ from shoal.detector.confirm.profile import ALONE, Profile
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
 LIKENESS_POWER, DEVOTION_POWER, COVER_POWER = 0.3, 0.6, 0.5
+CONFINED = 0.9
 AMPLE = 16.0
 """Beyond so many nats in an act, a longer script is no better."""
 FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.5
@@ -22,13 +23,14 @@ FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.5
 class Verdict(NamedTuple):
     """`words` and `rooms` are hashes, strongest first. `said` has each word's share of the acts, and the acts' share
     of its uses. `common` counts the members that it shares with each of the `others`, and `borrowed` is the
-    share of its acts that each has too.
+    share of its acts that each has too. Where it is `confined`, those members have next to no act but the other's.
 
     `site` stands for where its links lead, or is 0, and `route` has some of its stops, if it tours.
     `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
     and are `scripted` if they have most of their words in common. An act's room has `room_share` of them.
-    One is `named` if most acts hold one rare word. One that is `divisible` would still come apart in two.
-    One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's.
+    One is `linked` if most acts hold one rare link. One that is `divisible` would still come apart in two.
+    One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's. A group is reported `without`
+    the members of some other candidates.
     """
 
     candidate: int
@@ -50,11 +52,13 @@ class Verdict(NamedTuple):
     others: Array
     common: Array
     borrowed: Array = np.zeros(0, np.float16)
+    confined: Array = np.zeros(0, bool)
     share: float = 0.0
     room_share: float = 0.0
     scripted: bool = False
-    named: bool = True
+    linked: bool = True
     most_talk: int = 0
+    without: Sequence[int] = ()
     rejected: bool = False
 
     @classmethod
@@ -82,6 +86,7 @@ class Verdict(NamedTuple):
             others=tally.overlaps.other.astype(np.int32),
             common=tally.overlaps.members.astype(np.int32),
             borrowed=(tally.overlaps.acts / tally.sums.acts).astype(np.float16),
+            confined=tally.overlaps.acts >= CONFINED * tally.overlaps.their_acts,
             share=tally.sums.acts / profile.index.totals.messages,
             room_share=_room_share(profile),
             scripted=not tally.by_ticks and (profile.shared_words >= max(ALONE, profile.length / 2) or profile.copied),
@@ -89,7 +94,7 @@ class Verdict(NamedTuple):
 
     def accepted(self, profile: Profile) -> "Verdict":
         """With what only a group needs, to be joined with others and to be cleared of bystanders."""
-        return self._replace(named=profile.named, most_talk=profile.most_talk)
+        return self._replace(linked=profile.has_one_link, most_talk=profile.most_talk)
 
     def abridged(self) -> "Verdict":
         """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""
@@ -102,6 +107,7 @@ class Verdict(NamedTuple):
             others=self.others[near],
             common=self.common[near],
             borrowed=self.borrowed[:0],
+            confined=self.confined[:0],
             rejected=True,
         )
 

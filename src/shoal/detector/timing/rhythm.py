@@ -124,7 +124,10 @@ class Rhythms:
         return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
     def _match(self, ticks: Array, weights: Array, least: float, free: Array) -> tuple[Array, int]:
-        """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not."""
+        """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not.
+
+        Whoever misses more waves than members do needs more evidence than chance would give any one of all the users.
+        """
         index, wave, extra, shares = self._index, waves_of(ticks), weights[:, 0], np.exp(weights[:, 1])
         in_wave = np.bincount(wave, extra)
         turnout, lengths = np.minimum(in_wave, MOST_TURNOUT), self._volume[ticks]
@@ -141,7 +144,9 @@ class Rhythms:
         ordinary = np.maximum(activity - turnout.sum() / 2, activity / 2)
         ordinary = ordinary[:, None] * self._pace(users, ticks)
         evidence = fixed(np.log1p(turnout * (odds / ordinary - 1))).sum(1)
-        member = (evidence > fixed(np.array(least))) & (np.count_nonzero(odds, axis=1) >= fewest)
+        kept = np.count_nonzero(odds, axis=1)
+        bar = np.where(kept >= turnout.sum() - 1, least, max(least, math.log(index.totals.users)))
+        member = (evidence > fixed(bar)) & (kept >= fewest)
         said = self._messages(users[member])
         return said[np.isin(self._tick[said], ticks)], int(evidence[member].sum())
 
