@@ -104,9 +104,9 @@ class Client:
             every_chunk = Inputs(files_in(paths, layout), CHUNK_BYTES, layout)
             return self._call(lambda cluster: send_chunks(cluster, every_chunk, timeout_s, before))
 
-    def result(self, version: int | None = None, *, wait_s: float = 0) -> Report:
-        """A published version or the latest, less the allowlist and with its verdicts."""
-        return self._report(lambda cluster: published(cluster, version, wait_s))
+    def result(self, version: int | None = None, *, long: bool = False, wait_s: float = 0) -> Report:
+        """A published version, the latest, or the newest `long` result; less the allowlist, and with its verdicts."""
+        return self._report(lambda cluster: published(cluster, version or ("long" if long else None), wait_s))
 
     def query(
         self,
@@ -128,9 +128,9 @@ class Client:
         query |= {"coverage": "short"} if short_coverage else {}
         return self._report(lambda cluster: queried(cluster, query, wait_s, on_progress))
 
-    def evidence(self, group: str, version: int | None = None) -> Evidence:
+    def evidence(self, group: str, version: int | None = None, *, long: bool = False) -> Evidence:
         """A recount of one published group's messages, with samples."""
-        params = {"group": group, **({"version": str(version)} if version else {})}
+        params = {"group": group, **({"version": str(version)} if version else {"long": "true"} if long else {})}
         return self._call(lambda cluster: cluster.get("/v1/evidence", Evidence, params))
 
     def search(

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.groups.recall import Past
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.runtime.network import RetryLater

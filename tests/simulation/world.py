@@ -9,7 +9,7 @@ from collections import Counter
 from random import Random
 from unittest.mock import patch
 
-from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.work import scope
 from shoal.runtime.tasks import PASSING
 from shoal.windows.seal import folding, sealer, sealing

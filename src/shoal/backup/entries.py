@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from shoal.access import leavers
 from shoal.backup.folder import Backup
 from shoal.ledger.etcd.dropping import HISTORY_KEY
-from shoal.refresh.archive.entries import HEAD, Head
+from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead
+from shoal.refresh.archive.head import FIRST_LONG
+from shoal.refresh.archive.series import H
 from shoal.refresh.groups.files import GROUPS
 from shoal.windows.calendar import Outage, Page, entries_of, roster_key
 from shoal.windows.calendar.absence_notes import AbsenceNotes
@@ -21,7 +23,7 @@ from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
-from shoal.windows.settings import Member
+from shoal.windows.settings import LONG_LEVEL, Member
 from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
 from shoal.windows.view import ROLL
@@ -64,6 +66,9 @@ def restored_entries(
     entries |= {each.key: each.encoded for each in erasures}
     if erasures:
         entries[DUE] = b"%d" % erasures[-1].last_step
+    if page.level >= LONG_LEVEL:
+        long = msgspec.json.decode(old.get(LONG_HEAD, b"{}"), type=LongHead)
+        entries[LONG_HEAD] = msgspec.json.encode(_skipping(long, wall, FIRST_LONG))
     return entries | {
         **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
@@ -71,12 +76,12 @@ def restored_entries(
     }
 
 
-def _skipping(head: Head, wall: float) -> Head:
+def _skipping(head: H, wall: float, first: int = 0) -> H:
     """Nobody knows how far the old cluster's versions went, or those of an earlier restore.
 
     So the numbers go on from one that rises with the wall clock, faster than any cluster publishes.
     """
-    last = max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), 0)
+    last = first + max(int((wall - NUMBERED_FROM) * NUMBERS_A_SECOND), 0)
     if last < (following := head.number_after(head.version)):  # some clock was wrong
         last += following + LEAST_SKIPPED
     return head.skipping_to(last)

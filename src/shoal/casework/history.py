@@ -9,6 +9,7 @@ from shoal.casework.case import KeptCase
 from shoal.casework.names import Names, Person
 from shoal.casework.search import Search, Term
 from shoal.refresh.archive.entries import Pointer
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.runtime.network import RetryLater
@@ -17,6 +18,7 @@ from shoal.windows.calendar import Outage
 
 PAGE_VERSIONS = 2000
 FIRST_PAGE_VERSIONS = 20
+AFTER_EVERY_LONG = 10**12  # as `before`, which says by itself which series is meant
 
 
 class Version(msgspec.Struct):
@@ -66,7 +68,8 @@ class Matches(msgspec.Struct):
 
     `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
     The first page also has the kept `cases` that match, which may be older than every version, and the
-    `unreadable_cases` that could not be searched for a user.
+    `unreadable_cases` that could not be searched for a user. Its `campaigns` are the matches in long results, each
+    in the newest that has it.
     """
 
     matches: list[Match]
@@ -76,6 +79,7 @@ class Matches(msgspec.Struct):
     people: list[str] | None
     cases: list[KeptCase] = []
     unreadable_cases: list[KeptCase] = []
+    campaigns: list[Match] = []
 
 
 class History:
@@ -119,6 +123,11 @@ class History:
         shown = None if people is None else sorted({person.shown for person in people} - {term.name})
         return Matches(matches, len(numbers) - len(unreadable), unreadable, following, shown)
 
+    async def campaigns(self, term: Term, people: Set[Person] | None = frozenset()) -> Matches:
+        """Each matching group of the long results, in the newest that matches."""
+        found = await self.look_up(term, AFTER_EVERY_LONG, people=people)
+        return msgspec.structs.replace(found, matches=[*{it.current_id: it for it in reversed(found.matches)}.values()])
+
     async def appearances(self, group: str, by: float | None = None) -> list[Match]:
         """The group's matches in its newest range that had ended `by` then, or its oldest if it has none so early.
 
@@ -140,6 +149,9 @@ class History:
             if not found.next or (newest is not None and newest >= self._archive.head.done):
                 break
             found = await self.look_up(term, found.next)
+        if not matches:
+            found = await self.campaigns(term)
+            matches, is_whole = found.matches, is_whole and not found.unreadable
         if not matches and not is_whole:
             raise RetryLater("some versions cannot be searched just now")
         end = min((each.result.end for each in matches), default=None) if newest is None else newest
@@ -147,7 +159,7 @@ class History:
 
     async def _page(self, before: int | None, limit: int) -> tuple[list[int], int | None]:
         """The versions' numbers, and what to pass as `before` for the next page."""
-        versions = (await self._archive.fresh_head()).versions
+        versions = (await self._archive.series_of(before or 0).fresh_head()).versions
         stop = bisect_left(versions, before) if before else len(versions)
         return versions[max(stop - limit, 0) : stop], versions[stop - limit] if stop > limit else None
 
@@ -155,7 +167,11 @@ class History:
         """Newest first."""
         pointers = (await self._archive.pointers_of(versions))[::-1]
         ends = [pointer.end for pointer in pointers]
-        newest = await self._archive.newest_of(ends)
+        if pointers and is_long(first := pointers[-1].version):
+            later = await self._archive.pointers(range(first, self._archive.long.head.version + 1))
+            newest = {each.end: each.version for each in later}
+        else:
+            newest = await self._archive.newest_of(ends)
 
         def described(pointer: Pointer) -> Version:
             later = newest.get(pointer.end, 0)

@@ -6,7 +6,7 @@ from collections.abc import Hashable, Iterable
 from operator import attrgetter
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from shoal.casework.evidence import (
     Evidence,
@@ -26,7 +26,9 @@ from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
 from shoal.records.table import Table
+from shoal.refresh.long.schedule import retained_part
 from shoal.refresh.result import Result
+from shoal.refresh.work.scope import look_back
 from shoal.runtime.tasks import Once
 from shoal.windows.calendar import Calendar
 
@@ -69,6 +71,7 @@ class Inquiry:
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
+        result = await self._retained_part(result)
         table, saved, stands_for = await self._messages(result, group.members, rooms)
         tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end, stands_for)
         members, (samples, carriers) = await asyncio.gather(
@@ -99,11 +102,19 @@ class Inquiry:
                 self._cache.popitem(last=False)
             return found
 
-        await self._excerpts.require_retained(result)
+        await self._excerpts.require_retained(result := await self._retained_part(result))
         people = tuple(members)
         step = self._calendar.page.erasure_step
         key = result.signature, result.start, result.end, result.read_through, rooms, people, step
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
+
+    async def _retained_part(self, result: Result) -> Result:
+        """A long result's first hours expire long before its last, so its evidence is from those that are left."""
+        page = await self._calendar.refresh() if result.long else None
+        if not page or not (left := retained_part(result.start, result.end, page)) or left.start == result.start:
+            return result
+        coverage = replace(result.coverage, copies_from=look_back(left.start, left.end, page.settings))
+        return replace(result, start=left.start, coverage=coverage)
 
     async def _samples(
         self, tally: EvidenceTally, saved: Table, result: Result, member: str | None

@@ -20,6 +20,7 @@ from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
 from shoal.casework.scope import excepted_among, members_shown
 from shoal.detector.findings import Group
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.recall import GroupRecall
@@ -207,6 +208,8 @@ class Keeping:
         case = await self.read(id, lambda each: each.is_of_range(basis))
         if not (case and case.report.coverage.unread):
             return True
+        if basis.version and is_long(basis.version):
+            return True  # it is never made again, once a later range has been
         if basis.version:
             basis = replace(
                 basis, version=(await self._archive.newest_versions(basis.end, basis.end)).get(basis.end, basis.version)

@@ -28,7 +28,8 @@ async def gathered(
 ) -> MembersMessages:
     """All of them, or else a few people's at a time, `condensed`. Counts from either are exact."""
     usual = result.messages // max(result.users, 1) + 1
-    if result.version or result.end - result.start <= LONGEST_WHOLE_S or len(people) * usual <= MOST_IN_FULL:
+    is_brief = (result.version and not result.long) or result.end - result.start <= LONGEST_WHOLE_S
+    if is_brief or len(people) * usual <= MOST_IN_FULL:
         found = await excerpts.messages_of(people, result, rooms)
         return MembersMessages(*found, np.ones(len(found.counted), np.intp))
     parts, at_once = list[MembersMessages](), MOST_IN_FULL // 2 // usual + 1

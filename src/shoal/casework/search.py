@@ -192,7 +192,7 @@ class Search:
 
     def _share(self, versions: Container[int]) -> list[Copy]:
         lanes = {lane for lane, crew in enumerate(self._calendar.placement().crews) if crew[0] == self._name}
-        results = (copy for copy in self._disk.copies().values() if copy.kind == "result")
+        results = (copy for copy in self._disk.copies().values() if copy.kind in ("result", "long"))
         return [copy for copy in results if copy.lane in lanes and copy.serial in versions]
 
     async def _search_share(self, call: SearchResults | SearchVersions) -> list[tuple[str, Hits]]:

@@ -143,7 +143,7 @@ class Casework:
         verdicts = await self.decisions.verdicts_of([only] if only else sorted(group.id for group in result.groups))
         report = await asyncio.to_thread(report_of, result, allowlist, verdicts, only)
         if result.version:
-            report = with_rules(report, (await self.rules.hiding.read(result.version)).rule_for)
+            report = with_rules(report, (await self.rules.hiding_in(result.version).read(result.version)).rule_for)
         member_lists = await self.member_lists.standing(
             each for each in verdicts if each.group in (report.verdicts or {})
         )
@@ -175,6 +175,8 @@ class Casework:
         found = await self.history.look_up(term, before, limit, people)
         if before:
             return found
+        long = await self.history.campaigns(term, people)
+        found = replace(found, campaigns=long.matches, unreadable=found.unreadable + long.unreadable)
         if term.kind == "user":
             cases, unreadable = await self._case_search.with_user(term.name, people or set())
             return replace(found, cases=cases, unreadable_cases=unreadable)

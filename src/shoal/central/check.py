@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from shoal import __version__
+from shoal.central.long_check import long_run
 from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.central.seats import on_seats
 from shoal.collectives.team import Team
@@ -66,15 +67,18 @@ def central_run(result: Result, settings: Settings, files: list[list[Path]], wor
     scope = RecountScope.of(result, settings, workers.folder)
     lanes, size_bytes = by_lane(files, scope, workers)
     with progress("running centrally"):
-        central = on_seats(workers, scope.lanes, lanes, size_bytes, partial(_run, scope))
+        central = on_seats(workers, scope.lanes, lanes, size_bytes, partial(_run, result, scope))
     assert central is not None
     return central
 
 
-def _run(scope: RecountScope, lanes: list[list[Path]], team: Team) -> Central | None:
-    people = recounted(lanes, scope, team)
-    messages, users = team.sum(np.array([people.messages, people.users])).tolist()
-    findings = detect_in_range(people.table, scope.question, team)
+def _run(result: Result, scope: RecountScope, lanes: list[list[Path]], team: Team) -> Central | None:
+    if result.long:
+        counts, findings = long_run(result, scope, lanes, team)
+    else:
+        people = recounted(lanes, scope, team)
+        counts, findings = (people.messages, people.users), detect_in_range(people.table, scope.question, team)
+    messages, users = team.sum(np.array(counts)).tolist()
     return None if findings is None else Central(messages, users, findings)
 
 

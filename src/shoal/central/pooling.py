@@ -1,17 +1,19 @@
 """Fetches the saved data behind a result, trusting only digests and the bytes that match them."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import reduce
+from operator import xor
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from shoal.client.cluster import Cluster, Unavailable
-from shoal.client.results import published
+from shoal.client.results import Which, published
 from shoal.node.status import Timetable
-from shoal.refresh.result import Result
+from shoal.refresh.result import CoveredWindow, Result, WindowRun
 from shoal.refresh.work.scope import listed_in_full, look_ahead
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, progress
@@ -33,7 +35,7 @@ class _Range(msgspec.Struct):
     to: int
 
 
-async def saved_data(cluster: Cluster, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
+async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     """A version, the cluster's settings, and the files of each lane behind the version, fetched into `folder`."""
     result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
     if result.failure:
@@ -59,16 +61,18 @@ def _expired(result: Result) -> CommandError:
 
 async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -> list[SavedObject]:
     """The result's windows, its look-back, and every alias that could apply, but for what it could not read."""
-    windows = result.coverage.windows
-    listed = sorted((window.start, window.lane) for window in windows)
     slots = listed_in_full(result.start, result.end, result.read_through, settings)
     earliest = max(0, settings.first_alias_slot(result.since) * settings.window_s)
     seals = await cluster.get("/v1/seals", list[SealedWindow], {"from": earliest, "to": result.read_through})
-    owed = {(slot * settings.window_s, lane) for lane, slot in settings.windows_in(slots)}
+    windows, short = result.coverage.windows, result.coverage.short
+    owed = set() if short else {(slot * settings.window_s, lane) for lane, slot in settings.windows_in(slots)}
+    if short:
+        windows = [*windows, *_windows_in_runs(result, short.runs, seals, slots, settings)]
+    listed = sorted((window.start, window.lane) for window in windows)
     own = range(slots.start * settings.window_s, result.end)
     owed.update((seal.start, seal.lane) for seal in seals if any(start in own for start in seal.late))
     if listed != sorted(owed.union(listed)):
-        raise CommandError(f"version {result.version} does not list each window of its range exactly once")
+        raise _miscounted(result)
 
     unread, elsewhere = set(result.coverage.unread), result.coverage.copies_elsewhere
     spans = [(result.since, look_ahead(result.end, result.read_through, settings)), *elsewhere]
@@ -89,6 +93,30 @@ async def objects_behind(result: Result, settings: Settings, cluster: Cluster) -
         *(SavedObject(s.lane, s.start, s.digest, s.holders) for s in earlier),
         *(SavedObject(s.lane, s.start, s.aliases, s.holders) for s in seals if s.aliases),
     ]
+
+
+def _windows_in_runs(
+    result: Result, runs: list[WindowRun], seals: list[SealedWindow], slots: range, settings: Settings
+) -> list[CoveredWindow]:
+    """Those that hold records. It checks that the runs count each window once, and that their digests add up."""
+    missing = set(result.coverage.missing)
+    lacking, found = Counter(settings.slot(start) for _, start in missing), list[CoveredWindow]()
+    owed = {slot: settings.lanes_in(slot).number - lacking[slot] for slot in slots}
+    for run in runs:
+        if sum(owed.pop(slot, -1) for slot in settings.slots(run.start, run.end)) != run.sealed + run.down:
+            raise _miscounted(result)
+        own = [each for each in seals if run.start <= each.start < run.end and (each.lane, each.start) not in missing]
+        if not result.erased and reduce(xor, (int(each.digest, 16) for each in own), int(run.digest, 16)):
+            span = f"from {moment(run.start)} to {moment(run.end)}"
+            raise CommandError(f"the windows {span} do not match their digest") if own else _expired(result)
+        found += (CoveredWindow(each.lane, each.start, "sealed", None, each.holders, 1, each.digest) for each in own)
+    if any(owed.values()):
+        raise _miscounted(result)
+    return found
+
+
+def _miscounted(result: Result) -> CommandError:
+    return CommandError(f"version {result.version} does not list each window of its range exactly once")
 
 
 async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> list[list[Path]]:

@@ -96,19 +96,19 @@ def _on_disk(table: Table, folder: Path) -> Table:
 
 
 def _counted(lanes: Sequence[list[Path]], scope: RecountScope, team: Team) -> Counted:
-    read = [_read_lane(files, scope, team.seat) for files in lanes if files]
+    read = [read_lane(files, scope, team.seat) for files in lanes if files]
     nearby = scope.nearby._replace(stubs=[lane.outside for lane in read])
     aliases = [alias for lane in read for alias in lane.aliases]
     return counted([lane.table for lane in read], aliases, scope.question, scope.settings.alias_life, team, nearby)
 
 
-class _Lane(NamedTuple):
+class SavedLane(NamedTuple):
     table: Table
     outside: Stubs
     aliases: list[Alias]
 
 
-def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
+def read_lane(files: list[Path], scope: RecountScope, seat: int) -> SavedLane:
     inside, outside, stamps, aliases = list[bytes](), list[bytes](), list[Stamp](), list[Alias]()
     for file in files:
         contents = Contents.of(first_in_each_second(records_in(file.read_bytes())))
@@ -128,7 +128,7 @@ def _read_lane(files: list[Path], scope: RecountScope, seat: int) -> _Lane:
     ]
     parts = replace(table, stores=[]), stubs._replace(stores=shelved(stubs.stores, shelf))
     table, stubs = Mapped.of(parts, scope.folder / f"{seat}.table").open()
-    return _Lane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)
+    return SavedLane(replace(table, stores=stores), stubs._replace(stamps=stamps), aliases)
 
 
 def _chosen(blob: bytes, mask: NDArray[np.bool_]) -> bytes:

@@ -3,11 +3,15 @@
 import argparse
 import math
 import os
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from shoal.client.results import Which
 from shoal.deploy.settings import SETTING_FLAGS, settings_for
 from shoal.records.times import epoch_seconds
+from shoal.refresh.archive.head import is_long
+from shoal.runtime.errors import CommandError
 from shoal.windows.settings import LEAST_LANES, Settings
 
 MOST_NODES = 1000
@@ -24,6 +28,12 @@ def epoch(text: str) -> float:
 def positive(text: str) -> int:
     if not text.isdecimal() or int(text) < 1:
         raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
+    return int(text)
+
+
+def whole(text: str) -> int:
+    if not text.isdecimal():
+        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number")
     return int(text)
 
 
@@ -56,6 +66,17 @@ def add_json(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
 
 
+def add_version(add: Callable[..., object], meaning: str) -> None:
+    add("--version", type=positive, metavar="V", help=meaning)
+    add("--long", action="store_true", help="the newest long result, which has the campaigns of the last days")
+
+
+def version_of(arguments: argparse.Namespace) -> Which:
+    if arguments.long and arguments.version and not is_long(arguments.version):
+        raise CommandError(f"{arguments.version} is no long result's version; see `shoal versions --long`")
+    return arguments.version or ("long" if arguments.long else None)
+
+
 def add_settings(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("a new cluster's settings (`shoal settings` changes some later)")
 
@@ -67,6 +88,8 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     add("horizon_s", positive, "S", "the span that a result covers (default: 900)")
     add("grace_s", seconds, "S", "how long a window stays open after its end (default: 2)")
     add("retain_s", positive, "S", "how long messages are kept and aliases last (default: 86400)")
+    add("long_every_s", whole, "S", "the time between long results; 0 turns them off (default: 3600)")
+    add("long_horizon_s", positive, "S", "the span that a long result covers (default: 259200, or --retain if less)")
     add("clock", epoch, "EPOCH", "start a replay clock here; it moves only when told (default: the wall clock)")
     add("lanes", positive, "N", f"how many lanes there are at first (default: one a node, at least {LEAST_LANES})")
 

@@ -112,7 +112,7 @@ def outage_lines(outages: Iterable[Outage]) -> Iterator[str]:
 
 
 def headline(result: Result) -> str:
-    version = "" if result.version is None else f"Version {result.version}, "
+    version = "" if result.version is None else f"{'Long result' if result.long else 'Version'} {result.version}, "
     return (
         f"{version}{moment(result.start)} to {moment(result.end)}: {counted(len(result.groups), 'group')} "
         f"in {counted(result.messages, 'message')} from {counted(result.users, 'user')} (fit {result.fit:.4f})"

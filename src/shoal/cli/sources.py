@@ -13,7 +13,7 @@ from shoal.client.cluster import Cluster, Params
 def add_arguments(parser: argparse.ArgumentParser, title: str = "which result (default: the latest version)") -> None:
     options.add_cluster(parser)
     add = parser.add_argument_group(title).add_argument
-    add("--version", type=options.positive, metavar="V", help="this version")
+    options.add_version(add, "this version")
     add("--from", dest="start", type=options.epoch, metavar="TIME", help="with --to, a query of this range")
     add("--to", dest="end", type=options.epoch, metavar="TIME", help="epoch seconds or ISO 8601")
     add("--rooms", nargs="+", action="extend", metavar="ROOM", help="the query is inside these rooms only")
@@ -40,6 +40,7 @@ def filter_of(arguments: argparse.Namespace) -> dict[str, str]:
 def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:
     given = {
         "version": arguments.version,
+        "long": "true" if options.version_of(arguments) == "long" else None,
         "from": arguments.start,
         "to": arguments.end,
         "room": arguments.rooms,

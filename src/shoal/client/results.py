@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -23,9 +23,12 @@ POLL_S = 0.05
 LONGEST_POLL_S = 2.0
 GROUPS_A_CALL = 1000  # their ids go in the URL
 
+Which = int | Literal["long"] | None
+"""A version's number, or the newest long result, or else the latest of a period."""
 
-async def published(cluster: Cluster, version: int | None, wait_s: float) -> bytes:
-    """The given version or the latest, as JSON."""
+
+async def published(cluster: Cluster, version: Which, wait_s: float) -> bytes:
+    """As JSON."""
     ask = partial(cluster.request, "GET", f"/v1/results/{version or 'latest'}", patience_s=max(PATIENCE_S, wait_s))
     return await when_ready(ask, HTTPStatus.NOT_FOUND, wait_s)
 

@@ -12,6 +12,8 @@ SETTING_FLAGS = {
     "horizon_s": "--horizon",
     "grace_s": "--grace",
     "retain_s": "--retain",
+    "long_every_s": "--long-every",
+    "long_horizon_s": "--long-horizon",
     "clock": "--clock",
     "lanes": "--lanes",
 }
@@ -27,15 +29,20 @@ def settings_for(nodes: int, **given: Any) -> Settings:
     horizon_s = given.get("horizon_s") or max(period_s, given.get("every_s", 0))
     if "retain_s" in given and "horizon_s" not in given:
         horizon_s = min(horizon_s, max(window_s, given["retain_s"] // window_s * window_s))
+    long_horizon_s = given.get("long_horizon_s")
+    long_every_s = given.get("long_every_s", min(usual.long_every_s, long_horizon_s or usual.long_every_s))
     fitted: dict[str, Any] = {
         "lanes": usual.lanes,
         "window_s": window_s,
         "every_s": min(period_s, horizon_s),
         "horizon_s": horizon_s,
-        "retain_s": max(usual.retain_s, 2 * horizon_s),
+        "retain_s": max(usual.retain_s, 2 * horizon_s, long_horizon_s + long_every_s if long_horizon_s else 0),
+        "long_every_s": long_every_s,
+        "long_horizon_s": max(usual.long_horizon_s, long_every_s),
     }
     try:
         settings = Settings(**fitted | given)
+        settings.check_long_horizon(long_horizon_s)
     except ValueError as error:
         raise CommandError(str(error)) from None
     if settings.horizon_s < settings.every_s and not settings.single_use:

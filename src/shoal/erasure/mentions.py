@@ -123,7 +123,7 @@ class MentionReader:
     async def _read_version(self, pointer: Pointer) -> None:
         if published := await or_none(self._archive.load(pointer.copies[0], pointer.holders)):
             self.mentions.add(*await in_thread_if_large(len(published.result), partial(_named_in, published)))
-        elif pointer.version >= (await self._archive.fresh_head()).oldest:
+        elif pointer.version >= (await self._archive.series_of(pointer.version).fresh_head()).oldest:
             raise RetryLater(f"version {pointer.version} cannot be read, and may name the person")
         self._versions.add(pointer.version)
 

@@ -163,6 +163,7 @@ class Eraser:
         return await self._steps.until_followed(last_step) if last_step else []
 
     async def _rewrite_ledger(self, erased: Erased) -> None:
+        await self._refresher.archive.long.fence()
         await self._casework.erase(erased)
         await self._refresher.archive.ruled.erase(erased)
         await self._refresher.filing.erase(erased)
@@ -183,9 +184,10 @@ class Eraser:
 
     async def _drop_unpublished(self, erased: Erased) -> None:
         """A result that still has them is from a lead that has been replaced, and will never be published."""
-        newest = (await self._refresher.archive.fresh_head()).version
+        archive = self._refresher.archive
+        newest = {"result": (await archive.fresh_head()).version, "long": (await archive.long.fresh_head()).version}
         for copy in list(self._store.copies().values()):
-            if copy.kind == "result" and copy.serial > newest:
+            if copy.serial > newest.get(copy.kind, copy.serial):
                 blob = await or_none(self._keeper.objects.read(copy.digest))
                 is_theirs = blob is not None and await asyncio.to_thread(partial(predates, blob, erased))
                 if is_theirs:

@@ -14,7 +14,8 @@ from shoal.erasure.late_names import late_names_key
 from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
 from shoal.ledger.encrypted import PLAIN_HISTORY
 from shoal.ledger.interface import Ledger
-from shoal.refresh.archive.versions import Archive, Replaced
+from shoal.refresh.archive.series import Replaced
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together

@@ -8,6 +8,7 @@ import numpy as np
 
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import ResealedWindows
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.service import Refresher
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erasure
@@ -47,10 +48,11 @@ class Suspects:
         """Those that may name them, or list a window that has changed."""
         archive, starts = self._refresher.archive, sorted(start for _, start in resealed)
         labels = {erasure.founder, *erasure.own, *erasure.shown, *erasure.members}
-        naming = set(await archive.groups.versions_naming(head := await archive.fresh_head(), labels))
+        newest = (head := await archive.fresh_head()).version, (await archive.long.fresh_head()).version
+        naming = set(await archive.groups.versions_naming(head, labels))
 
         def is_suspect(pointer: Pointer) -> bool:
             lists_one = bisect_left(starts, pointer.start) < bisect_left(starts, pointer.read_through)
-            return lists_one or pointer.version in naming or pointer.version > head.version
+            return lists_one or pointer.version in naming or pointer.version > newest[is_long(pointer.version)]
 
         return is_suspect

@@ -74,6 +74,9 @@ def _of_status(surveyed: Surveyed) -> Iterator[Metric]:
     causes = {trouble.cause for trouble in status.troubles}
     is_wrong = {cause: int(cause in causes) for cause in get_args(Cause)}
     yield labelled("trouble", "1 while status has a trouble with this cause", "cause", is_wrong)
+    if status.long.version and status.long.end:
+        yield GaugeMetricFamily("shoal_long_version", "The newest long result", status.long.version)
+        yield GaugeMetricFamily("shoal_long_age_seconds", "Since its range ended", status.now - status.long.end)
     silent_s = {relay: status.now - last.at for relay, last in heard.items()}
     yield labelled("relay_silent_seconds", "Since any node last heard the relay", "relay", silent_s)
     untimely = by_sender(node.untimely_relays for node in status.nodes)

@@ -45,6 +45,7 @@ class Signs(NamedTuple):
     aside: str | None = None  # the node that was asked, if the others go on without it
     unwritable: Sequence[str] = ()
     unpublished: Sequence[int] = ()  # the ends of overdue ranges before the newest
+    long_failure: str | None = None
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -135,6 +136,8 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         others = f" and {len(failed) - 1:,} before it" if failed[1:] else ""
         text = f"the range that ends at {moment(newest.end)}{others} could not be analysed ({harmless(newest.reason)})"
         yield Trouble("periods_failed", text)
+    if signs.long_failure:
+        yield Trouble("long_failing", f"the long result could not be made ({harmless(signs.long_failure)})")
     if missing := signs.missing_windows:
         yield Trouble("windows_missing", f"{_count(missing, 'window', 'windows')} missing from published results")
     if short := sum(node.copies_short for node in nodes):

@@ -10,7 +10,7 @@ from shoal.access.audit_parts import PARTS, Part
 from shoal.access.table import TABLE
 from shoal.casework.case_store import CASES, CasePointer
 from shoal.ledger.interface import Ledger
-from shoal.refresh.archive.entries import HEAD, Head, Pointer, pointer_key
+from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead, Pointer, pointer_key
 from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import paced, together
@@ -59,7 +59,8 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
     entries = {key: entry.value for key, entry in found.items() if not key.startswith((LIVES, MANIFESTS, FOLDED))}
     page, head = page_in(entries), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
-    items = list[Stored]()
+    long = msgspec.json.decode(entries.get(LONG_HEAD, b"{}"), type=LongHead)
+    items, retained = list[Stored](), [(pointer_key(each.oldest), pointer_key(each.version)) for each in (head, long)]
     async for key, value in paced(entries.items()):
         if key.startswith(PARTS):
             items.append(msgspec.json.decode(value, type=Part))
@@ -67,7 +68,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
             items.append(msgspec.json.decode(value, type=GroupFiles))
         elif key.startswith(CASES) and (pointer := msgspec.json.decode(value, type=CasePointer)).case:
             items += [pointer] if pointer.holders else []
-        elif pointer_key(head.oldest) <= key <= pointer_key(head.version):
+        elif any(first <= key <= last for first, last in retained):
             items.append(msgspec.json.decode(value, type=Pointer))
     return Snapshot(entries, [_holding(item, page) async for item in paced(items)], page.floor, now)
 

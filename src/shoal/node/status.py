@@ -24,6 +24,7 @@ Cause = Literal[
     "refresh_failing",
     "refresh_overdue",
     "periods_failed",
+    "long_failing",
     "windows_missing",
     "copies_short",
     "webhooks_failing",
@@ -94,6 +95,18 @@ class FailedRange(msgspec.Struct):
     reason: str
 
 
+class LongStatus(msgspec.Struct):
+    """The newest long result and the end of its range, and the end of the `next` range, if they are turned on.
+
+    `failure` says why the last range that was tried could not be analysed.
+    """
+
+    version: int | None = None
+    end: int | None = msgspec.field(name="to", default=None)
+    next: int | None = None
+    failure: str | None = None
+
+
 class Status(msgspec.Struct, kw_only=True):
     """`missing_windows` counts those that the newest version of any retained range could not read.
 
@@ -112,6 +125,7 @@ class Status(msgspec.Struct, kw_only=True):
     outages: list[Outage] = []
     ledger_members: dict[str, bool] = {}
     silent_relays: dict[str, int] = {}
+    long: LongStatus = msgspec.field(default_factory=LongStatus)
     slots: list[Slot]
     settings: Settings
     nodes: list[NodeStatus]

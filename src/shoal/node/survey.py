@@ -13,14 +13,15 @@ from shoal.node.comparisons import Marks
 from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since, zones_caution
 from shoal.node.parts import Parts
 from shoal.node.relays import LastHeard, last_heard, silent
-from shoal.node.status import FailedRange, NodeStatus, Slot, Status
-from shoal.refresh.archive.entries import Head
+from shoal.node.status import FailedRange, LongStatus, NodeStatus, Slot, Status
+from shoal.refresh.archive.entries import Head, LongHead
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
+from shoal.refresh.long.schedule import next_end
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import together
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.keeper import Lack
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Window
@@ -138,6 +139,11 @@ async def _is_full(ledger: Ledger) -> bool:
     return False
 
 
+def _long_status(long: LongHead, page: Page) -> LongStatus:
+    end, following = long.done if long.latest else None, next_end(long, page)
+    return LongStatus(long.latest or None, end, following, long.failure if following else None)
+
+
 class Surveyed(NamedTuple):
     status: Status
     heard: dict[str, LastHeard]
@@ -149,9 +155,10 @@ async def cluster_status(parts: Parts) -> Status:
 
 async def survey(parts: Parts) -> Surveyed:
     keeper = parts.keeper
-    page, head, last_case, ledger_full, ledger_members = await asyncio.gather(
+    page, head, long_head, last_case, ledger_full, ledger_members = await asyncio.gather(
         keeper.calendar.refresh(),
         parts.refresher.archive.fresh_head(),
+        parts.refresher.archive.long.fresh_head(),
         parts.casework.catalog.last_number(),
         _is_full(keeper.ledger),
         keeper.ledger.members(),
@@ -175,7 +182,9 @@ async def survey(parts: Parts) -> Surveyed:
     failed = [FailedRange(failure.end, failure.reason) for failure in head.failed]
     silent_relays = silent(answers[0].relays, now)
     caution = zones_caution(keeper.calendar.roster)
+    long = _long_status(long_head, page)
     signs = Signs(
+        long_failure=long.failure,
         aside=keeper.name if keeper.view.is_aside else None,
         unwritable=page.standings.full,
         leap_s=keeper.liveness.clock.read().leap_s,
@@ -207,6 +216,7 @@ async def survey(parts: Parts) -> Surveyed:
         outages=list(page.outages),
         ledger_members=ledger_members,
         silent_relays=silent_relays,
+        long=long,
         slots=list(map(described, slots)),
         settings=settings,
         nodes=nodes,

@@ -49,7 +49,8 @@ class AliasGap(msgspec.Struct, frozen=True, order=True):
 class WindowRun(msgspec.Struct):
     """The windows of lanes 0 to `lanes` - 1 in each slot of this time, less those that are listed as missing.
 
-    So many are `sealed` and so many `down`. `digest` is the exclusive or of theirs.
+    So many are `sealed` and so many `down`. `digest` is the exclusive or of theirs. A long result leaves out the
+    digests of the windows that have no records.
     """
 
     start: int = msgspec.field(name="from")
@@ -211,14 +212,29 @@ class Erasures(msgspec.Struct):
     users: int | None = None
 
 
+class LongRun(msgspec.Struct, frozen=True):
+    """How a long result was made. Of its `hours` with records, `counted_hours` had no summary that still held.
+
+    They store so many `records`. `copies_elsewhere` has those of each hour, by its start. It expires with the version
+    `as_of`, which was the newest of a period then, and nobody is in it who had gone by the `erasure` of that number.
+    """
+
+    hours: int
+    counted_hours: int
+    records: int
+    copies_elsewhere: dict[int, tuple[tuple[int, int], ...]]
+    as_of: int = 0
+    erasure: int = 0
+
+
 class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
     group's id to its past. `held_since` has the members whose name has been freed, and the last such time before it was
     theirs, or 0. A query's groups got their ids from the versions up to `ids_from`.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
-    inside some rooms has `rooms`: the messages in each that was asked for. Only a long query has `inputs`, which is a
-    hash of all that it read.
+    inside some rooms has `rooms`: the messages in each that was asked for. Only a long query or a `long` result has
+    `inputs`, which is a hash of all that it read.
 
     An `interim` version will not be reissued, and is kept for only an hour. Other ranges count its late records.
 
@@ -250,6 +266,7 @@ class Result(msgspec.Struct, kw_only=True):
     cost: Cost | None = None
     failure: str | None = None
     erased: Erasures | UnsetType = UNSET
+    long: LongRun | UnsetType = UNSET
 
     @property
     def since(self) -> int:

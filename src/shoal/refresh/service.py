@@ -17,6 +17,8 @@ from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
+from shoal.refresh.long.leading import LongLead
+from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
@@ -113,6 +115,11 @@ class Refresher(Results):
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.lead.in_use_since = lambda: precedence.long_queries_since
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
+        keeper.storage.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes, long=True))
+        hours, results = HourFiles(name, calendar, network, derived), (self.archive, self.recall, self.publisher)
+        run_job = self.watermarks.around(attempts.run)
+        self._long_lead = LongLead(name, calendar, keeper.liveness, *results, run_job, lambda: keeper.load.is_shedding)
+        self.handlers |= hours.handlers
         self.handlers |= Worker(
             name,
             calendar,
@@ -126,6 +133,7 @@ class Refresher(Results):
             precedence,
             self.churn,
             self.queries.progress,
+            hours,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
@@ -135,4 +143,4 @@ class Refresher(Results):
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         deriving = self.tables.keep_ready(), self._indexer.run(), self.reader.checkpoints.keep_up(self._name)
-        return [*super().duties(), *deriving]
+        return [*super().duties(), *deriving, self.archive.long.follow(), self._long_lead.run()]

@@ -49,6 +49,11 @@ class WindowSums(msgspec.Struct, array_like=True):
             self.holders.update(each.holders)
         return others
 
+    def add_empty(self, start: int, windows: int, *, were_down: bool) -> None:
+        """Counts a slot's windows that have no records, and leaves their digests out."""
+        if windows:
+            self._add(start, _SlotSum(0 if were_down else windows, windows if were_down else 0, 0, 0, 0))
+
     def _add(self, start: int, more: _SlotSum) -> None:
         self.slots[start] = more.plus(self.slots[start]) if start in self.slots else more
 

@@ -106,12 +106,15 @@ class DerivedFiles:
 
     async def read(self, name: DerivedName, sections: Sequence[int] | None = None) -> list[bytes] | None:
         """These sections, or all. None if the file is absent or damaged."""
-        if self._folder is None or name not in self._held:
-            return None
-        found = await asyncio.to_thread(read_sections, self._folder / str(name), sections)
-        if found is None:
+        if (found := await self.peek(name, sections)) is None and name in self._held:
             await or_none(self.remove(name))
         return found
+
+    async def peek(self, name: DerivedName, sections: Sequence[int] | None = None) -> list[bytes] | None:
+        """The same, but it leaves a damaged file in place, so `is_current` may call it."""
+        if self._folder is None or name not in self._held:
+            return None
+        return await asyncio.to_thread(read_sections, self._folder / str(name), sections)
 
     async def read_each(
         self, sections: Mapping[DerivedName, Sequence[int]], use: Callable[[list[bytes]], T]

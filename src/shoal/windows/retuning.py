@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.windows.calendar import Page
-from shoal.windows.settings import EarlierTiming, Settings, Timing
+from shoal.windows.settings import LONG_LEVEL, EarlierTiming, Settings, Timing
 
 MOST_EARLIER = 64
 LONGEST_S = 10 * 366 * 86_400
@@ -19,6 +19,8 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     every_s: int | None = None
     horizon_s: int | None = None
     retain_s: int | None = None
+    long_every_s: int | None = None
+    long_horizon_s: int | None = None
 
     def applied_to(self, settings: Settings, in_force: Timing) -> tuple[Timing, str]:
         """With the setting that follows, if one does. Raises ValueError if the cluster could not run so.
@@ -27,7 +29,7 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
         """
         every_s, horizon_s, retain_s = given = self.every_s, self.horizon_s, self.retain_s
         if given == (None, None, None):
-            raise ValueError("name at least one of every_s, horizon_s and retain_s")
+            raise ValueError("name at least one of every_s, horizon_s, retain_s, long_every_s and long_horizon_s")
         for name, value in zip(("every", "horizon", "retain"), given, strict=True):
             if value is not None and not 1 <= value <= LONGEST_S:
                 raise ValueError(f"{name} must be from 1 to {LONGEST_S} s, not {value}")
@@ -82,6 +84,19 @@ def _takes_back(before: Timing, changed: Timing, wanted: Timing) -> bool:
 
 
 def retuned(page: Page, asked: NewTiming) -> Page:
+    """The settings of long results apply from the next one on, since nothing that is stored depends on them."""
+    of_periods = replace(asked, long_every_s=None, long_horizon_s=None)
+    if of_periods == asked:
+        return _with_periods(page, asked)
+    if page.level < LONG_LEVEL:
+        raise ValueError("long results can be set only after `shoal upgrade --finish`")
+    page = page if of_periods == NewTiming() else _with_periods(page, asked)
+    given = {name: value for name, value in asdict(asked).items() if name.startswith("long_") and value is not None}
+    page.settings.check_long_horizon(asked.long_horizon_s)
+    return replace(page, settings=Settings(**asdict(page.settings) | given))
+
+
+def _with_periods(page: Page, asked: NewTiming) -> Page:
     """A change that no node can have acted on yet is replaced. Asking for the same again changes nothing.
 
     A slot beyond a change may be open already. That stands in the way only if it could hold a late record which is too

@@ -20,6 +20,8 @@ QUORUM = 2
 LEAST_LANES = 12
 QUICK_OVERLAP = 10  # where this many ranges overlap, only those that tile the time are reissued
 RESULTS_OUTLIVE_MESSAGES = 7
+LONGEST_LONG_HORIZON_S = 31 * 86_400
+LONG_LEVEL = 5  # a node of release 0.4.0 could neither sit in a long pass nor erase its result
 MOST_SKIPPED = 3  # slots that a replayed record may move on, to find a crew that is up
 
 
@@ -67,6 +69,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     `horizon_s` and `retain_s` are for the ranges that end after all `earlier_timings`, and may not apply yet.
 
     A `single_use` cluster gives one result for a user's own files. Nobody can be crowded out, so it has no quotas.
+    Long results come every `long_every_s`, unless that is 0. They cover `long_horizon_s`, as far as that is retained.
     """
 
     lanes: int
@@ -81,6 +84,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     earlier_lanes: tuple[FewerLanes, ...] = ()
     earlier_timings: tuple[EarlierTiming, ...] = ()
     single_use: bool = False
+    long_every_s: int = 3_600
+    long_horizon_s: int = 3 * 86_400
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:
@@ -92,7 +97,17 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.retain_s < self.horizon_s:
             raise ValueError(f"retain ({self.retain_s} s) must be at least the horizon ({self.horizon_s} s)")
+        if not 0 <= self.long_every_s <= self.long_horizon_s or not 0 < self.long_horizon_s <= LONGEST_LONG_HORIZON_S:
+            raise ValueError(
+                f"long-horizon ({self.long_horizon_s} s) must be from 1 to {LONGEST_LONG_HORIZON_S} s, "
+                f"and long-every ({self.long_every_s} s) from 0 to that"
+            )
         msgspec.structs.force_setattr(self, "oldest_s", self.retain_s)
+
+    def check_long_horizon(self, asked_s: int | None) -> None:
+        """Raises ValueError if somebody has asked for long results over more than is retained."""
+        if asked_s and asked_s > self.retain_s:
+            raise ValueError(f"retain ({self.retain_s} s) must be at least the long horizon ({asked_s} s)")
 
     def slot(self, ts: float) -> int:
         return int(ts // self.window_s)

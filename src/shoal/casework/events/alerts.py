@@ -38,8 +38,9 @@ def alert_keys(report: Report, oldest_version: int, known: dict[str, None]) -> I
 def kind_for(key: str, report: Report, wanted: Container[EventKind]) -> EventKind | None:
     """The name under which a webhook hears of an alert, if it does. A watched group's return has two."""
     group, news, *_ = f"{key}/".split("/")
-    if _KINDS[news] in wanted:
-        return _KINDS[news]
+    kind: EventKind = "campaign.new" if report.long and not news else _KINDS[news]
+    if kind in wanted:
+        return kind
     return "watch.matched" if news == "returned" and "watch.matched" in wanted and _watch_on(report, group) else None
 
 

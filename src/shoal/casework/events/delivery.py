@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 
 import aiohttp
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from shoal.casework.events.bodies import Event
@@ -49,13 +50,15 @@ class WebhookCalls:
             return None
         (before, revision), subscribed = stored, await casework.events.subscription(self._id)
         self.is_failing = bool(before.webhook.trouble)  # perhaps from before a restart, or from another sender
-        versions = VersionFeed(before, self._archive, self._report, casework.queue.related)
+        sources = before.webhook.events, self._archive, self._report, casework.queue.related
+        versions = VersionFeed(before.place, *sources)
+        long = VersionFeed(before.long, *sources, long=True) if before.long else None
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
-        feeds: list[EventFeed] = [logged, versions] if logged else [versions]
+        feeds: list[EventFeed] = [each for each in (logged, versions, long) if each]
         has_more = any([await feed.queue_more() for feed in feeds])
         webhook = await self._call(before.webhook, [each for each in _owed(feeds) if not (has_more and each.tries)])
 
-        left, after = _owed(feeds), versions.progress
+        left, after = _owed(feeds), replace(before.at(versions.place), long=long.place if long else UNSET)
         trouble = webhook.trouble if left and left[-1].tries else None
         expired = webhook.expired + sum(feed.expired for feed in feeds)
         after = replace(
@@ -71,7 +74,7 @@ class WebhookCalls:
 
     async def _report(self, result: Result) -> Report:
         """An alert cannot be taken back, so it waits for the benign rules however long they take."""
-        await self._casework.rules.hiding.decide_through(result.version or 0)
+        await self._casework.rules.hiding_in(version := result.version or 0).decide_through(version)
         return await self._casework.report(result, None)
 
     def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:

@@ -42,7 +42,8 @@ class Sender:
                 self._calendar.until(lambda _: not self._is_ours()),
                 self._follow(event_log.STAMP, self._collect),
                 self._follow(webhooks.STAMP, self._start_deliveries),
-                self._follow_versions(),
+                self._follow_versions(self._archive.changed),
+                self._follow_versions(self._archive.long.changed),
             )
             self._news.fire()
 
@@ -52,12 +53,12 @@ class Sender:
             await keep_trying(step, "look for events")
             revision = (await keep_trying(partial(self._ledger.watch, stamp, revision), "wait for events")).revision
 
-    async def _follow_versions(self) -> None:
+    async def _follow_versions(self, changed: Signal) -> None:
         """The webhooks are listed too, since a node of release 0.4.0 adds one without writing their stamp."""
         while True:
-            count = self._archive.changed.count
+            count = changed.count
             await keep_trying(self._start_deliveries, "list the webhooks")
-            await self._archive.changed.after(count)
+            await changed.after(count)
 
     async def _collect(self) -> None:
         if await self._casework.events.collect():

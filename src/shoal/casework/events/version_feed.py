@@ -2,15 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from functools import partial
 
 from msgspec.structs import replace
 
 from shoal.casework.events.alerts import alert_keys, kind_for
-from shoal.casework.events.bodies import GroupEvent
+from shoal.casework.events.bodies import EventKind, GroupEvent
 from shoal.casework.events.feed import Owed
-from shoal.casework.events.webhooks import Alert, Progress, read_result
+from shoal.casework.events.webhooks import Alert, FeedPlace, read_result
 from shoal.casework.queue.related import Related
 from shoal.casework.report import Report
 from shoal.refresh.archive.versions import Archive
@@ -19,40 +19,47 @@ from shoal.runtime.network import RetryLater
 
 MOST_KNOWN = 10_000  # far more than a result has groups, and 150 kB of the ledger
 MOST_WAITING = 5_000  # later versions then wait their turn; 200 kB of the ledger
+LONG_SHARE = 0.25  # of each of those, for long results, since both places are in one entry
 RELATED_PATIENCE_S = 10.0
 
 FindRelated = Callable[[Result], Awaitable[dict[str, list[Related]]]]
 
 
 class VersionFeed:
-    """Implements `EventFeed`."""
+    """Implements `EventFeed`, for the periods' versions or the `long` ones. The webhook has asked for the `events`."""
 
     def __init__(
-        self, progress: Progress, archive: Archive, report: Callable[[Result], Awaitable[Report]], related: FindRelated
+        self,
+        place: FeedPlace,
+        events: Container[EventKind],
+        archive: Archive,
+        report: Callable[[Result], Awaitable[Report]],
+        related: FindRelated,
+        *,
+        long: bool = False,
     ) -> None:
-        self._before, self._archive, self._report = progress, archive, report
-        self._seen, self.expired = max(progress.seen, progress.webhook.through), 0
-        self._known, self._waiting = dict.fromkeys(progress.known), {each.key: each for each in progress.waiting}
+        self._before, self._archive, self._report = place, archive, report
+        self._series, self._events, self._seen, self.expired = archive.long if long else archive, events, place.seen, 0
+        self._known, self._waiting = dict.fromkeys(place.known), {each.key: each for each in place.waiting}
+        self._share = LONG_SHARE if long else 1
         self._last_read: Report | None = None
         self._find_related, self._related = related, dict[int | None, dict[str, list[Related]]]()
 
     @property
-    def progress(self) -> Progress:
-        waiting, webhook = tuple(self._waiting.values()), self._before.webhook
-        through = max(min((each.version - 1 for each in waiting), default=self._seen), webhook.through)
-        webhook, known = replace(webhook, through=through), tuple(self._known)[-MOST_KNOWN:]
-        return replace(self._before, webhook=webhook, known=known, seen=self._seen, waiting=waiting)
+    def place(self) -> FeedPlace:
+        known = tuple(self._known)[-int(MOST_KNOWN * self._share) :]
+        return FeedPlace(self._before.since, known, self._seen, tuple(self._waiting.values()))
 
     def _next_version(self) -> int | None:
-        head = self._archive.head
+        head = self._series.head
         version = max(head.number_after(self._seen), head.oldest)
-        return version if version <= head.version and len(self._waiting) < MOST_WAITING else None
+        return version if version <= head.version and len(self._waiting) < MOST_WAITING * self._share else None
 
     async def queue_more(self) -> bool:
         """A version that cannot be read waits like a call that failed, and holds up no later one."""
         self._drop_expired()
         if version := self._next_version():
-            while (missed := self._archive.head.number_after(self._seen)) < version:
+            while (missed := self._series.head.number_after(self._seen)) < version:
                 self._seen, self.expired = missed, self.expired + 1
             try:
                 await self._queue(version)
@@ -62,7 +69,7 @@ class VersionFeed:
         return self._next_version() is not None
 
     def _drop_expired(self) -> None:
-        kept = {key: each for key, each in self._waiting.items() if each.version >= self._archive.head.oldest}
+        kept = {key: each for key, each in self._waiting.items() if each.version >= self._series.head.oldest}
         self._waiting, self.expired = kept, self.expired + len(self._waiting) - len(kept)
 
     async def _queue(self, version: int) -> None:
@@ -72,10 +79,10 @@ class VersionFeed:
     def _queue_alerts(self, report: Report, version: int) -> None:
         """A group that a rule or the allowlist hides does not become known, so it is announced once it is shown."""
         known, waiting = self._known, self._waiting
-        for group, key in alert_keys(report, self._archive.head.oldest, known):
+        for group, key in alert_keys(report, self._series.head.oldest, known):
             track = report.tracking[group.id]
             is_from_before = key == group.id and track.status != "new" and track.first_seen <= self._before.since
-            if key in known or is_from_before or not kind_for(key, report, self._before.webhook.events):
+            if key in known or is_from_before or not kind_for(key, report, self._events):
                 known.pop(key, None)
                 known[key] = None
             elif key not in waiting or waiting[key].version <= version:
@@ -94,13 +101,13 @@ class VersionFeed:
         if (report := await self._report_of(alert.version)) is None:
             raise RetryLater(f"version {alert.version} has just expired")
         group = next((each for each in report.needing_attention if each.id == alert.group), None)
-        if not (group and (kind := kind_for(alert.key, report, self._before.webhook.events))):
+        if not (group and (kind := kind_for(alert.key, report, self._events))):
             del self._waiting[alert.key]
             return None
         ruling = (report.verdicts or {}).get(group.id)
         return GroupEvent(
             event=kind,
-            id=alert.key,
+            id=f"{alert.key}/long" if report.long else alert.key,
             url=f"/#/group?group={group.id}&version={alert.version}",
             version=alert.version,
             start=report.start,

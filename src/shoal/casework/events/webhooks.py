@@ -15,6 +15,7 @@ from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS, EventKind
 from shoal.casework.events.log import EventLog, LoggedKind
 from shoal.casework.events.receiver import Format, new_secret
 from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 
@@ -95,11 +96,21 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     tries: int
 
 
-class Progress(msgspec.Struct, frozen=True):
-    """`since` ends the newest range from before the webhook. `known` alerts need no call; the last seen is last.
+class FeedPlace(msgspec.Struct, frozen=True):
+    """How far a webhook has come through one series of versions.
 
+    `since` ends the newest range from before the webhook. `known` alerts need no call; the last seen is last.
     The alerts of versions up to `seen` are all known or `waiting`, so one that is refused holds up no later one.
     """
+
+    since: int
+    known: tuple[str, ...]
+    seen: int
+    waiting: tuple[Alert, ...] = ()
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The fields of its place among the periods' versions, and its place among the `long` ones if it hears of those."""
 
     webhook: Webhook
     since: int
@@ -107,6 +118,15 @@ class Progress(msgspec.Struct, frozen=True):
     format: Literal[1] = 1
     seen: int = 0
     waiting: tuple[Alert, ...] = ()
+    long: FeedPlace | UnsetType = UNSET
+
+    @property
+    def place(self) -> FeedPlace:
+        return FeedPlace(self.since, self.known, max(self.seen, self.webhook.through), self.waiting)
+
+    def at(self, place: FeedPlace) -> "Progress":
+        through = max(min((each.version - 1 for each in place.waiting), default=place.seen), self.webhook.through)
+        return replace(self, webhook=replace(self.webhook, through=through), **msgspec.structs.asdict(place))
 
 
 _decode = msgspec.json.Decoder(Progress).decode
@@ -123,6 +143,7 @@ class Webhooks:
         def shown(progress: Progress) -> Webhook:
             logged = subscriptions.get(progress.webhook.id)
             waiting = len(progress.waiting) + (len(logged.waiting) if logged else 0)
+            waiting += len(progress.long.waiting) if progress.long else 0
             return replace(progress.webhook, waiting=waiting, secret=UNSET)
 
         return [shown(_decode(entry.value)) for entry in entries.values()]
@@ -145,17 +166,23 @@ class Webhooks:
             old, revision = await self.progress(id) or (await self._fresh(id, asked.url, by), 0)
             webhook = old.webhook.changed_by(asked, can_sign)
             also = {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
-            if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(replace(old, webhook=webhook)), also):
+            long = (old.long or await self._end_of(self._archive.long)) if "campaign.new" in webhook.events else UNSET
+            new = replace(old, webhook=webhook, long=long)
+            if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(new), also):
                 break
         if not webhook.reads_log:
             await self._unsubscribe(id)
         return webhook
 
     async def _fresh(self, id: str, url: str, by: str) -> Progress:
-        head = await self._archive.fresh_head()
+        place = await self._end_of(self._archive)
+        return Progress(Webhook(id=id, url=url, by=by, through=place.seen), place.since, place.known)
+
+    async def _end_of(self, series: Archive | LongSeries) -> FeedPlace:
+        head = await series.fresh_head()
         latest = await read_result(self._archive, head.latest) if head.latest else None
         known = tuple(group.id for group in latest.groups) if latest else ()
-        return Progress(Webhook(id=id, url=url, by=by, through=head.version), head.done, known)
+        return FeedPlace(head.done, known, head.version)
 
     async def remove(self, id: str) -> None:
         """Its subscription goes first, since one without a webhook could not be seen, and would keep the log."""

@@ -37,16 +37,18 @@ class GroupQueue:
 
     async def whole(self) -> WholeQueue:
         await self.require()
-        head, allowlist = await asyncio.gather(self._archive.fresh_head(), self._decisions.allowlist())
-        groups, listed, claims, rules = await asyncio.gather(
+        head, _, allowlist = await asyncio.gather(
+            self._archive.fresh_head(), self._archive.long.fresh_head(), self._decisions.allowlist()
+        )
+        groups, listed, claims, _ = await asyncio.gather(
             self._rulings.summaries(head),
             self._listed(head, allowlist),
             self.claims.read(),
-            self._rules.hiding.read(head.version),
+            self._rules.read_newest(),
         )
         shown = await asyncio.to_thread(_less_allowlist, groups, listed, allowlist)
         unruled = (each for each in shown.values() if not each.ruling)
-        by_rule = ((each.id, rules.rule_for(each.id, each.version)) for each in unruled)
+        by_rule = ((each.id, self._rules.hiding_in(each.version).rule_for(each.id, each.version)) for each in unruled)
         hidden = await asyncio.to_thread(lambda: {id: rule for id, rule in by_rule if rule})
         return WholeQueue(shown, claims, hidden, head.oldest, len(groups) - len(shown), _unread(self._archive, head))
 
@@ -123,4 +125,5 @@ def _unread(archive: Archive, head: Head) -> list[int]:
     if (files := archive.groups.storage.files) is None:
         return []
     lacking = files.filed.lacking(head)
-    return sorted({*lacking[:-MOST_UNFILED], *(each for each in lacking if each <= files.filed.through)})
+    long = filter(files.filed.has_reached, files.filed.lacking(archive.long.head))
+    return sorted({*lacking[:-MOST_UNFILED], *(each for each in lacking if each <= files.filed.through), *long})

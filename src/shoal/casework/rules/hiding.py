@@ -19,6 +19,7 @@ from shoal.casework.rules.conduct import Conduct
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
+from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -26,7 +27,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 
-HID, DECIDED = "hid/", "hid"
+HID, DECIDED, LONG_DECIDED = "hid/", "hid", "hid-long"
 MOST_HIDDEN = 10_000  # in one version, which is 400 kB of the ledger
 VERSIONS_A_SCAN = 1000
 VERSION_PATIENCE_S, READER_PATIENCE_S = 60.0, 3.0
@@ -50,15 +51,28 @@ def _key(version: int) -> str:
 
 
 class RuleHiding:
-    """`versions` is this node's copy of the decisions, as of its last `read`."""
+    """For one series of versions. `versions` is this node's copy of the decisions, as of its last `read`."""
 
     def __init__(
-        self, ledger: Ledger, archive: Archive, inquiry: Inquiry, decisions: Decisions, book: OrderBook[BenignRule]
+        self,
+        ledger: Ledger,
+        archive: Archive,
+        inquiry: Inquiry,
+        decisions: Decisions,
+        book: OrderBook[BenignRule],
+        *,
+        long: bool = False,
     ) -> None:
+        self._series, self._is_long = archive.long if long else archive, long
+        self._decided_key, self._first = (LONG_DECIDED, FIRST_LONG) if long else (DECIDED, 0)
         self._ledger, self._archive, self._inquiry = ledger, archive, inquiry
         self._decisions, self._book = decisions, book
         self._deciding, self._reading = Once[None, int](), asyncio.Lock()
         self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, set[str]()
+
+    @property
+    def newest(self) -> int:
+        return self._series.head.version
 
     def rule_for(self, group: str, version: int) -> str | None:
         """The rule that hides a group in a version, unless the group has had a verdict since."""
@@ -77,12 +91,12 @@ class RuleHiding:
 
     async def _read_decided(self) -> tuple[int, int]:
         """Returns the last version that has been decided, and the revision of that number."""
-        entry = await self._ledger.get(DECIDED)
+        entry = await self._ledger.get(self._decided_key)
         decided, revision = (int(entry.value), entry.revision) if entry else (0, 0)
         async with self._reading:
             while (first := self._after(self._read_through)) <= decided:
                 last = min(first + VERSIONS_A_SCAN, decided)
-                found, oldest = await self._ledger.scan(_key(first), _key(last + 1)), self._archive.head.oldest
+                found, oldest = await self._ledger.scan(_key(first), _key(last + 1)), self._series.head.oldest
                 new = {
                     int(key.removeprefix(HID)): msgspec.json.decode(it.value, type=HiddenIn)
                     for key, it in found.items()
@@ -91,25 +105,28 @@ class RuleHiding:
                 self._read_through = last
         return decided, revision
 
+    def _made_after(self, rule: BenignRule) -> int:
+        return rule.after_long_version if self._is_long else rule.after_version
+
     def _after(self, version: int) -> int:
-        return max(self._archive.head.number_after(version), self._archive.head.oldest)
+        return max(self._series.head.number_after(version), self._series.head.oldest)
 
     async def decide_through(self, version: int) -> None:
         while await self._deciding.run(None, self._decide_next) < version:
-            if (await self._archive.fresh_head()).version < version:
+            if (await self._series.fresh_head()).version < version:
                 return
 
     async def _decide_next(self) -> int:
         """Returns a version up to which nothing is left to decide."""
-        newest = self._archive.head.version
+        newest = self._series.head.version
         if not (rules := [each for each in await self._book.read() if not each.is_removed]):
             return newest
         decided, revision = await self._read_decided()
-        if (version := self._after(max(decided, min(each.after_version for each in rules)))) > newest:
+        if (version := self._after(max(decided, min(self._made_after(each) for each in rules)))) > newest:
             return newest
-        hidden = await self._hidden_in(version, [each for each in rules if each.after_version < version])
+        hidden = await self._hidden_in(version, [each for each in rules if self._made_after(each) < version])
         also = {_key(version): msgspec.json.encode(hidden)} if hidden and hidden.groups else None
-        return version if await self._ledger.swap(DECIDED, revision, b"%d" % version, also) else decided
+        return version if await self._ledger.swap(self._decided_key, revision, b"%d" % version, also) else decided
 
     async def _hidden_in(self, version: int, rules: Sequence[BenignRule]) -> HiddenIn | None:
         if (result := await self._archive.result(version)) is None:
@@ -128,7 +145,7 @@ class RuleHiding:
 
         def fits(rule: BenignRule, group: Group) -> bool:
             last = result.tracking[group.id].compared_with or 0
-            has_escaped = last > rule.after_version and not (
+            has_escaped = last > self._made_after(rule) and not (
                 last in self.versions and group.id in self.versions[last].groups
             )
             return not has_escaped and rule.fits(group.keywords, group.rooms, result.end)
@@ -146,15 +163,15 @@ class RuleHiding:
 
     async def keep_up(self, name: str, calendar: Calendar) -> None:
         """So that each version is decided while its messages are retained, though nobody may be asking."""
-        decided, oldest = 0, 1
+        decided, oldest = 0, self._first or 1
         while True:
-            counts, head = (self._archive.changed.count, calendar.changed.count), self._archive.head
+            counts, head = (self._series.changed.count, calendar.changed.count), self._series.head
             if keeps_orders(name, calendar) and (head.version, head.oldest) != (decided, oldest):
                 await keep_trying(partial(self._catch_up, head.version, head.oldest), "apply the benign rules")
                 decided, oldest = head.version, head.oldest
-            await first_done(self._archive.changed.after(counts[0]), calendar.changed.after(counts[1]))
+            await first_done(self._series.changed.after(counts[0]), calendar.changed.after(counts[1]))
 
     async def _catch_up(self, newest: int, oldest: int) -> None:
         await self.decide_through(newest)
-        if await self._ledger.get(DECIDED):
-            await self._ledger.delete(_key(0), _key(oldest))
+        if await self._ledger.get(self._decided_key):
+            await self._ledger.delete(_key(self._first), _key(oldest))

@@ -15,7 +15,8 @@ from shoal.windows.erasures import Erased
 class BenignRule(StandingOrder, frozen=True, kw_only=True):
     """Crowds that post these `links`, or the words of this `script`, in these `rooms` need nobody's attention.
 
-    Such crowds may also say the `usual_words`. It applies to what is published `after_version`.
+    Such crowds may also say the `usual_words`. It applies to what is published `after_version`,
+    and to the long results `after_long_version`.
     A rule that `is_removed` hides nothing, not even in earlier results.
     """
 
@@ -24,6 +25,7 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     usual_words: tuple[str, ...]
     rooms: tuple[str, ...]
     after_version: int
+    after_long_version: int = 0
     is_removed: bool = False
 
     @property
@@ -32,8 +34,8 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
 
     def renewing(self, earlier: Self) -> Self:
         words = tuple(sorted({*self.usual_words, *earlier.usual_words}))
-        after_version = self.after_version if earlier.is_removed else earlier.after_version
-        return replace(super().renewing(earlier), usual_words=words, after_version=after_version)
+        first, renewed = self if earlier.is_removed else earlier, replace(super().renewing(earlier), usual_words=words)
+        return replace(renewed, after_version=first.after_version, after_long_version=first.after_long_version)
 
     def without(self, erased: Erased) -> Self:
         words = tuple(word for word in self.usual_words if erased.from_text(word) == word)

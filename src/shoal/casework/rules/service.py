@@ -16,9 +16,11 @@ from shoal.casework.rules.hiding import HiddenIn, RuleHiding
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.queries import NotRetained
+from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
 
 MOST_RULES, MOST_USUAL_WORDS = 1000, 200
@@ -64,12 +66,21 @@ class BenignRules:
     ) -> None:
         self.book = OrderBook(keeper.ledger, "rules", msgspec.json.Decoder(list[BenignRule]).decode, MOST_RULES)
         self.hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book)
+        self._long_hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book, long=True)
         self._name, self._calendar, self._now = keeper.name, keeper.calendar, keeper.liveness.now
         self._archive, self._decisions, self._keeping, self._wall = archive, decisions, keeping, wall
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         expiry = self.book.keep_up(self._name, self._calendar, lambda settings: settings.result_life)
-        return [self.hiding.keep_up(self._name, self._calendar), expiry]
+        return [*(each.keep_up(self._name, self._calendar) for each in (self.hiding, self._long_hiding)), expiry]
+
+    def hiding_in(self, version: int) -> RuleHiding:
+        """That of the version's series."""
+        return self._long_hiding if is_long(version) else self.hiding
+
+    async def read_newest(self) -> None:
+        """Brings this node's copy of both series' decisions up to the heads that it knows."""
+        await together(each.read(each.newest) for each in (self.hiding, self._long_hiding))
 
     async def add(self, asked: NewRule, by: str) -> BenignRule:
         said, rooms = _vouched_for(asked, await self._in_full(asked.like) if asked.like else None)
@@ -85,6 +96,7 @@ class BenignRules:
             usual_words=await asyncio.to_thread(_usual_words, said, await self._decisions.verdicts()),
             rooms=rooms,
             after_version=(await self._archive.fresh_head()).version,
+            after_long_version=(await self._archive.long.fresh_head()).version,
         )
         return await self.book.add(rule)
 
@@ -102,8 +114,9 @@ class BenignRules:
             return found[1]
 
     async def record_of(self, rule: BenignRule) -> RuleRecord:
-        head = await self._archive.fresh_head()
-        versions = (await self.hiding.read(head.version)).versions
+        head, long = await self._archive.fresh_head(), await self._archive.long.fresh_head()
+        await self.read_newest()
+        versions = self.hiding.versions | {v: it for v, it in self._long_hiding.versions.items() if v >= long.oldest}
         return RuleRecord(**asdict(rule), hid=await asyncio.to_thread(_hidden_by, rule.id, versions, head.oldest))
 
 

@@ -7,6 +7,7 @@ from http import HTTPStatus
 
 from shoal.casework.case import KeptCase
 from shoal.casework.evidence import MOST_WEAKEST, Evidence, Sample
+from shoal.casework.history import Matches
 from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
 from shoal.cli import annotations, options, render, sources
@@ -50,14 +51,19 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]
 
 
 async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
-    """A group that is not in the latest version is read from its kept case, if it has one."""
+    """A group that the latest version lacks is read from its kept case, or else from its newest long result."""
     try:
         return await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
     except Refused as refusal:
         if refusal.status != HTTPStatus.NOT_FOUND or sources.parameters(arguments):
             raise
         if all(case.group != arguments.group for case in await cluster.get("/v1/cases", list[KeptCase])):
-            raise
+            if not (
+                found := (await cluster.get("/v1/lookup", Matches, {"group": arguments.group, "limit": 1})).campaigns
+            ):
+                raise
+            arguments.version = found[0].result.version
+            return await _report(cluster, arguments)
     note("the latest version does not have the group, so this is the case that was kept with its verdict")
     arguments.kept = True
     return await _report(cluster, arguments)

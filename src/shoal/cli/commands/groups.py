@@ -13,7 +13,7 @@ from shoal.refresh.result import Result
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
-    parser.add_argument("--version", type=options.positive, metavar="V", help="this version (default: the latest)")
+    options.add_version(parser.add_argument, "this version (default: the latest)")
     parser.add_argument(
         "--wait", type=options.seconds, default=0, metavar="S", help="wait this long for it to be published"
     )
@@ -28,7 +28,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _read(arguments: argparse.Namespace) -> bytes:
     async with Cluster.open(arguments.cluster) as cluster:
-        encoded = await published(cluster, arguments.version, arguments.wait)
+        encoded = await published(cluster, options.version_of(arguments), arguments.wait)
         if not (asked := sources.filter_of(arguments)):
             return await reported(cluster, encoded)
         version = str(msgspec.json.decode(encoded, type=Result).version)

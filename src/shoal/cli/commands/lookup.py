@@ -31,13 +31,15 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.json:
         print_json(found)
     else:
-        groups = len({match.current_id for match in found.matches})
+        groups = len({match.current_id for match in (*found.matches, *found.campaigns)})
         print(f"{counted(groups, 'group')} in the {counted(found.searched, 'retained version')} searched.")
         if found.people:
             print(harmless(f"The name is or was an alias or a nick of {some(found.people, 10)}."))
+        header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
         if found.matches:
-            header = ["VERSION", "TO", "GROUP", "HISTORY", "SCORE", "SIZE", "KEYWORDS", "REMARKS"]
             print(f"\n{table(header, list(map(_row, found.matches)))}")
+        if found.campaigns:
+            print(f"\nIn long results:\n{table(header, list(map(_row, found.campaigns)))}")
         if found.cases:
             print(f"\nKept cases:\n{cases_table(found.cases)}")
     if found.unreadable:

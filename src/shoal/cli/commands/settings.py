@@ -19,10 +19,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--retain", type=options.positive, metavar="S", help="how long messages are kept and aliases last")
     add("--every", type=options.positive, metavar="S", help="the time between results")
     add("--horizon", type=options.positive, metavar="S", help="the span that a result covers")
+    add("--long-every", type=options.whole, metavar="S", help="the time between long results; 0 turns them off")
+    add("--long-horizon", type=options.positive, metavar="S", help="the span that a long result covers")
 
 
 def run(arguments: argparse.Namespace) -> int:
-    asked = NewTiming(arguments.every, arguments.horizon, arguments.retain)
+    asked = NewTiming(
+        arguments.every, arguments.horizon, arguments.retain, arguments.long_every, arguments.long_horizon
+    )
     if asked == NewTiming():
         encoded = ask(arguments.cluster, "GET", "/v1/settings")
     else:
@@ -48,11 +52,13 @@ def describe(shown: ShownSettings) -> str:
         [which, each.every_s, each.horizon_s, each.retain_s]
         for which, each in zip(ranges, (*shown.earlier_timings, shown.newest), strict=True)
     ]
+    long = f"Long results come every {shown.long_every_s} s, for up to {min(shown.long_horizon_s, shown.retain_s)} s."
     return "\n".join(
         [
             table(["RANGES THAT END", "EVERY S", "HORIZON S", "RETAIN S"], rows),
             "",
             f"There are {shown.lanes} lanes. A window lasts {shown.window_s} s, with {shown.grace_s:g} s of grace.",
+            long if shown.long_every_s else "Long results are turned off.",
             f"Messages can be read from {moment(shown.kept_from)} on.",
         ]
     )

@@ -11,7 +11,7 @@ import msgspec
 from shoal.cli import options
 from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster
-from shoal.node.status import NodeStatus, Status
+from shoal.node.status import LongStatus, NodeStatus, Status
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, moment, size, table
 
@@ -58,6 +58,7 @@ def describe(status: Status) -> str:
             f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}; "
             f"the next refresh is at {moment(status.next_refresh)}",
             *(f"{'':10}{line}" for line in outage_lines(status.outages[-MOST_OUTAGES:])),
+            *_long(status.long),
             *_records(status.nodes),
             *_disks(status.nodes),
             f"Settings  {settings.lanes} lanes, {settings.window_s} s windows, a result every {settings.every_s} s "
@@ -66,6 +67,12 @@ def describe(status: Status) -> str:
             table(header, [_row(node) for node in status.nodes]),
         ]
     )
+
+
+def _long(long: LongStatus) -> Iterator[str]:
+    if long.next:
+        newest = f"version {long.version} ends at {moment(long.end)}" if long.end else "none yet"
+        yield f"Long      {newest}; the next ends at {moment(long.next)}"
 
 
 def _records(nodes: list[NodeStatus]) -> Iterator[str]:

@@ -11,6 +11,7 @@ from shoal.central.check import Verification, central_run, report_on
 from shoal.central.pooling import saved_data
 from shoal.cli import options
 from shoal.client.cluster import Cluster
+from shoal.client.results import Which
 from shoal.detector.agreement import LEAST_F1, TOLERANCE, Agreement
 from shoal.detector.findings import Findings, Group
 from shoal.records.workers import Workers
@@ -23,7 +24,7 @@ from shoal.windows.settings import Settings
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
-    parser.add_argument("--version", type=options.positive, metavar="V", help="the version to check (default: latest)")
+    options.add_version(parser.add_argument, "the version to check (default: latest)")
     options.add_json(parser)
     parser.epilog = f"Exits 0 only if messages and users are equal, {TOLERANCE}."
 
@@ -32,14 +33,14 @@ def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     raise_open_file_limit()  # each lane keeps two open
     with scratch_folder() as folder, Workers(folder) as workers:
-        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, arguments.version, folder))
+        result, settings, lanes = asyncio.run(_fetch(arguments.cluster, options.version_of(arguments), folder))
         central = central_run(result, settings, lanes, workers)
     report = report_on(result, central)
     print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central.findings))
     return 0 if report.ok else 1
 
 
-async def _fetch(directory: Path, version: int | None, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
+async def _fetch(directory: Path, version: Which, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     async with Cluster.open(directory) as cluster:
         return await saved_data(cluster, version, folder)
 

@@ -8,17 +8,18 @@ from pathlib import Path
 from shoal.casework.history import Version, Versions
 from shoal.cli import options
 from shoal.cli.render import outage_lines, print_json
-from shoal.client.cluster import Cluster
+from shoal.client.cluster import Cluster, Params
 from shoal.runtime.terminal import counted, harmless, moment, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
+    parser.add_argument("--long", action="store_true", help="list the long results")
     options.add_json(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    pages = asyncio.run(_read(arguments.cluster))
+    pages = asyncio.run(_read(arguments.cluster, {"long": "true"} if arguments.long else {}))
     versions = [version for page in pages for version in page.versions]
     rows: list[list[str | int]] = [[v.version, moment(v.start), moment(v.end), "; ".join(remarks(v))] for v in versions]
     if arguments.json:
@@ -30,9 +31,9 @@ def run(arguments: argparse.Namespace) -> int:
     return 0
 
 
-async def _read(directory: Path) -> list[Versions]:
+async def _read(directory: Path, asked: Params) -> list[Versions]:
     async with Cluster.open(directory) as cluster:
-        pages = [await cluster.get("/v1/results", Versions)]
+        pages = [await cluster.get("/v1/results", Versions, asked)]
         while before := pages[-1].next:
             pages.append(await cluster.get("/v1/results", Versions, {"before": before}))
         return pages

@@ -8,7 +8,7 @@ import { draftOn } from "./drafts.js";
 import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
 import { count, counted, moment, percent, span } from "./format.js";
 import { hiddenByAllowlist } from "./groups.js";
-import { keptCases, matchesTable } from "./history.js";
+import { campaigns, keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
 import { placeInQueue } from "./related.js";
 import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
@@ -75,6 +75,7 @@ export async function groupPage(parameters, view) {
     whenRead((found) => membersAndSamples(found, source, report, cover), () => plainMembers(group, report, cover)),
     hiddenByAllowlist(report),
     section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
+    later(past.then(campaigns)),
     later(past.then(keptCases)),
   ];
 }

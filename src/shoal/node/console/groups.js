@@ -5,13 +5,13 @@ import { address, badge, choice, clickDone, el, field, fill, link, place, proble
 import { named, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
 import { sparkline } from "./plots.js";
-import { filterOf, heading, keywordLink, missingWindows, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
+import { filterOf, heading, keywordLink, missingWindows, nextLong, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
 import { PATTERNS, terms } from "./terms.js";
 
 export async function groupsPage(parameters, view) {
   const report = await readReport(parameters, view, filterOf(parameters));
-  if (!report) return noResult(view.reload);
+  if (!report) return parameters.has("long") ? noLongResult(view.reload) : noResult(view.reload);
   const groups = report.groups.length + (report.filter?.left_out ?? 0);
   const [nothing, list] = [report.failure ? "failed" : "no data", { report }];
   return [
@@ -21,6 +21,16 @@ export async function groupsPage(parameters, view) {
     hiddenByAllowlist(report),
     nearestMisses(report),
   ];
+}
+
+export const campaignsPage = (parameters, view) => groupsPage(new URLSearchParams({ ...Object.fromEntries(parameters), long: true }), view);
+
+function noLongResult(reload) {
+  const waiting = live("p", (status) => {
+    if (!status.long?.version) return `Nothing has been published; ${nextLong(status)}.`;
+    return el("button.primary", { onclick: reload }, "Show the long result");
+  });
+  return el("div.empty.warn", el("h1", "No long result yet"), el("p", "A long result has the campaigns of the last days."), waiting);
 }
 
 function noResult(reload) {

@@ -27,7 +27,7 @@ export async function lookUpPage(parameters) {
   const listing = (words, entries) =>
     entries.filter((entry) => entry.users.some((user) => people.has(user)))
       .map((entry) => el("p.callout", words, said(entry.reason), signed(entry)));
-  const groups = new Set(found.matches.map((match) => match.current_id)).size;
+  const groups = new Set([...found.matches, ...(found.campaigns ?? [])].map((match) => match.current_id)).size;
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, named(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
@@ -38,9 +38,13 @@ export async function lookUpPage(parameters) {
     listing("On the allowlist: ", allowlist.entries),
     listing("Taken off the allowlist. ", allowlist.removed),
     el("section", matchesTable(found)),
+    campaigns(found),
     keptCases(found),
   ];
 }
+
+export const campaigns = ({ campaigns: matches = [] }) =>
+  matches.length > 0 && section("In long results", matchesTable({ matches, unreadable: [], people: [] }));
 
 function remarks({ superseded_by: version, missing, failure, interim }) {
   return [
@@ -84,7 +88,7 @@ export function matchesTable({ matches, unreadable, people }, page) {
 }
 
 export async function versionsPage(parameters) {
-  const { versions, next, outages: down } = await get("results", { before: parameters.get("before"), limit: 200 });
+  const { versions, next, outages: down } = await get("results", { before: parameters.get("before"), long: parameters.get("long"), limit: 200 });
   const columns = [
     ["Result", ({ version }) => link("groups", { version }, `Version ${version}`), "tight"],
     ["Range (UTC)", span, "tight"],
@@ -93,6 +97,7 @@ export async function versionsPage(parameters) {
   return [
     el("h1", "Versions"),
     el("p.note", "A version never changes, and keeps its link. Late records make a new version of the same range."),
+    el("p", link("versions", {}, "Periods"), " · ", link("versions", { long: true }, "Long results")),
     outages(down),
     el("section", versions.length ? table(columns, versions, versions.length) : el("div.empty", el("p", "None yet."))),
     next && el("p", link("versions", { before: next }, "Older versions")),

@@ -9,7 +9,7 @@ import { decisionsPage } from "./decisions.js";
 import { action, address, el, field, fill, form, joined, link, place, problem, said } from "./dom.js";
 import { restoreDrafts, unpackDrafts } from "./drafts.js";
 import { groupPage } from "./group.js";
-import { groupsPage } from "./groups.js";
+import { campaignsPage, groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
 import { INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
 import { elsewhere, notices, nowViewing } from "./notices.js";
@@ -23,6 +23,7 @@ import { live, poll, redrawLive } from "./status.js";
 const PAGES = new Map([
   ["queue", queuePage],
   ["groups", groupsPage],
+  ["campaigns", campaignsPage],
   ["group", groupPage],
   ["coverage", coveragePage],
   ["versions", versionsPage],
@@ -34,7 +35,7 @@ const PAGES = new Map([
   ["account", guardedPage({ title: "Account", draw: accountPage, roles: INVESTIGATORS })],
   ...ALERT_PAGES,
 ]);
-const TABS = ["Queue", "Groups", "Coverage", "Versions", "Query", "Search", "Decisions", "Alerts"];
+const TABS = ["Queue", "Groups", "Campaigns", "Coverage", "Versions", "Query", "Search", "Decisions", "Alerts"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
 let turn = 0;

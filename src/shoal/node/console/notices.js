@@ -38,7 +38,13 @@ function lostTouch(status, failure) {
   return el("p.callout.bad", el("strong", spelled(failure.message)), " ", stale, remedy);
 }
 
-function news({ newest, latest_version: latest }) {
+const FIRST_LONG = 100_000_000_001;
+
+function news({ newest, latest_version: latest, long }) {
+  if (viewed.version >= FIRST_LONG) {
+    const newer = link("campaigns", { version: long?.version, ...filterOf(place()[1]) }, "Show it");
+    return long?.version > viewed.version && el("p.callout", "There is a newer long result. ", newer);
+  }
   announced = Math.max(announced ?? newest?.version ?? 0, viewed.version ?? 0);
   if (!newest) return null;
   if (viewed.version && viewed.askedAt !== newest.version) askIfReissued(viewed, newest.version);

@@ -11,7 +11,7 @@ export const filterOf = (parameters) => Object.fromEntries(FILTERS.map((name) =>
 
 /** The report that the address names, with the `source` that names it for good. Null before the first result. */
 export async function readReport(parameters, view, more = {}) {
-  const names = ["version", "from", "to", "room", "allow_missing", "kept"];
+  const names = ["version", "long", "from", "to", "room", "allow_missing", "kept"];
   const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {
@@ -31,7 +31,7 @@ export async function successorOf(source, members) {
   return groups.find((each) => 2 * each.members.filter((name) => known.has(name)).length > known.size)?.id;
 }
 
-export const titleOf = (report) => (report.version ? `Version ${report.version}` : "Query");
+export const titleOf = (report) => (report.version ? `${report.long ? "Long result" : "Version"} ${report.version}` : "Query");
 
 export const missingWindows = ({ coverage }) =>
   [...coverage.windows, ...coverage.open_windows].filter((window) => window.state === "missing");
@@ -48,11 +48,16 @@ export function nextRefresh({ now, next_refresh: next }) {
   return `next refresh at ${clock(next)}, ${next > now ? `in ${duration(next - now)}` : "under way"}`;
 }
 
+export function nextLong({ now, long }) {
+  if (!long?.next) return "long results are turned off";
+  return `next long result at ${clock(long.next)}, ${long.next > now ? `in ${duration(long.next - now)}` : "under way"}`;
+}
+
 /** `onScreen` gives the report that the page shows now, for its exports. */
 export function heading(report, title, onScreen = () => report) {
   const rooms = report.source.room?.length > 0 && ["in ", some(report.source.room, 5)];
   const age = live("span", (status, failure) =>
-    failure ? " · age unknown" : ` · ended ${duration(status.now - report.to)} ago · ${nextRefresh(status)}`);
+    failure ? " · age unknown" : ` · ended ${duration(status.now - report.to)} ago · ${(report.long ? nextLong : nextRefresh)(status)}`);
   const totals = `${counted(report.messages, "message")} from ${counted(report.users, "user")}`;
   return [
     el("div.title", el("h1", title), exports(report.source, onScreen)),

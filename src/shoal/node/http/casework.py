@@ -15,7 +15,7 @@ from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict, NewVerdict
 from shoal.casework.evidence import Evidence
 from shoal.casework.filters import Filter, Text
-from shoal.casework.history import PAGE_VERSIONS
+from shoal.casework.history import AFTER_EVERY_LONG, PAGE_VERSIONS
 from shoal.casework.keeping import Found
 from shoal.casework.queue.bulk import GROUP_ID, GroupId
 from shoal.casework.report import Report, fingerprint
@@ -26,6 +26,7 @@ from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
+from shoal.refresh.archive.head import FIRST_LONG, is_long
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import with_short_coverage
@@ -48,6 +49,7 @@ routes = web.RouteTableDef()
 class ResultAsked(Filter, kw_only=True):
     """A filter, and a version or a query of a range and maybe some rooms. With neither, the latest version.
 
+    With `long`, that is the newest long result.
     With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest.
     """
 
@@ -57,8 +59,11 @@ class ResultAsked(Filter, kw_only=True):
     room: tuple[str, ...] = ()
     allow_missing: bool = False
     kept: bool = False
+    long: bool = False
 
     def __post_init__(self) -> None:
+        if self.long and (self.start is not None or not is_long(self.version or FIRST_LONG)):
+            raise ValueError("`long` cannot go with a range, or with a period's `version`")
         if (self.start is None) != (self.end is None) or (self.room and self.start is None):
             raise ValueError("a query needs both `from` and `to`")
         if self.range and self.version:  # making the range also checks it
@@ -70,12 +75,12 @@ class ResultAsked(Filter, kw_only=True):
 
     @property
     def is_named(self) -> bool:
-        return bool(self.version or self.range)
+        return bool(self.version or self.range or self.long)
 
     def holds(self, case: KeptCase) -> bool:
         if span := self.range:
             return (case.start, case.end, set(case.rooms)) == (*span.seconds, set(self.room))
-        return self.version in (None, case.version)
+        return self.version in (None, case.version) and (not self.long or is_long(case.version or 0))
 
     @property
     def filter(self) -> Filter:
@@ -132,6 +137,12 @@ class Paging(msgspec.Struct, forbid_unknown_fields=True):
     limit: Annotated[int, msgspec.Meta(ge=1, le=PAGE_VERSIONS)] = PAGE_VERSIONS
 
 
+class VersionsAsked(Paging):
+    """With `long`, the long results are listed."""
+
+    long: bool = False
+
+
 class LookUp(Paging):
     user: Text | None = None
     keyword: Text | None = None
@@ -151,7 +162,8 @@ class LookUp(Paging):
 async def _result(request: web.Request, source: ResultAsked) -> Result:
     if span := source.range:
         return await parts_of(request).casework.query(*span.seconds, source.room or None, source.allow_missing)
-    return msgspec.json.decode((await published(request, str(source.version or "latest"))).result, type=Result)
+    name = str(source.version or ("long" if source.long else "latest"))
+    return msgspec.json.decode((await published(request, name)).result, type=Result)
 
 
 async def _found(request: web.Request, source: ResultAsked, id: str) -> Found:
@@ -298,8 +310,9 @@ async def forget_cases(request: web.Request) -> web.Response:
 @routes.get("/v1/results")
 @allow("analyst", "admin")
 async def list_versions(request: web.Request) -> web.Response:
-    asked = read_parameters(request, Paging)
-    return json(await parts_of(request).casework.history.versions(asked.before, asked.limit))
+    asked = read_parameters(request, VersionsAsked)
+    before = asked.before or (AFTER_EVERY_LONG if asked.long else None)
+    return json(await parts_of(request).casework.history.versions(before, asked.limit))
 
 
 @routes.get("/v1/lookup")

@@ -14,7 +14,7 @@ Json = dict[str, Any]
 
 _SCHEMAS = "#/components/schemas/"
 _PATH_PARAMETERS = {
-    "version": "A version's number, or `latest`",
+    "version": "A version's number, or `latest`, or `long` for the newest long result",
     "group": "A group's id",
     "name": "A node's name",
     "token": "A token's name",

@@ -29,10 +29,10 @@ from shoal.node.http.casework import (
     EvidenceAsked,
     LookUp,
     MemberListsAsked,
-    Paging,
     ReportAsked,
     UndoAsked,
     VerdictAsked,
+    VersionsAsked,
 )
 from shoal.node.http.cluster import Newcomers, Unless
 from shoal.node.http.erasing import WhomToErase
@@ -100,7 +100,7 @@ OPERATIONS = [
     Operation("reportHearing", "POST /v1/listeners", "Say why a relay's listener cannot hear, or that it can again",
               SENDERS, ListenerReport, body=ListenerReport),
     Operation("listVersions", "GET /v1/results", "List the retained versions",
-              READERS, Versions, query=Paging),
+              READERS, Versions, query=VersionsAsked),
     Operation("readResult", "GET /v1/results/{version}", "Read a version exactly as it was published",
               READERS, Result, query=VersionAsked, errors=(404,)),
     Operation("runQuery", "POST /v1/queries", "Find the groups in a sealed range, maybe inside some rooms",

@@ -16,6 +16,7 @@ from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.listing_memory import ListingMemory
+from shoal.refresh.long.schedule import why_none
 from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.runtime.errors import described
@@ -70,15 +71,16 @@ class Export(Range):
 
 
 async def published(request: web.Request, name: str) -> Published:
-    """A version, by its number. `latest` is read from the ledger every time, so it never goes back."""
+    """A version, by its number. `latest` and `long` are read from the ledger every time, so they never go back."""
     archive = parts_of(request).refresher.archive
-    found = await (archive.latest() if name == "latest" else archive.read(int(name)))
-    if found is None:
-        raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
-    return found
+    if found := await (archive.read(int(name)) if name.isdigit() else archive.latest(long=name == "long")):
+        return found
+    if name == "long":
+        raise Refusal(404, why_none(archive.long.head, parts_of(request).keeper.calendar.page))
+    raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
 
 
-@routes.get("/v1/results/{version:latest|[0-9]{1,12}}")
+@routes.get("/v1/results/{version:latest|long|[0-9]{1,12}}")
 @allow("analyst", "admin")
 async def read_result(request: web.Request) -> web.Response:
     encoded = (await published(request, request.match_info["version"])).result

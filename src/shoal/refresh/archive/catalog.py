@@ -15,18 +15,17 @@ MOST_SCANNED = 8  # pointers, for each that is wanted
 class ResultCatalog:
     """Implements `Catalog`. Version v belongs to lane v modulo the number of founding lanes."""
 
-    kinds: Sequence[str] = ("result",)
-
-    def __init__(self, archive: Archive, lanes: int) -> None:
-        self._archive, self._lanes = archive, lanes
+    def __init__(self, archive: Archive, lanes: int, *, long: bool = False) -> None:
+        self._archive, self._lanes, self._series = archive, lanes, archive.long if long else archive
+        self.kinds: Sequence[str] = ("long" if long else "result",)
         self.at_once = VERSIONS_OF_A_LANE * lanes
 
     async def serials(self, lanes: Sequence[int]) -> Sequence[range]:
-        return self._archive.head.runs
+        return self._series.head.runs
 
     async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
         """In a large cluster few versions are this node's, so it asks for each. Otherwise one scan costs less."""
-        published = self._archive.head.version  # before the reading, since a pointer is written with the head
+        published = self._series.head.version  # before the reading, since a pointer is written with the head
         if MOST_SCANNED * len(lanes) >= self._lanes:
             found = [each for each in reversed(await self._archive.pointers(serials)) if each.lane in lanes]
         else:
@@ -36,14 +35,14 @@ class ResultCatalog:
 
     async def scan(self, lane: int) -> Sequence[Stored]:
         found = list[Stored]()
-        for run in (await self._archive.fresh_head()).runs:
+        for run in (await self._series.fresh_head()).runs:
             for first in run[:: self.at_once]:
                 some = await self.entries([lane], range(first, min(first + self.at_once, run.stop)), afresh=True)
                 found += reversed(some.entries)
         return found
 
     def has_expired(self, copy: Copy) -> bool:
-        return copy.serial < self._archive.head.oldest
+        return copy.serial < self._series.head.oldest
 
     def learn(self, item: Stored) -> None:
         """Nothing is remembered."""

@@ -4,12 +4,12 @@ from typing import Literal
 
 import msgspec
 
-from shoal.refresh.archive.head import ClockFindings
+from shoal.refresh.archive.head import FIRST_LONG, ClockFindings, VersionNumbers, is_long
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy
 
-HEAD = "head"
+HEAD, LONG_HEAD = "head", "long"
 
 MOST_MISSING = 256  # so that a pointer fits in one write to the ledger with the head
 
@@ -26,10 +26,33 @@ class Head(ClockFindings, frozen=True, kw_only=True):
     claimed_for: int = 0
 
 
+class LongHead(VersionNumbers, frozen=True, kw_only=True):
+    """The head of the long results. An erasure raises its `term`, so that none which was begun before is published.
+
+    The newest was begun after the periods' version `as_of`, at this `erasure_step`, and has these `inputs` and stored
+    `records`. `failure` says why the range that ends at `failed_end` could not be analysed.
+    """
+
+    format: Literal[1] = 1
+    oldest: int = FIRST_LONG
+    term: int = 0
+    as_of: int = 0
+    erasure_step: int = 0
+    inputs: str = ""
+    records: int = 0
+    has_gaps: bool = False
+    failed_end: int = 0
+    failure: str | None = None
+
+    def number_after(self, version: int) -> int:
+        return max(super().number_after(version), 0 if version else self.oldest)
+
+
 class Pointer(Stored, frozen=True, kw_only=True):
     """`missing` includes the windows before the range whose aliases could not be read.
 
     It lists only the newest. `more_missing` counts the rest, which the result itself lists.
+    A long result expires with the periods' version `as_of`.
     """
 
     version: int
@@ -40,6 +63,7 @@ class Pointer(Stored, frozen=True, kw_only=True):
     signature: str
     missing: tuple[Window, ...] = ()
     more_missing: int = 0
+    as_of: int = 0
     failure: str | None = None
     interim: bool = False
 
@@ -53,7 +77,7 @@ class Pointer(Stored, frozen=True, kw_only=True):
 
     @property
     def copies(self) -> list[Copy]:
-        return [Copy("result", self.lane, self.version, self.digest)]
+        return [Copy("long" if is_long(self.version) else "result", self.lane, self.version, self.digest)]
 
 
 class Published(msgspec.Struct, omit_defaults=True):

@@ -68,7 +68,12 @@ def result_without(
     smaller = {new.id for new, old in zip(groups, result.groups, strict=True) if new != old}
     emptied = {group.id for group in groups if not group.members}
     taken = replace(before, records=before.records + records, groups=sorted({*before.groups, *smaller}))
-    if records:  # only once, however often this is done
+    if (long := result.long) and (news := [each for each in erased.each if each.number > long.erasure]):
+        long = replace(long, erasure=news[-1].number)
+        if smaller or any(result.since <= start < result.read_through for _, start in resealed):
+            records = max(sum(each.messages for each in news), 1)  # at most, since its runs do not say whose went
+            taken = replace(taken, records=before.records + records, messages=None, users=None)
+    elif records:  # only once, however often this is done
         taken = _with_counts(taken, [each.counted.get(result.version or 0) for each in erased.each])
     elif smaller and not before.records:
         taken = replace(taken, messages=None, users=None)  # their windows have expired
@@ -85,6 +90,7 @@ def result_without(
         },
         coverage=replace(result.coverage, windows=windows),
         capped=replace(result.capped, loudest=[each for each in result.capped.loudest if stays(each.user)]),
+        long=long,
         erased=taken if records or smaller else result.erased,
     )
 

@@ -18,6 +18,13 @@ MOST_UNSEALED = 20_000
 MOST_QUEUED = 4_096
 MOST_FAILED = 128
 
+FIRST_LONG = 100_000_000_001
+"""Long results are numbered from here, far above any period's version. So a number alone says which result it is."""
+
+
+def is_long(version: int) -> bool:
+    return version >= FIRST_LONG
+
 
 class Failure(msgspec.Struct, frozen=True):
     """A range whose last analysis failed. It is tried again once a refresh has reached `retry_at`."""

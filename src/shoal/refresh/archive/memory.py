@@ -21,7 +21,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     the ledger, and are not passed on.
 
     Where there are group records, `groups` has only those that one result needs, and is not passed on either.
-    It `is_in_doubt` if some may be lacking.
+    It `is_in_doubt` if some may be lacking. `others` are as `groups`, but known from the other series of versions.
     """
 
     relays: dict[str, int] = {}
@@ -29,6 +29,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     unread: list[int] = []
     freeings: Freeings = {}
     is_in_doubt: bool = False
+    others: list[Known] = []
 
     def for_range(self, end: int, settings: Settings) -> "Memory":
         """With only the freeings whose aliases the range that ends then does not read. Of the rest, it knows better."""
@@ -62,7 +63,8 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
         # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
         people = Continuity.of(result)
         groups = [each.without_strangers(people).as_called(people) for each in self.groups]
-        recognise(groups, result.groups, result.end, least_likeness=1 if result.rooms else 0)
+        others = [each.as_called(people) for each in self.others]
+        recognise(groups, result.groups, result.end, 1 if result.rooms else 0, others)
         known = listable(self.relays)
         result.coverage.relays = [
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))

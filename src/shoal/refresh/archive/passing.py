@@ -11,8 +11,9 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import SameGroups
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.archive.tracking import FEW_VERSIONS, Known, published_meanwhile
-from shoal.refresh.archive.versions import Archive, Replaced
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none, together

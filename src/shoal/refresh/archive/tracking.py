@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
 from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.result import Track
 
 MOST_APPEARANCES = 32
@@ -59,6 +60,15 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     @property
     def last_seen(self) -> int:
         return max(self.appearances).end
+
+    @property
+    def ends(self) -> set[int]:
+        return {each.end for each in self.appearances}
+
+    @property
+    def is_long(self) -> bool:
+        """Whether these are its appearances in long results. Those are never mixed with others."""
+        return any(is_long(each.version) for each in self.appearances[:1])
 
     def roster(self, appearance: Appearance) -> set[str]:
         bit = 1 << self.appearances.index(appearance)
@@ -185,17 +195,23 @@ def _count(alike: Mapping[int, int], one: int, other: int = -1) -> int:
     return sum(count for bits, count in alike.items() if bits & one and bits & other)
 
 
-def recognise(known: Sequence[Known], groups: Sequence[Group], end: int, least_likeness: float = 0) -> None:
+def recognise(
+    known: Sequence[Known], groups: Sequence[Group], end: int, least_likeness: float = 0, others: Sequence[Known] = ()
+) -> None:
     """Gives each group the id of the known one that it is, or else an id that no other has. Best matches go first.
 
-    With a `least_likeness` of 1, it must have just the same members.
+    With a `least_likeness` of 1, it must have just the same members. The `others` are known from the other series.
     """
     ids, given = dict[int, str](), set[str]()
     for likeness, *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
         if likeness >= least_likeness and -place not in ids and known_id not in given:
             ids[-place] = known_id
             given.add(known_id)
-    taken = {each.id for each in known}
+    for _, other_id, place in [] if least_likeness else sorted(overlaps(others, groups, end), reverse=True):
+        if -place not in ids and other_id not in given:
+            ids[-place] = other_id
+            given.add(other_id)
+    taken = {each.id for each in (*known, *others)}
     for place, group in enumerate(groups):
         while place not in ids and group.id in taken:
             group.id = "g-" + xxhash.xxh3_64_hexdigest(group.id.encode())[:10]
@@ -229,6 +245,23 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
                 continue
             if likeness == 1 or (is_alike and not old.needs_same_members):
                 yield likeness, words, -abs(nearest.end - end), old.id, -place
+
+
+def overlaps(others: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[tuple[tuple[bool, int], str, int]]:
+    """Where a period's group is a part of a campaign: how strong the claim is, the known id, and the place, negated.
+
+    Most of the smaller must be in the larger, and nearly all unless they share a keyword. A verdict's id goes first.
+    """
+    places = defaultdict[str, list[int]](list)
+    for place, group in enumerate(groups if others else ()):
+        for name in group.members:
+            places[name].append(place)
+    for other in (each for each in others if not each.needs_same_members):
+        roster, said = other.roster(other.nearest(end)), set(map(keyword_hash, other.keywords))
+        for place, shared in Counter(place for name in roster for place in places.get(name, ())).items():
+            share = shared / min(len(roster), len(groups[place].members))
+            if share >= 0.8 or (share > 0.5 and not said.isdisjoint(map(keyword_hash, groups[place].keywords))):
+                yield (other.ruled_at > 0, shared), other.id, -place
 
 
 def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Track:

@@ -7,16 +7,19 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import zstandard
 
-from shoal.ledger.interface import Entry, Ledger
+from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.freed import Freeings, freeings_of
+from shoal.refresh.archive.head import is_long
+from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
+from shoal.refresh.archive.series import Series
 from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.groups.store import GroupStore
 from shoal.refresh.result import Result
 from shoal.runtime.network import Messenger, RetryLater
-from shoal.runtime.tasks import Once, Signal, keep_trying, or_none, together
+from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.calendar import Calendar, Outage
 from shoal.windows.erasures import Erased
 from shoal.windows.settings import Window
@@ -34,11 +37,9 @@ def _runs(numbers: Iterable[int], gap: int) -> list[range]:
     return runs
 
 
-class Replaced(Exception):
-    """Another node has claimed the lead."""
+class Archive(Series[Head]):
+    """It is the series of the periods' versions, and reads those of the `long` one too."""
 
-
-class Archive:
     def __init__(
         self,
         name: str,
@@ -47,12 +48,12 @@ class Archive:
         network: Messenger,
         objects: Objects,
     ) -> None:
-        self._name, self._calendar, self._ledger = name, calendar, ledger
+        super().__init__(ledger, HEAD, Head())
+        self._name, self._calendar = name, calendar
         self._network, self._objects = network, objects
-        self.head, self.changed, self.restored = Head(), Signal(), RestoredIds(self._ledger)
-        self._revision = 0
+        self.long, self.restored = LongSeries(calendar, ledger), RestoredIds(ledger)
         self.ruled = RuledGroups(self._ledger, calendar, self.restored)
-        self.groups = GroupStore(network, GroupStorage(name, calendar, ledger, network, objects))
+        self.groups = GroupStore(network, GroupStorage(name, calendar, ledger, network, objects), self.long)
         self._cache = OrderedDict[tuple[int, int], Published]()  # by version, and the erasure's step
         self._reading = Once[tuple[int, int], Published]()
 
@@ -60,25 +61,13 @@ class Archive:
     def outages(self) -> Sequence[Outage]:
         return self._calendar.page.outages
 
-    async def follow(self) -> None:
-        while True:
-            self._accept(await keep_trying(lambda: self._ledger.watch(HEAD, self._revision), "follow the results"))
+    def series_of(self, version: int) -> "Archive | LongSeries":
+        return self.long if is_long(version) else self
 
-    async def fresh_head(self) -> Head:
-        """At least as new as the ledger was when this was called."""
-        if entry := await self._ledger.get(HEAD):
-            self._accept(entry)
-        return self.head
-
-    async def advance(self, before: Head, after: Head, also: dict[str, bytes] | None = None) -> Head:
-        """Raises Replaced unless the ledger still has `before`."""
-        value = msgspec.json.encode(after)
-        revision = await self._ledger.swap(HEAD, self._revision, value, also) if before == self.head else None
-        if revision is None:
-            await self.fresh_head()
-            raise Replaced
-        self._accept(Entry(value, revision))
-        return after
+    @property
+    def oldest(self) -> tuple[int, int]:
+        """The first retained version of each series."""
+        return self.head.oldest, self.long.head.oldest
 
     async def pointer(self, version: int) -> Pointer | None:
         entry = await self._ledger.get(pointer_key(version))
@@ -111,7 +100,7 @@ class Archive:
 
     async def read(self, version: int) -> Published | None:
         """None if there is no such version, or it has expired."""
-        if version < self.head.oldest:
+        if version < self.series_of(version).head.oldest:
             return None
         if (key := self._cache_key(version)) in self._cache:
             self._cache.move_to_end(key)
@@ -143,9 +132,9 @@ class Archive:
             return result.coverage.unread_windows(self._calendar.settings)
         return pointer.missing
 
-    async def latest(self) -> Published | None:
+    async def latest(self, *, long: bool = False) -> Published | None:
         """Read from the ledger every time, so it never goes back. None only if nothing has been published."""
-        version = (await self.fresh_head()).latest
+        version = (await (self.long if long else self).fresh_head()).latest
         if (published := await self.read(version)) is None and version:
             raise RetryLater(f"version {version} expired while it was being read")
         return published
@@ -182,8 +171,3 @@ class Archive:
         held = {digest for answer in answers for digest in answer or ()}
         held.update(each.digest for each in pointers if self._cache_key(each.version) in self._cache)
         return [each.version for each in reversed(pointers) if each.digest in held]
-
-    def _accept(self, entry: Entry) -> None:
-        if entry.revision > self._revision:
-            self.head, self._revision = msgspec.json.decode(entry.value, type=Head), entry.revision
-            self.changed.fire()

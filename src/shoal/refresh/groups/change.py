@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.groups.files import BlockFile, GroupFiles, VolumeFile
 from shoal.refresh.groups.hashes import ShortHashes, hashes_of
 from shoal.refresh.groups.index import BLOCK_VERSIONS, IndexBlock, bit_of
@@ -46,16 +47,16 @@ class RecordsChange:
         self._changed |= {id: rest for id in sorted(records) if (rest := rest_of(records[id]))}
         self._purged |= ids
 
-    async def index(self, terms: Mapping[int, ShortHashes], oldest: int, *, are_stale: bool) -> None:
-        """Indexes these versions anew, and takes out those from before the oldest."""
+    async def index(self, terms: Mapping[int, ShortHashes], oldest: tuple[int, int], *, are_stale: bool) -> None:
+        """Indexes these versions anew, and takes out those from before the oldest of their series."""
         by_block = defaultdict[int, dict[int, ShortHashes]](dict)
         for version, some in terms.items():
             by_block[version // BLOCK_VERSIONS][version] = some
-        first, expired = oldest // BLOCK_VERSIONS, bit_of(oldest) - 1
-        blocks = {number: each for number, each in self.files.blocks.items() if not 0 <= number < first}
-        for number in sorted({*by_block, *([first] if first in blocks and blocks[first].indexed & expired else [])}):
+        expired = {number: _expired_in(number, oldest) for number in self.files.blocks}
+        blocks = {number: each for number, each in self.files.blocks.items() if each.indexed & ~expired[number]}
+        for number in sorted({*by_block, *(number for number in blocks if blocks[number].indexed & expired[number])}):
             old, added = blocks.pop(number, BlockFile(0, "", 0, 0)), sum(map(bit_of, by_block[number]))
-            kept = old.indexed & ~added & ~(expired if number == first else 0)
+            kept = old.indexed & ~added & ~expired.get(number, 0)
             if kept | added:
                 block = await self._storage.block(self.files, number)
                 block = await asyncio.to_thread(block.updated, self.generation, kept, by_block[number])
@@ -77,3 +78,10 @@ class RecordsChange:
         blob = msgspec.msgpack.encode(content)
         self._made[digest := digest_of(blob)] = blob
         return digest
+
+
+def _expired_in(block: int, oldest: tuple[int, int]) -> int:
+    """The bits of a block's versions that have expired. Those of kept cases never do."""
+    first = block * BLOCK_VERSIONS
+    count = oldest[is_long(first + BLOCK_VERSIONS - 1)] - first if block >= 0 else 0
+    return (1 << min(max(count, 0), BLOCK_VERSIONS)) - 1

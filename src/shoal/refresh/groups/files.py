@@ -1,10 +1,11 @@
 """The ledger's one entry for the group records: their volumes, the index's blocks, and how far both have come."""
 
+from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple
 
 import msgspec
 
-from shoal.refresh.archive.head import VersionNumbers
+from shoal.refresh.archive.head import VersionNumbers, is_long
 from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
@@ -29,16 +30,26 @@ class BlockFile(NamedTuple):
 
 
 class Filed(NamedTuple):
-    """The records have every version up to `through`, but for those that were `unread`."""
+    """The records have every version up to `through`, and every long one up to `long`, but for the `unread`."""
 
     through: int = 0
     unread: tuple[int, ...] = ()
+    long: int = 0
+
+    def has_reached(self, version: int) -> bool:
+        return version <= (self.long if is_long(version) else self.through)
+
+    def reaching(self, versions: Collection[int], unread: Iterable[int]) -> "Filed":
+        through = max([self.through, *(each for each in versions if not is_long(each))])
+        return Filed(through, tuple(sorted(unread)), max([self.long, *filter(is_long, versions)]))
 
     def lacks(self, version: int) -> bool:
-        return version > self.through or version in self.unread
+        return not self.has_reached(version) or version in self.unread
 
     def lacking(self, head: VersionNumbers) -> list[int]:
-        return [*(each for each in self.unread if each >= head.oldest), *head.versions_from(self.through + 1)]
+        """Of that head's series."""
+        unread = (each for each in self.unread if each >= head.oldest and is_long(each) == is_long(head.oldest))
+        return [*unread, *head.versions_from((self.long if is_long(head.oldest) else self.through) + 1)]
 
 
 class GroupFiles(Stored, frozen=True, kw_only=True):

@@ -11,14 +11,16 @@ from msgspec.structs import replace
 from shoal.detector.findings import Group
 from shoal.refresh.archive.entries import Head, Published
 from shoal.refresh.archive.erasing import known_without
+from shoal.refresh.archive.head import VersionNumbers
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.passing import Passing
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.campaigns import BothSeries
 from shoal.refresh.groups.change import RecordsChange
 from shoal.refresh.groups.files import RECORDS_LEVEL, Filed, GroupFiles
-from shoal.refresh.groups.folding import Folding, Unfiled, sought_by
+from shoal.refresh.groups.folding import Unfiled, sought_by
 from shoal.refresh.groups.hashes import ShortHashes, shortened
 from shoal.refresh.groups.index import place_of_case, terms_in
 from shoal.refresh.groups.record import GroupRecord, RulingSummary
@@ -72,12 +74,13 @@ class Filing:
                 )
 
     def _news(self) -> object:
-        head = self._archive.head
-        return head.version, head.oldest, self._calendar.page.erasure_step
+        archive = self._archive
+        return archive.head.version, archive.long.head.version, archive.oldest, self._calendar.page.erasure_step
 
     async def _until_other_than(self, news: object) -> None:
         while self._news() == news:
-            await first_done(*(each.after(each.count) for each in (self._archive.changed, self._calendar.changed)))
+            signals = self._archive.changed, self._archive.long.changed, self._calendar.changed
+            await first_done(*(each.after(each.count) for each in signals))
 
     async def has_begun(self) -> bool:
         """Whether there are records. It makes the first ones, if the upgrade has been finished just now."""
@@ -120,9 +123,7 @@ class Filing:
 
         async def index(change: RecordsChange) -> None:
             is_erasing = (await self._calendar.refresh()).is_erasing
-            await change.index(
-                await read(change.files, not is_erasing), self._archive.head.oldest, are_stale=is_erasing
-            )
+            await change.index(await read(change.files, not is_erasing), self._archive.oldest, are_stale=is_erasing)
 
         return await self._change(index)
 
@@ -142,7 +143,7 @@ class Filing:
             if change.files.erased_in != before.erased_in:
                 raise RetryLater("somebody has been erased meanwhile")
             await asyncio.to_thread(change.purge, set(newest_left), rest_of)
-            await change.index(dict.fromkeys(dropped, shortened(())), self._archive.head.oldest, are_stale=False)
+            await change.index(dict.fromkeys(dropped, shortened(())), self._archive.oldest, are_stale=False)
             change.files = replace(change.files, thinned=max(change.files.thinned, through))
 
         await self._change(thin)
@@ -227,26 +228,27 @@ class Filing:
         archive, files = self._archive, change.files
         await self._calendar.refresh()  # an erasure that this does not show will overtake the change
         erasing, ruled, head = archive.erasing, await archive.ruled.unfiled(), await archive.fresh_head()
-        read = await self._read(files.filed.lacking(head))
+        read = await self._read([*files.filed.lacking(head), *files.filed.lacking(archive.long.head)])
         if not read:
-            read = await self._read(await asyncio.to_thread(_to_index, files, head, with_stale=not erasing))
+            heads = head, archive.long.head
+            read = await self._read(await asyncio.to_thread(_to_index, files, heads, with_stale=not erasing))
         lacked = {version: found for version, found in read.items() if files.filed.lacks(version)}
-        unread = {each for each in (*files.filed.unread, *lacked) if each >= head.oldest and not read.get(each)}
-        change.files = replace(files, filed=Filed(max([files.filed.through, *lacked]), tuple(sorted(unread))))
+        retained = (each for each in {*files.filed.unread, *lacked} if each >= archive.series_of(each).head.oldest)
+        change.files = replace(files, filed=files.filed.reaching(lacked, (v for v in retained if not read.get(v))))
         same = await archive.restored.read()
         restored = await asyncio.to_thread(_fold, change, files, head, read, list(ruled.values()), same, erasing)
         await archive.restored.note(head.version, restored)
         terms = {version: found[1] for version, found in read.items() if found}
-        await change.index(terms, head.oldest, are_stale=bool(erasing))
+        await change.index(terms, archive.oldest, are_stale=bool(erasing))
         return list(ruled)
 
     async def _read(self, versions: Sequence[int]) -> Read:
         """The first few of them, but for those that could not be read a moment ago."""
         now, read, room = asyncio.get_running_loop().time(), Read(), MOST_TERMS
         self._unreadable = {version: until for version, until in self._unreadable.items() if until > now}
-        through = self._storage.files.filed.through if self._storage.files else 0
+        filed = self._storage.files.filed if self._storage.files else Filed()
         for version in islice(
-            (each for each in versions if each > through or each not in self._unreadable), MOST_VERSIONS
+            (each for each in versions if not (filed.has_reached(each) and each in self._unreadable)), MOST_VERSIONS
         ):
             if (pointer := await self._archive.pointer(version)) is None:
                 read[version] = None, shortened(())
@@ -259,8 +261,8 @@ class Filing:
         return read
 
 
-def _to_index(files: GroupFiles, head: Head, *, with_stale: bool) -> list[int]:
-    return [each for each in reversed(head.versions) if files.wants(each, with_stale)]
+def _to_index(files: GroupFiles, heads: Iterable[VersionNumbers], *, with_stale: bool) -> list[int]:
+    return [each for head in heads for each in reversed(head.versions) if files.wants(each, with_stale)]
 
 
 def _with_terms(published: Published) -> tuple[Unfiled, ShortHashes]:
@@ -284,7 +286,7 @@ def _fold(
     names, ids = sought_by((each.result for each in new), ruled, same)
     old = change.find(names, ids | sought_by(earlier, (), same)[1])
     old |= change.find((), set(map(same.current, old)) - old.keys())
-    folding = Folding(old.values(), same)
+    folding = BothSeries(old.values(), same)
     for result in earlier:
         folding.add_earlier(result)
     folding.add(new, ruled, head.oldest, head.version)

@@ -61,7 +61,7 @@ class Folding:
         knowns = [each.known for each in self.records.values()]
         if orphans := [each for each in knowns if each.ids_from is not None]:
             published = [each for each in knowns if each.ids_from is None]
-            self._restore(published_meanwhile(orphans, published, max(newest - FEW_VERSIONS, 0)))
+            self.restore(published_meanwhile(orphans, published, max(newest - FEW_VERSIONS, 0)))
 
     def add_earlier(self, result: Result) -> None:
         """For a version from before records were kept. It brings back the groups that were forgotten in those days."""
@@ -124,18 +124,18 @@ class Folding:
             resting = [
                 known
                 for known in (each.known for each in self.records.values())
-                if first.end not in _ends(known) and any(each.version < first.version for each in known.appearances)
+                if first.end not in known.ends and any(each.version < first.version for each in known.appearances)
             ]
             by_id, newcomers = (
                 {each.id: each for each in resting},
                 {id: self.records[id].known for id in ids if id in self.records},
             )
             found = as_first_seen(newcomers.values(), resting, first.end).items()
-            self._restore(
-                {id: own for id, own in found if own in by_id and _ends(by_id[own]).isdisjoint(_ends(newcomers[id]))}
+            self.restore(
+                {id: own for id, own in found if own in by_id and by_id[own].ends.isdisjoint(newcomers[id].ends)}
             )
 
-    def _restore(self, ids: Mapping[str, str]) -> None:
+    def restore(self, ids: Mapping[str, str]) -> None:
         for stop_gap, own in ids.items():
             self._rename(stop_gap, own)
         self.restored |= ids
@@ -143,10 +143,6 @@ class Folding:
     def _rename(self, id: str, current: str) -> None:
         record, own = self.records.pop(id), self.records.get(current)
         self.records[current] = own.joined_by(record) if own else record.knowing(replace(record.known, id=current))
-
-
-def _ends(known: Known) -> set[int]:
-    return {each.end for each in known.appearances}
 
 
 def _with_changes(old: GroupSummary, new: GroupSummary, end: int) -> GroupSummary:

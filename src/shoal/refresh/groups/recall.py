@@ -18,8 +18,9 @@ from shoal.refresh.archive.passing import Passing, as_of_now
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import FEW_VERSIONS, Appearance, Known
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.campaigns import BothSeries
 from shoal.refresh.groups.files import Filed
-from shoal.refresh.groups.folding import Folding, Unfiled, sought_by
+from shoal.refresh.groups.folding import Unfiled, sought_by
 from shoal.refresh.groups.record import GroupRecord, GroupSummary
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
@@ -80,6 +81,14 @@ class GroupRecall:
             memory = await self._passing.memory_around(await self._passing.memory(head), head, result.end)
         await asyncio.to_thread(memory.apply_to, result)
 
+    async def name_campaigns(self, head: Head, result: Result) -> None:
+        """Gives a numbered long result its ids and tracking. It can wait for the records, so it is never in doubt."""
+        names, _ = await asyncio.to_thread(sought_by, [result], (), SameGroups({}))
+        records, freeings = await self.records(head, names, ()), await self._archive.freeings(names)
+        memory = _with_records(Memory(freeings=freeings), records.values(), head, is_long=True)
+        settings = self._calendar.settings
+        await asyncio.to_thread(memory.for_range(result.start, settings).after, result, settings, with_groups=False)
+
     async def join_ids(self, head: Head) -> None:
         """Joins a group that was ruled on in a query to the id that a version has given it meanwhile."""
         if await self._store.is_in_use():
@@ -108,7 +117,7 @@ class GroupRecall:
     async def last_appearance(self, head: Head, id: str) -> Appearance | None:
         """If the group's record says that it is in a retained version."""
         record = (await self.records(head, (), [id])).get(id) if await self._store.is_in_use() else None
-        return max(record.known.appearances) if record and record.summary.version >= head.oldest else None
+        return max(record.known.appearances) if record and record.summary.version_from(head.oldest) else None
 
     async def records(self, head: Head, names: Iterable[str], ids: Iterable[str]) -> dict[str, GroupRecord]:
         """Those with these members or ids, and maybe others, by current id. Raises RetryLater if they are unknown."""
@@ -131,8 +140,9 @@ class GroupRecall:
 
     async def _ahead_of(
         self, head: Head, filed: Filed, ruled: list[Known], names: Iterable[str], ids: Iterable[str]
-    ) -> Folding:
+    ) -> BothSeries:
         versions, same = await asyncio.gather(self._read(filed.lacking(head)), self._archive.restored.read())
+        versions |= await self._read(filed.lacking(self._archive.long.head))
         results = (each.result for each in versions.values())
         own_names, own_ids = await asyncio.to_thread(sought_by, results, ruled, same)
         filed, records = await self._store.find(own_names.union(names), own_ids.union(*map(same.ids_of, ids)))
@@ -194,18 +204,20 @@ class GroupRecall:
         found = (await self._fold(head, records, pending)).records.values()
         memory = replace(
             replace(memory, freeings=freeings).for_range(result.end, self._calendar.settings),
-            groups=[each.known for each in found if each.summary.is_retained(head.oldest)],
             is_in_doubt=filed is None or not pending.versions.keys() >= set(filed.lacking(head)),
         )
-        end = self._calendar.settings.end_after(result.end - 1)
+        memory, end = (
+            _with_records(memory, found, head, is_long=False),
+            self._calendar.settings.end_after(result.end - 1),
+        )
         return await asyncio.to_thread(memory.recalling, then, end) if then else memory
 
-    async def _fold(self, head: Head, records: Collection[GroupRecord], pending: Pending) -> Folding:
+    async def _fold(self, head: Head, records: Collection[GroupRecord], pending: Pending) -> BothSeries:
         """The ids that this restores are noted in the ledger first, so that no group is shown without its verdict."""
         filed, erasing = pending.filed or Filed(), self._archive.erasing
 
-        def fold() -> Folding:
-            folding = Folding(records, pending.same)
+        def fold() -> BothSeries:
+            folding = BothSeries(records, pending.same)
             versions = (each for version, each in pending.versions.items() if filed.lacks(version))
             folding.add(versions, pending.ruled, head.oldest, head.version)
             folding.erase(erasing)
@@ -224,6 +236,13 @@ class GroupRecall:
         compared = sorted({track.compared_with for track in result.tracking.values() if track.compared_with})
         ends = {each.version: each.end for each in await together(map(archive.pointer, compared)) if each}
         return await asyncio.to_thread(as_of_now, _groups_in(result, ends), same, archive.erasing)
+
+
+def _with_records(memory: Memory, records: Iterable[GroupRecord], head: Head, *, is_long: bool) -> Memory:
+    """For a result of one series."""
+    pasts = [side.known for each in records if each.summary.is_retained(head.oldest) for side in each.sides]
+    own, others = ([each for each in pasts if each.is_long == series] for series in (is_long, not is_long))
+    return replace(memory, groups=own, others=others)
 
 
 def _groups_in(result: Result, ends: dict[int, int]) -> Iterable[Known]:

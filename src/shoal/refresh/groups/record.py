@@ -9,6 +9,7 @@ from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
 from shoal.refresh.archive.continuity import notes_on
 from shoal.refresh.archive.erasing import known_without
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.result import Result
@@ -16,6 +17,7 @@ from shoal.windows.erasures import Erased
 
 NEVER = 1 << 62  # a version
 MOST_LINKS = 16
+CAMPAIGN_SHOWN_FOR_S = 7_200  # in place of later periods; by then the next long result should have come
 COMMON_RATE = 1e-3  # a link that is in this share of everybody else's messages says nothing of a crew
 
 
@@ -42,6 +44,7 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     `version` is 0 if only a query has found it. The four times are the ends of the last ranges in which it came back,
     gained members, posted a new link and changed its script. `links` are its last few rare ones, of any range.
+    `newest_version` is always a period's. For a long result it is the one that it expires with, which is `as_of`.
     """
 
     id: str
@@ -64,13 +67,14 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     reworded_at: int = 0
     was_ruled_on: bool = False
     ruling: RulingSummary | None = None
+    as_of: int = 0
 
     @property
     def verdict(self) -> str | None:
         return self.ruling.verdict if self.ruling and not self.ruling.is_outdated else None
 
     def version_from(self, oldest_version: int) -> int | None:
-        return self.version if self.version >= oldest_version else None
+        return self.version if (self.as_of if is_long(self.version) else self.version) >= oldest_version else None
 
     def is_retained(self, oldest_version: int) -> bool:
         return self.was_ruled_on or self.newest_version >= oldest_version
@@ -78,6 +82,7 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def showing(self, group: Group, result: Result) -> "GroupSummary":
         common = {each.keyword for each in group.rates if each.background >= COMMON_RATE}
         shown = replace(self, start=result.start, score=group.score, pattern=group.pattern, rooms=tuple(group.rooms))
+        shown = replace(shown, as_of=result.long.as_of) if result.long else shown
         return shown.with_keywords(group.keywords).with_links(sorted(keys_of(group.keywords).links - common))
 
     def with_keywords(self, keywords: Iterable[str]) -> "GroupSummary":
@@ -89,11 +94,16 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
-    """One that `is_in_doubt` got its id while some of the past could not be read, so it may be an earlier group."""
+    """One that `is_in_doubt` got its id while some of the past could not be read, so it may be an earlier group.
+
+    A group that both periods and long results have shown has a past in each. The `other` is the one that the queue
+    does not show.
+    """
 
     known: Known
     summary: GroupSummary
     is_in_doubt: bool = False
+    other: "GroupRecord | None" = None
 
     @classmethod
     def of(cls, known: Known) -> "GroupRecord":
@@ -106,24 +116,44 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     @property
     def names(self) -> set[str]:
         """Every name by which a result may find it."""
-        return names_in(self.known)
+        return names_in(self.known) | (self.other.names if self.other else set())
+
+    @property
+    def sides(self) -> list["GroupRecord"]:
+        """A record for each series that has shown it. A verdict is on both."""
+        if not self.other:
+            return [self]
+        other = replace(self.other, known=replace(self.other.known, ruled_at=self.known.ruled_at))
+        return [replace(self, other=None).knowing(self.known), other.with_ruling(self.summary.ruling)]
+
+    def beside(self, periods: "GroupRecord") -> "GroupRecord":
+        """A campaign's record with that of the periods. The campaign is shown while it is the fuller picture."""
+        whole, part = (each.known.roster(max(each.known.appearances)) for each in (self, periods))
+        age_s = periods.summary.last_seen - self.summary.last_seen
+        is_current = age_s <= 0 or (age_s <= CAMPAIGN_SHOWN_FOR_S and part <= whole)
+        is_fuller = 4 * len(self.known.members) > 5 * len(part)
+        shown, other = (self, periods) if (is_current and is_fuller) or not periods.summary.version else (periods, self)
+        rulings = filter(None, (self.summary.ruling, periods.summary.ruling))
+        known = replace(shown.known, ruled_at=max(self.known.ruled_at, periods.known.ruled_at))
+        return replace(shown, known=known, other=other).with_ruling(max(rulings, key=lambda it: it.at, default=None))
 
     @property
     def due(self) -> int:
         """Once this version has expired the record goes, or if it has had a verdict, all but its last members do."""
-        is_final = self.summary.was_ruled_on and len(self.known.appearances) == 1
+        is_final = self.summary.was_ruled_on and len(self.known.appearances) == 1 and not self.other
         return NEVER if is_final else self.summary.newest_version
 
     def knowing(self, known: Known) -> "GroupRecord":
         """With these appearances, and a summary that agrees with them."""
-        last = max(known.appearances)
+        last, others = max(known.appearances), [self.other.summary] if self.other else []
+        newest = self.summary.as_of if known.is_long else max(each.version for each in known.appearances)
         summary = replace(
             self.summary.with_keywords(known.keywords),
             id=known.id,
-            first_seen=known.first_seen,
+            first_seen=min([known.first_seen, *(each.first_seen for each in others)]),
             last_seen=last.end,
             version=last.version,
-            newest_version=max(each.version for each in known.appearances),
+            newest_version=max([newest, *(each.newest_version for each in others)]),
             size=len(known.roster(last)),
             was_ruled_on=bool(known.ruled_at or self.summary.ruling),
         )
@@ -155,7 +185,11 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
 
     def falling_back(self, found: tuple[Result, Group] | None) -> "GroupRecord | None":
         """Once the version of its last range has been dropped, it is as `found` in its newest range that is left."""
-        if not found:
+        if self.other:
+            periods, campaign = self.sides
+            rest = periods.falling_back(found)
+            return campaign.beside(rest) if rest else campaign
+        if not found or found[0].long:
             left = self.after_expiry()
             unpublished = [each._replace(version=0) for each in left.known.appearances] if left else []
             return left and left.knowing(replace(left.known, appearances=unpublished))
@@ -169,10 +203,15 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         if not self.summary.was_ruled_on:
             return None
         last = self.known.last_of()
-        return self.knowing(last if last.members else self.known.only([min(self.known.appearances)]))
+        return replace(self, other=None).knowing(
+            last if last.members else self.known.only([min(self.known.appearances)])
+        )
 
     def without(self, erased: Erased) -> "GroupRecord | None":
         """None if it has nobody left."""
+        if erased and self.other:
+            left = sorted(filter(None, (each.without(erased) for each in self.sides)), key=lambda it: it.known.is_long)
+            return left[1].beside(left[0]) if left[1:] else next(iter(left), None)
         if not erased or (known := known_without(self.known, erased)) == self.known:
             return self
         attended = [each for each in known.appearances if known.roster(each)]

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.groups.files import Filed, GroupFiles
 from shoal.refresh.groups.hashes import ShortHashes, are_among, hashes_of, shortened
 from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of, place_of_case
@@ -63,8 +64,8 @@ class KeepReplaced(Call[bool]):
 class GroupStore:
     """Every answer is by the ledger's entry as it is at the time. It lacks the versions that are not filed yet."""
 
-    def __init__(self, network: Messenger, storage: GroupStorage) -> None:
-        self.storage, self._network = storage, network
+    def __init__(self, network: Messenger, storage: GroupStorage, long: LongSeries) -> None:
+        self.storage, self._network, self._long = storage, network, long
         self.handlers: Handlers = {
             FindRecords: self._find,
             ListSummaries: self._list,
@@ -97,8 +98,8 @@ class GroupStore:
         return filed, await asyncio.to_thread(lambda: {each.id: each for some in lists.values() for each in some})
 
     async def versions_naming(self, head: Head, hashes: Iterable[int]) -> list[int]:
-        """The retained versions whose objects may have a name with one of these stable hashes."""
-        return await self.versions_with(head.versions, hashes)
+        """The retained versions of either series whose objects may have a name with one of these stable hashes."""
+        return await self.versions_with([*head.versions, *(await self._long.fresh_head()).versions], hashes)
 
     async def cases_naming(self, last_number: int, hashes: Iterable[int]) -> set[int]:
         """The same for the numbers of kept cases and member lists. The text of reasons and messages does not count."""

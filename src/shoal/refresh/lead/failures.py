@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import LedgerWentBack
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.head import MOST_FAILED, Failure
-from shoal.refresh.archive.versions import Replaced
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead.retention import LONGEST_WAIT_S
 from shoal.refresh.result import Coverage, CoveredWindow, Result

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.archive.versions import Archive, Replaced
+from shoal.refresh.archive.series import Replaced
+from shoal.refresh.archive.versions import Archive
 from shoal.refresh.churn import Churn
 from shoal.refresh.lead import retention, schedule
 from shoal.refresh.lead.lead_check import IsLeading, LeadCheck

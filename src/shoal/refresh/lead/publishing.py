@@ -47,30 +47,13 @@ class Publisher:
 
         `after` is the head with the lead's other changes, if there are any.
         """
-        settings, version, end = self._calendar.settings, head.number_after(head.version), result.end
+        version, end = head.number_after(head.version), result.end
         result.version, result.interim = version, self._calendar.page.is_interim(end)
         memory = await self._recall.name_for_publishing(head, result, past)
-        blob = await asyncio.to_thread(_encoded, result, memory)
-        missing = result.coverage.unread_windows(settings)
-        pointer = Pointer(
-            lane=version % settings.founding_lanes,
-            holders=(),
-            version=version,
-            start=result.start,
-            end=end,
-            read_through=result.read_through,
-            digest=digest_of(blob),
-            signature="" if result.failure else result.signature,
-            missing=missing[-MOST_MISSING:],
-            more_missing=len(missing[:-MOST_MISSING]),
-            failure=result.failure,
-            interim=result.interim,
-        )
-        spawn(self._archive.fresh_head())  # etcd is sent a write at once only if it has just answered
-        pointer = replace(pointer, holders=await self._store(pointer, blob))
+        pointer = await self.store(result, memory)
         after = after or head
         if not result.failure:
-            after = after.without(end).with_gap(end) if missing else after.without(end)
+            after = after.without(end).with_gap(end) if pointer.missing else after.without(end)
         after = replace(
             after,
             version=version,
@@ -82,6 +65,29 @@ class Publisher:
         head = await self._archive.advance(head, after, also)
         self._recall.join_ids_soon(head, past)
         return head
+
+    async def store(self, result: Result, memory: Memory) -> Pointer:
+        """Puts a numbered result on two disks or more. It is published once its pointer is in the ledger."""
+        settings, version = self._calendar.settings, result.version
+        assert version
+        blob = await asyncio.to_thread(_encoded, result, memory)
+        missing = result.coverage.unread_windows(settings)
+        pointer = Pointer(
+            lane=version % settings.founding_lanes,
+            holders=(),
+            version=version,
+            start=result.start,
+            end=result.end,
+            read_through=result.read_through,
+            digest=digest_of(blob),
+            signature="" if result.failure else result.signature,
+            missing=missing[-MOST_MISSING:],
+            more_missing=len(missing[:-MOST_MISSING]),
+            failure=result.failure,
+            interim=result.interim,
+        )
+        spawn(self._archive.fresh_head())  # etcd is sent a write at once only if it has just answered
+        return replace(pointer, holders=await self._store(pointer, blob))
 
     async def with_clocks(self, head: Head, result: Result, given: Clocks) -> Head:
         """With what the result made of the table that it was `given`, which later refreshes may have changed too.

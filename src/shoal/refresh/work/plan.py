@@ -20,7 +20,7 @@ from shoal.windows.seal.open_windows import OpenSlots
 MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
 WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
 
-JobKind = Literal["refresh", "reissue", "query"]
+JobKind = Literal["refresh", "reissue", "query", "long"]
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -28,6 +28,7 @@ class Job(msgspec.Struct, frozen=True):
 
     It measures the clocks from `measures_from` on, if that is not None. A query's stretches find their far copies by
     the `links`. Its coverage `is_short` if that was asked for. `unless_inputs` is as `unless`, for a result's `inputs`.
+    A long result is not made either while its stored records are `unless_below`. It was begun at the `erasure_step`.
     """
 
     question: Question
@@ -44,6 +45,13 @@ class Job(msgspec.Struct, frozen=True):
     is_short: bool = False
     unless_inputs: str | None = None
     twinned: bytes = b""
+    unless_below: int = 0
+    erasure_step: int = 0
+
+    @property
+    def is_of_a_period(self) -> bool:
+        """Other jobs may take minutes, so their seats ask for records as they go, and a node may stop in one."""
+        return self.kind in ("refresh", "reissue")
 
     def looking_back(self, page: Page) -> "Job":
         """The root settles this for every seat, since their pages may differ."""

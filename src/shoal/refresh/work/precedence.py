@@ -4,7 +4,7 @@
 |-------|-----------------------------------------|-------------------------------------------------------------|
 | 1     | Live records, and a period's result     |                                                             |
 | 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
-| 3     | Reissues, queries and repair            | Their processes have a lower priority, and wait             |
+| 3     | Reissues, queries, long results, repair | Their processes have a lower priority, and wait             |
 
 The last never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
 Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
@@ -20,7 +20,7 @@ from shoal.identity.clocks import FOREVER
 from shoal.refresh.work.plan import JobKind, Plan
 from shoal.runtime.tasks import Signal
 
-NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5}
+NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5, "long": 5}
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
@@ -40,7 +40,7 @@ class Precedence:
 
     def must_give_way(self, kind: JobKind) -> bool:
         """A reissue does only when CPU is short, since between regions it would lose much and save nothing."""
-        return kind == "query" or (kind == "reissue" and self.is_shedding)
+        return kind in ("query", "long") or (kind == "reissue" and self.is_shedding)
 
     @property
     def long_queries_since(self) -> int:

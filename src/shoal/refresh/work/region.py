@@ -35,6 +35,8 @@ class Planner:
 
     def plan_for(self, attempt: str, job: Job, absent: Collection[str], root: str | None = None) -> Plan:
         """With this node at the root, unless another is named."""
+        if job.kind == "long":  # each seat keeps its lanes and all their users, so that its summaries still hold
+            return replace(Plan.made(attempt, job, self._calendar.placement(), root or self._name, absent), split={})
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
         cores = cores_for(self._records_a_lane(slots), self.own_cores())
         return replace(self._seated(attempt, job, absent, root or self._name), cores=cores)

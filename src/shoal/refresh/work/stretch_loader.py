@@ -59,7 +59,7 @@ class StretchLoader:
                 survey.unmeasured.update(int(ts // QUARTER_S) for ts, *_ in aliases)
             self.survey = _decode(team.agree(_encode(RangeSurvey.merged([survey])), _merged))
         self._shared = team.hand_over(shared)
-        self.names = self._shared.names
+        self.names, self.alias_gaps = self._shared.names, self._shared.alias_gaps
 
     def load(self, scope: Scope, only: Only, progress: QueryProgress | None) -> Holdings:
         """Of the messages, only those that pass. It lets go of the last stretch's, unless this one needs them too."""

@@ -65,10 +65,10 @@ def stretches_of(whole: Scope, survey: RangeSurvey, links: TwinLinks, settings: 
         records += its_records
     if len(edges) == 1:
         return [whole]
-    return [_narrowed(whole, start, end, links, settings) for start, end in pairwise([*edges, whole.end])]
+    return [stretch_of(whole, start, end, links, settings) for start, end in pairwise([*edges, whole.end])]
 
 
-def _narrowed(whole: Scope, start: int, end: int, links: TwinLinks, settings: Settings) -> Scope:
+def stretch_of(whole: Scope, start: int, end: int, links: TwinLinks, settings: Settings) -> Scope:
     """It reads nothing that the whole does not."""
     own = replace(whole, start=start, end=end, since=max(look_back(start, end, settings), whole.since))
     sought = whole.stretches(settings)

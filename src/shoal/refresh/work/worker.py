@@ -18,6 +18,9 @@ from msgspec.structs import replace
 
 from shoal.refresh.churn import Churn
 from shoal.refresh.everyone import branches
+from shoal.refresh.long.reading import LongReading
+from shoal.refresh.long.seat import sit_in_long_pass
+from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
@@ -89,12 +92,13 @@ class Worker:
         precedence: Precedence,
         churn: Churn,
         progress: ProgressBoard,
+        hours: HourFiles,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
         self._mail, self._sweeper = Mail(self._network), Sweeper()
-        self._precedence, self._churn, self._progress = precedence, churn, progress
+        self._precedence, self._churn, self._progress, self._hours = precedence, churn, progress, hours
         self.handlers: Handlers = {TakeSeat: self._take_seat}
 
     async def _take_seat(self, call: TakeSeat) -> Outcome:
@@ -108,7 +112,7 @@ class Worker:
         for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
             self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        finishing = contextlib.nullcontext() if plan.job.kind == "query" else self._churn.before_stopping()
+        finishing = self._churn.before_stopping() if plan.job.is_of_a_period else contextlib.nullcontext()
         with finishing, self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
             giving_way = boxes.values() if self._precedence.must_give_way(plan.job.kind) else ()
@@ -157,7 +161,7 @@ class Worker:
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
-        if job.kind == "query":
+        if not job.is_of_a_period:
             return await self._run_query(plan, lanes, boxes, lost)
         closing = asyncio.ensure_future(self._await_close(lanes, job.scope, plan.cores))
         reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
@@ -179,15 +183,18 @@ class Worker:
     async def _run_query(
         self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
     ) -> Result | None:
-        calendar, question = self._calendar, plan.job.question
+        calendar, question, is_long = self._calendar, plan.job.question, plan.job.kind == "long"
 
         async def run(member: int) -> Result | None:
-            work = partial(sit_in_query, plan, member, calendar.settings, calendar.erased.after(question.start))
+            erased = calendar.erased.after(question.start)
+            work = partial(sit_in_query, plan, member, calendar.settings, erased)
+            work = partial(sit_in_long_pass, plan, member, calendar.page, erased) if is_long else work
             if isinstance(result := await self._in_child(work, plan, boxes[member], lost), TooLarge):
                 raise result
             return result
 
         reading = QueryReading(self._reader, self._tables, plan, lanes, partial(self._progress.tell, question))
+        reading = LongReading(self._reader, self._tables, plan, lanes, self._hours, min(boxes)) if is_long else reading
         return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
 
     async def _in_child(self, work: Callable[[Notes], T], plan: Plan, box: Box, lost: asyncio.Future[str]) -> T:

@@ -1,0 +1,63 @@
+"""Folds both series of versions into the records, so that a campaign that also shows in periods has one. No I/O.
+
+A period shows only those of a slow campaign who acted in it, so a group's two pasts are not compared with each other.
+Each is folded by itself, and they meet again under their id.
+"""
+
+from collections.abc import Iterable
+
+from shoal.refresh.archive.restored import SameGroups
+from shoal.refresh.archive.tracking import Known, overlaps
+from shoal.refresh.groups.folding import Folding, Unfiled
+from shoal.refresh.groups.record import GroupRecord
+from shoal.refresh.result import Result
+from shoal.windows.erasures import Erased
+
+
+class BothSeries:
+    """It is used as a `Folding` is."""
+
+    def __init__(self, records: Iterable[GroupRecord], same: SameGroups) -> None:
+        sides, self._same = [side for record in records for side in record.sides], same
+        self._periods = Folding((each for each in sides if not each.known.is_long), same)
+        self._long = Folding((each for each in sides if each.known.is_long), same)
+        self.add_earlier = self._periods.add_earlier
+
+    @property
+    def records(self) -> dict[str, GroupRecord]:
+        periods = self._periods.records
+        return periods | {
+            id: own.beside(periods[id]) if id in periods else own for id, own in self._long.records.items()
+        }
+
+    @property
+    def restored(self) -> dict[str, str]:
+        return self._periods.restored
+
+    def add(self, versions: Iterable[Unfiled], ruled: Iterable[Known], oldest: int, newest: int) -> None:
+        versions, ruled = list(versions), list(ruled)
+        for folding, is_long in (self._periods, False), (self._long, True):
+            own = [each for each in versions if bool(each.result.long) == is_long]
+            folding.add(own, (each for each in ruled if each.is_long == is_long), oldest, newest)
+        self._long.restore({id: own for id, own in self.restored.items() if id in self._long.records})
+        for each in versions:
+            if each.result.long:
+                self._take_in_parts(each.result)
+
+    def erase(self, erased: Erased) -> None:
+        self._periods.erase(erased)
+        self._long.erase(erased)
+
+    def _take_in_parts(self, result: Result) -> None:
+        """Before a campaign was seen whole, its parts may have got several ids. They now take the campaign's.
+
+        One that has had a verdict keeps its own, and so does one that a period has shown beside another part.
+        """
+        periods = self._periods.records
+        free = [it.known for id, it in periods.items() if id not in self._long.records and not it.summary.was_ruled_on]
+        for _, id, place in sorted(overlaps(free, result.groups, result.end), reverse=True):
+            group = result.groups[-place]
+            if id in periods and id != (whole := self._same.current(group.id)):
+                is_within = periods[id].summary.size <= len(group.members)
+                if is_within and not (whole in periods and periods[whole].known.ends & periods[id].known.ends):
+                    self._periods.restore({id: whole})

@@ -1,0 +1,1 @@
+"""Long results: campaigns over days, found in summaries of each hour. See journal/long-results.md."""

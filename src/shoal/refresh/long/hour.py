@@ -1,0 +1,89 @@
+"""What one seat keeps of an hour's counted messages. The cluster and the central run both make it here. No I/O."""
+
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import zstandard
+
+from shoal.collectives.team import Team
+from shoal.detector.index import loud
+from shoal.detector.long.summary import HOUR_S, HourSummary, summarize
+from shoal.detector.long.words import WordUsers, word_table
+from shoal.identity.measuring import ClockReadings
+from shoal.identity.names import founding_name
+from shoal.identity.people import counted
+from shoal.records.question import Question
+from shoal.records.record import decode_message, stable_hashes
+from shoal.records.table import Table
+from shoal.refresh.work.census import Census, slot_starts
+from shoal.refresh.work.examine import Holdings, measuring
+from shoal.refresh.work.hearing import RelayHearing
+from shoal.windows.settings import Settings
+
+NAME_HASHES = 0  # the section by which an erasure knows whether the hour has somebody
+
+
+class HourPeople(msgspec.Struct, array_like=True):
+    """Those who spoke in an hour, by the `names` that a result of that hour alone would show.
+
+    A longer range may call them otherwise. So of one message of each, this has the name that they `spoke_as`, the time
+    that they `spoke_at`, and its nick. `counts` are those of `loud.counts_in`.
+    """
+
+    names: list[str]
+    spoke_as: list[str]
+    spoke_at: list[float]
+    nicks: dict[str, str]
+    other_names: dict[str, list[str]]
+    counts: bytes
+
+    @classmethod
+    def of(cls, table: Table, other_names: dict[str, list[str]]) -> "HourPeople":
+        """It takes each person's middle message, which is the least likely to lie at a change of names."""
+        said = np.bincount(table.user, minlength=len(table.names))
+        rows = np.lexsort((table.id, table.ts, table.user))[np.cumsum(said) - said // 2 - 1]
+        messages = list(map(decode_message, table.records(rows)))
+        nicks = {name: each.nick for name, each in zip(table.names, messages, strict=True) if each.nick}
+        counts = loud.counts_in(table).astype(np.int64).tobytes()
+        return cls(table.names, [each.user for each in messages], table.ts[rows].tolist(), nicks, other_names, counts)
+
+
+class CountedHour(NamedTuple):
+    """The relays that were `compared` are given by their marks."""
+
+    census: Census
+    compared: list[int]
+    people: HourPeople
+    summary: HourSummary
+
+    @classmethod
+    def of(cls, holdings: Holdings, hour: Question, settings: Settings, team: Team) -> "CountedHour":
+        """Counts the hour as a range of its own, and sums it up. A collective operation."""
+        nearby = holdings.nearby._replace(stamps=holdings.stamps)
+        hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
+        readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
+        people = counted(holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree)
+        census = Census.of(people, (), (), hearing.relays, (), 0)
+        census.doubts = msgspec.structs.replace(census.doubts, aliases_without_relay=holdings.unnamed_aliases or 0)
+        with team.phase("summaries", "counts"):
+            summary = summarize(people.table, word_table([WordUsers.of(people.table)], team))
+            return cls(census, people.word.compared.tolist(), HourPeople.of(people.table, people.other_names), summary)
+
+    @property
+    def sections(self) -> list[bytes]:
+        people = self.people
+        names = {*map(founding_name, people.names), *people.spoke_as}.union(*people.other_names.values())
+        counts = zstandard.compress(msgspec.msgpack.encode((self.census, self.compared, people)), 1)
+        return [np.sort(stable_hashes(names)).tobytes(), counts, self.summary.encode()]
+
+    @classmethod
+    def read(cls, sections: list[bytes]) -> "CountedHour":
+        counts = msgspec.msgpack.decode(zstandard.decompress(sections[1]), type=tuple[Census, list[int], HourPeople])
+        return cls(*counts, HourSummary.decode(sections[2]))
+
+
+def hours_of(start: int, end: int) -> list[Question]:
+    """The range, cut at each whole hour."""
+    return [Question(*span) for span in pairwise([start, *range((start // HOUR_S + 1) * HOUR_S, end, HOUR_S), end])]

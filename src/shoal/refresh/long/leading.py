@@ -1,0 +1,198 @@
+"""Leads the long results: it has the seats make the newest, publishes it, and makes it again if its records change.
+
+One node does this at a time, beside whichever leads the refresh. Two that both believe it to be their turn do no harm,
+since a version is published by a compare-and-swap on the head that its job began from.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.identity.twins import are_capped
+from shoal.records.question import Question
+from shoal.refresh.archive.entries import Head, LongHead
+from shoal.refresh.archive.memory import Memory
+from shoal.refresh.archive.series import Replaced
+from shoal.refresh.archive.versions import Archive
+from shoal.refresh.expired_twins import twinned_in
+from shoal.refresh.groups.recall import GroupRecall
+from shoal.refresh.lead.failures import CannotAnalyse
+from shoal.refresh.lead.publishing import Publisher
+from shoal.refresh.lead.ranges import RunJob
+from shoal.refresh.long import schedule
+from shoal.refresh.result import Result
+from shoal.refresh.work.patience import doubt_gaps
+from shoal.refresh.work.plan import Job
+from shoal.refresh.work.scope import look_elsewhere
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.tasks import PASSING, first_done, first_value
+from shoal.runtime.terminal import moment
+from shoal.windows.calendar import Calendar, Page
+from shoal.windows.erasures import number_at
+from shoal.windows.liveness import Liveness
+
+LANE = 6  # the first of its crew that is well leads; other duties have the lanes before it
+FIRST_PAUSE_S, LONGEST_PAUSE_S, PAUSE_AFTER_FAILURE_S = 0.5, 30.0, 900.0
+QUIET_S, LONGEST_WAIT_S = 1.0, 120.0
+SMALL_LANE_RECORDS = 1_000_000  # in a whole range; a pass over these takes a second or so
+LEAST_NEWS = 0.01  # of a larger range's records; fewer late ones wait for the next range
+
+log = logging.getLogger(__name__)
+
+
+class _LookedAt(NamedTuple):
+    """The long `version` has all that had come by the refresh's version `as_of`, and by this step of erasing."""
+
+    version: int = 0
+    as_of: int = 0
+    erasure_step: int = 0
+
+
+class LongLead:
+    def __init__(
+        self,
+        name: str,
+        calendar: Calendar,
+        liveness: Liveness,
+        archive: Archive,
+        recall: GroupRecall,
+        publisher: Publisher,
+        run_job: RunJob,
+        is_shedding: Callable[[], bool],
+    ) -> None:
+        self._name, self._calendar, self._liveness, self._archive = name, calendar, liveness, archive
+        self._recall, self._publisher, self._run_job, self._is_shedding = recall, publisher, run_job, is_shedding
+        self._looked_at, self._expired_to, self._retry_at = _LookedAt(), 1, 0.0
+
+    def _is_ours(self, page: Page) -> bool:
+        crews = self._calendar.placement().crews
+        return page.best_first(crews[LANE % len(crews)])[0] == self._name and self._name not in page.away
+
+    async def run(self) -> None:
+        archive, calendar, pause_s = self._archive, self._calendar, FIRST_PAUSE_S
+        while True:
+            await calendar.until(lambda page: self._is_ours(page) and not page.is_erasing)
+            seen = archive.changed.count, calendar.changed.count
+            try:
+                await self._expire()
+                if await self._is_due():
+                    await self._until_quiet()
+                    await self._lead()
+            except Replaced:
+                await asyncio.sleep(FIRST_PAUSE_S)
+            except PASSING as error:
+                log.warning("The long result has to wait: %s", error)
+                await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+            else:
+                pause_s = FIRST_PAUSE_S
+                await first_done(archive.changed.after(seen[0]), calendar.changed.after(seen[1]))
+
+    async def _expire(self) -> None:
+        """A long version lasts as long as the refresh's version that was the newest when it was made."""
+        if (oldest := self._archive.head.oldest) > self._expired_to and self._archive.long.head.version:
+            long = await self._archive.long.fresh_head()
+            first = long.oldest
+            while first <= long.version and (pointer := await self._archive.pointer(first)) and pointer.as_of < oldest:
+                first = long.number_after(first)
+            await self._archive.long.expire(long, first)
+            self._expired_to = oldest
+
+    async def _is_due(self) -> bool:
+        head, long, page = self._archive.head, self._archive.long.head, self._calendar.page
+        end = schedule.newest_end(head, page)
+        if not end or end < long.done or self._is_shedding():
+            return False
+        if end == long.failed_end:
+            return asyncio.get_running_loop().time() >= self._retry_at
+        if end > max(long.done, page.first * page.settings.window_s):
+            return schedule.range_to(end, page) is not None
+        last = max(self._looked_at, _LookedAt(long.version, long.as_of, long.erasure_step))
+        if long.version and (page.erasure_step > last.erasure_step or (long.has_gaps and head.version > last.as_of)):
+            return True
+        if head.version > last.as_of:  # late records show as reissues
+            pointers = await self._archive.pointers(range(last.as_of + 1, head.version + 1))
+            if any(each.start < end and each.end < each.read_through for each in pointers):
+                return True
+            self._looked_at = last._replace(as_of=head.version)
+        return False
+
+    async def _until_quiet(self) -> None:
+        """Reissues measure the clocks in late records. And a replay or a backlog may be about to outdate the range."""
+        archive, is_replay = self._archive, self._calendar.settings.clock is not None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_WAIT_S):
+                while True:
+                    await archive.changed.after(seen := archive.changed.count, QUIET_S)
+                    end = schedule.newest_end(head := archive.head, self._calendar.page)
+                    is_replaying = is_replay and (archive.changed.count > seen or head.claimed_for > head.reviewed)
+                    if not (is_replaying or any(each <= end for each in head.stale)):
+                        return
+
+    async def _lead(self) -> None:
+        """The head is read before the calendar, so an erasure that this does not know of will change it in time."""
+        long, head = await self._archive.long.fresh_head(), await self._archive.fresh_head()
+        page = await self._calendar.refresh()
+        if page.is_erasing or not await self._is_due():
+            return
+        if (end := schedule.newest_end(head, page)) < long.done or not (question := schedule.range_to(end, page)):
+            return
+        try:
+            started = asyncio.get_running_loop().time()
+            job = await self._job(question, long, head, page)
+            if result := await first_value(self._run_job(job), self._until_outdated(question, page)):
+                doubt_gaps(self._liveness, result.coverage, started)
+                long = await self._publish(result, long, head, page)
+        except (CannotAnalyse, TooLarge) as error:
+            log.warning("The long range that ends at %s could not be analysed: %s", moment(end), error)
+            self._retry_at = asyncio.get_running_loop().time() + PAUSE_AFTER_FAILURE_S
+            await self._archive.long.advance(long, replace(long, failed_end=end, failure=str(error)[:200]))
+        else:
+            self._looked_at = _LookedAt(long.version, head.version, page.erasure_step)
+
+    async def _job(self, question: Question, long: LongHead, head: Head, page: Page) -> Job:
+        start, end = question.start, question.end
+        is_reissue = end == long.done and long.erasure_step == page.erasure_step and not long.failure
+        is_costly = long.records > SMALL_LANE_RECORDS * page.settings.lanes
+        return Job(
+            question,
+            head.reviewed,
+            "long",
+            elsewhere=look_elsewhere(start, end, head.reviewed, head.links, head.clocks, page),
+            clocks=head.clocks,
+            links=tuple(link for link in head.links if any(link.across(start, end))),
+            unless_inputs=long.inputs if is_reissue else None,
+            twinned=await twinned_in(start, end, head.links, page, self._archive),
+            unless_below=int(long.records * (1 + LEAST_NEWS)) if is_reissue and is_costly and not long.has_gaps else 0,
+            erasure_step=page.erasure_step,
+        )
+
+    async def _until_outdated(self, question: Question, began: Page) -> Result | None:
+        await self._calendar.until(lambda page: not self._still_holds(question, began, page))
+        raise Replaced
+
+    def _still_holds(self, question: Question, began: Page, page: Page) -> bool:
+        is_wanted = self._is_ours(page) and page.settings.long_every_s > 0
+        return is_wanted and page.erasure_step == began.erasure_step and schedule.is_retained(question, page)
+
+    async def _publish(self, result: Result, long: LongHead, began: Head, page: Page) -> LongHead:
+        if not self._still_holds(Question(result.start, result.end), page, await self._calendar.refresh()):
+            raise Replaced
+        assert result.long and result.inputs
+        head, coverage = await self._archive.fresh_head(), result.coverage
+        coverage.outages = page.outages_in(result.start, result.end)
+        coverage.clocks_capped |= are_capped(began.links, result.start, result.end, page.floor * page.settings.window_s)
+        result.version = version = long.number_after(long.version)
+        result.long = replace(result.long, as_of=head.version, erasure=number_at(page.erasure_step))
+        await self._recall.name_campaigns(head, result)
+        pointer = replace(await self._publisher.store(result, Memory()), as_of=head.version)
+        after = replace(long, version=version, latest=version, done=result.end, failed_end=0, failure=None)
+        after = replace(after, as_of=began.version, erasure_step=page.erasure_step, has_gaps=bool(coverage.unread))
+        after = replace(after, inputs=result.inputs, records=result.long.records)
+        await self._archive.long.advance(long, after, {pointer.key: msgspec.json.encode(pointer)})
+        log.info("Published the long result %d, for the range that ends at %s.", version, moment(result.end))
+        return after

@@ -1,0 +1,56 @@
+"""Which long range is due. No I/O."""
+
+from shoal.records.question import Question
+from shoal.refresh.archive.entries import Head, LongHead
+from shoal.refresh.long.hour import hours_of
+from shoal.refresh.work.scope import look_back
+from shoal.windows.calendar import Page
+from shoal.windows.settings import LONG_LEVEL
+
+
+def newest_end(head: Head, page: Page) -> int:
+    """That of the newest long range whose windows the lead has reviewed, or 0 if there are no long results."""
+    return head.reviewed // every_s * every_s if (every_s := _every_s(page)) else 0
+
+
+def next_end(long: LongHead, page: Page) -> int | None:
+    """That of the range which is being waited for, or else of the next to close."""
+    if not (every_s := _every_s(page)):
+        return None
+    following = (max(long.done, page.first * page.settings.window_s) // every_s + 1) * every_s
+    return max(following, page.closed_through // every_s * every_s)
+
+
+def _every_s(page: Page) -> int:
+    return page.settings.long_every_s if page.level >= LONG_LEVEL and not page.settings.single_use else 0
+
+
+def range_to(end: int, page: Page) -> Question | None:
+    """The long range that ends then, if any of it is retained.
+
+    It leaves out what would expire before the next one is due, so the newest result can always be verified.
+    """
+    settings = page.settings
+    until_next_s = min(settings.long_every_s, settings.at(end).retain_s // 2)
+    lasting = int(settings.message_life.oldest_at(end + until_next_s))
+    return retained_part(max(end - settings.long_horizon_s, lasting), end, page)
+
+
+def retained_part(start: int, end: int, page: Page) -> Question | None:
+    """The range from its first hour that can still be counted."""
+    start = max(start, page.lost_before * page.settings.window_s)
+    hours = hours_of(start, end) if start < end else []
+    return next((Question(each.start, end) for each in hours if is_retained(Question(each.start, end), page)), None)
+
+
+def is_retained(question: Question, page: Page) -> bool:
+    return page.settings.slot(look_back(question.start, question.end, page.settings)) >= page.floor
+
+
+def why_none(long: LongHead, page: Page) -> str:
+    """Why there is no long result to show."""
+    if page.level < LONG_LEVEL:
+        return "there are no long results until the upgrade is finished; see `shoal upgrade`"
+    if not page.settings.long_every_s:
+        return "long results are turned off; see `shoal settings --long-every`"
+    return "no long result has been published yet" + (f", because {long.failure}" if long.failure else "")

@@ -1,0 +1,185 @@
+"""One seat's part in a long result: it finds or makes each hour's summary, and then searches them all with the team."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from itertools import chain
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from shoal import __version__
+from shoal.detector.long.search import LongFound, long_pass
+from shoal.detector.long.sums import KeptSums
+from shoal.identity.clocks import WrongClock
+from shoal.identity.nearby import Nearby
+from shoal.records.question import Question
+from shoal.records.record import Message, decode_message
+from shoal.refresh.long.concluding import long_result
+from shoal.refresh.long.hour import CountedHour, hours_of
+from shoal.refresh.long.people import RangePeople
+from shoal.refresh.long.reading import (
+    AskHour,
+    AskSeals,
+    AskSource,
+    AskSums,
+    AskToKeep,
+    AskToKeepSums,
+    AskToPassOver,
+    LongAsk,
+)
+from shoal.refresh.long.summaries import HOUR
+from shoal.refresh.long.survey import SealSurvey
+from shoal.refresh.result import AliasGap, CoveredWindow, LongRun, Result
+from shoal.refresh.work.handover import Handover
+from shoal.refresh.work.mail import SeatPost
+from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.stretch_loader import StretchLoader
+from shoal.refresh.work.stretches import stretch_of
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.processes.child import Notes
+from shoal.windows.calendar import Page
+from shoal.windows.derived import DerivedName, key_of
+from shoal.windows.erasures import Erased
+from shoal.windows.seal.contents import ALL, Only, unpack
+from shoal.windows.settings import Window
+
+
+class _FoundLost(Exception):
+    """Some seat has found that more windows cannot be read. All raise it at once."""
+
+
+def sit_in_long_pass(plan: Plan, member: int, page: Page, erased: Erased, notes: Notes) -> Result | TooLarge | None:
+    """None everywhere if the job's range has too little that is new."""
+    post = SeatPost(notes, plan.attempt, member)
+    seat = LongSeat(post.ask_node, Handover(post, member, plan, page.settings), plan, page, erased)
+    while True:
+        try:
+            return seat.result()
+        except _FoundLost:
+            continue  # hours that were kept may have records of those windows, and a window counts wholly or not at all
+        except TooLarge as error:
+            return error
+
+
+class LongSeat:
+    def __init__(self, ask: Callable[[LongAsk], Any], team: Handover, plan: Plan, page: Page, erased: Erased) -> None:
+        self._ask, self._team, self._plan, self._page, self._erased = ask, team, plan, page, erased
+        self._job, self._settings = plan.job, page.settings
+        self._lanes = [lane for lane, seat in enumerate(plan.lanes) if seat == team.seat]
+        with team.phase("seal and read", "counts"):
+            found = [ask(AskSeals(lane)) for lane in self._lanes]
+            self._seals, self._lost = [seal for seals, _ in found for seal in seals], set[Window]()
+            self._learn_lost(window for _, lost in found for window in lost)
+        self._counted = 0
+
+    def result(self) -> Result | None:
+        job, team, settings = self._job, self._team, self._settings
+        loader = StretchLoader(self._ask, team, self._plan, settings, self._erased)
+        self._stop_at(loader.alias_gaps)
+        survey = SealSurvey(
+            self._seals, {each for each in self._lost if each.lane in self._lanes}, job.scope, self._page
+        )
+        names, records = self._files_for(survey)
+        inputs = key_of([*(name.key for name in names.values()), *map(str, sorted(self._lost))])
+        if inputs == job.unless_inputs or records < job.unless_below:
+            return None
+        hours = {scope: self._hour(scope, name, loader) for scope, name in names.items()}
+        scope = self._since_the_founding(hours)
+        until = look_ahead(scope.end, scope.read_through, settings)
+        question, around = Question(scope.start, scope.end), Nearby(scope.since, until, (), job.clocks, job.elsewhere)
+        with team.phase("people", "aliases"):
+            people = RangePeople(list(hours.values()), loader.names, question, around, settings.alias_life, team)
+        found = self._search(people, scope, survey)
+        covered = survey.coverage(scope, self._lanes)
+        if result := long_result(found, hours, people, covered, scope, around, settings, team):
+            elsewhere = {each.start: each.elsewhere for each in hours if each.elsewhere}
+            result.inputs, result.long = inputs, LongRun(len(hours), self._counted, records, elsewhere)
+        return result
+
+    def _search(self, people: RangePeople, scope: Scope, survey: SealSurvey) -> LongFound:
+        last, file = self._ask(AskSums())
+        read, kept = partial(self._said, people=people, survey=survey), last and KeptSums.decode(last.read([0])[0])
+        found = long_pass(people.summaries, scope.start, scope.end, self._team, read, kept)
+        sums = file.add(np.frombuffer(found.kept.encode(), np.uint8))
+        self._ask(AskToKeepSums(self._settings.slots(scope.start, scope.end), sums))
+        return found
+
+    def _since_the_founding(self, hours: Iterable[Scope]) -> Scope:
+        """The job's scope, less its first hours if those are from before the cluster and have no backlog."""
+        whole, founded = self._job.scope, self._page.first * self._settings.window_s
+        first = min([founded, whole.end - 1, *(each.start for each in hours)])
+        start = next(each.start for each in hours_of(whole.start, whole.end) if each.end > first)
+        return replace(whole, start=start, since=stretch_of(whole, start, whole.end, (), self._settings).since)
+
+    def _files_for(self, survey: SealSurvey) -> tuple[dict[Scope, DerivedName], int]:
+        """The name of this seat's file for each hour that has any records, and the number of those."""
+        job, settings, names = self._job, self._settings, dict[Scope, DerivedName]()
+        spans = hours_of(job.question.start, job.question.end)
+        hours = [stretch_of(job.scope, each.start, each.end, job.links, settings) for each in spans]
+        with self._team.phase("seal and read", "counts"):
+            sums = self._team.sum(np.array(list(map(survey.of_hour, hours)), np.int64))
+        for hour, (records, marks) in zip(hours, sums.tolist(), strict=True):
+            if records:
+                slots = settings.slots(hour.start, hour.end)
+                names[hour] = DerivedName(HOUR, self._team.seat, slots[0], slots[-1], self._key(hour, marks))
+        return names, int(sums[:, 0].sum())
+
+    def _key(self, hour: Scope, marks: int) -> str:
+        """It stays the same as time passes, until something comes to bear on the hour in any lane."""
+        settings = self._settings
+        until = max(slots.stop for slots in hour.stretches(settings)) * settings.window_s
+        oldest = int(settings.alias_life.oldest_at(hour.since))
+
+        def as_then(clock: WrongClock) -> WrongClock:
+            return replace(clock, since=max(clock.since, oldest), until=min(clock.holds_until, until), stands=False)
+
+        clocks = [as_then(each) for each in hour.clocks if each.since < until and each.holds_until > oldest]
+        read = hour.start, hour.end, oldest, hour.since, until, hour.elsewhere, hour.twinned
+        return key_of([msgspec.json.encode([__version__, self._plan.lanes, read, clocks, marks]).decode()])
+
+    def _hour(self, hour: Scope, name: DerivedName, loader: StretchLoader) -> CountedHour:
+        """Counting needs every seat, since a renamed person's messages lie in several lanes."""
+        with self._team.phase("seal and read", "counts"):
+            sections = self._ask(AskHour(name))
+            if self._team.agree(bool(sections), all):
+                return CountedHour.read(sections)
+        holdings = loader.load(hour, ALL, None)
+        self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
+        made = CountedHour.of(holdings, Question(hour.start, hour.end), self._settings, self._team)
+        if not sections:
+            self._ask(AskToKeep(name, made.sections))
+        self._counted += 1
+        return made
+
+    def _stop_at(self, unread: Sequence[AliasGap | CoveredWindow]) -> None:
+        with self._team.phase("seal and read", "counts"):
+            if self._learn_lost(Window(each.lane, self._settings.slot(each.start)) for each in unread):
+                raise _FoundLost
+
+    def _learn_lost(self, own: Iterable[Window]) -> bool:
+        """Whether any seat has found some that were not known."""
+        news = self._team.agree([tuple(each) for each in set(own) - self._lost], lambda parts: sorted({*chain(*parts)}))
+        if news:
+            self._lost.update(Window(*each) for each in news)
+            self._ask(AskToPassOver(frozenset(self._lost)))
+        return bool(news)
+
+    def _said(self, wanted: list[tuple[str, int]], people: RangePeople, survey: SealSurvey) -> list[Message]:
+        """What these people said at about these seconds, from the seats that have their names' lanes."""
+        team, settings, asking = self._team, self._settings, defaultdict[int, list[Any]](list)
+        for person, second in wanted:
+            for lane, some in settings.names_by_lane(people.names_of(person), settings.slot(second)).items():
+                if lane < len(self._plan.lanes):
+                    asking[self._plan.lanes[lane]].append((team.seat, lane, settings.slot(second), some))
+        by_window, replies = defaultdict[tuple[int, Window], set[str]](set), defaultdict[int, list[bytes]](list)
+        with team.phase("samples", "evidence"):
+            for asker, lane, slot, some in team.exchange(asking):
+                by_window[asker, Window(lane, slot)].update(some)
+            for (asker, window), names in by_window.items():
+                for stored in filter(None, (self._ask(AskSource(source)) for source in survey.sources(window))):
+                    replies[asker] += unpack(stored, Only(frozenset(names))).messages
+            return list(map(decode_message, team.exchange(replies)))
