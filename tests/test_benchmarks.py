@@ -33,6 +33,7 @@ TINY = {
     "ledger": "sqlite --nodes 4 --repeats 1",
     "repair": "--megabytes 1",
     "long_query": "lane --hours 1 --users 300 --copies 2",
+    "long_results": ". --nodes 1 --hours 1",
     "month": "site --days 0.125 --messages 500 --refreshes 1 --idle 1",
     "names": "--days 2 --renames 100 --messages 500 --refreshes 1",
     "one_seat": "seat.pickle --record --seats 2 --users 1000 --cores 1 --repeats 1",
