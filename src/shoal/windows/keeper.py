@@ -16,6 +16,7 @@ from shoal.windows.liveness import Liveness
 from shoal.windows.load import NodeLoad
 from shoal.windows.outages import OutageWatch
 from shoal.windows.save.backlog import BacklogQueue
+from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
 from shoal.windows.save.live import LiveRelays
@@ -82,8 +83,13 @@ class Keeper:
             lambda: self.load.is_shedding,
             lambda: self.nodes_here,
         )
-        self.owner = Owner(calendar, network, tallies, self._own_gap_s)
-        self.router = Router(me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s)
+        convoys = self.convoys = Convoys(
+            wall, lambda: self.live_relays.are_many and not self.load.is_shedding, lambda: self.router.has_rows()
+        )
+        self.router: Router = Router(
+            me.name, calendar, network, self._gap_s, self._own_gap_s, wall, self.liveness.travel_s, convoys
+        )
+        self.owner = Owner(calendar, network, tallies, self._own_gap_s, convoys, self.router.column_size)
         self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.load.is_shedding)
         self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)

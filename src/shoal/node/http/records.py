@@ -18,7 +18,7 @@ from msgspec.structs import asdict
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import Refusal, allow, caller, hang_up, json, next_piece, read_body, read_json, write
-from shoal.node.parts import Parts, parts_of
+from shoal.node.parts import READINESS, Parts, parts_of
 from shoal.node.rejecting import sender_of
 from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
@@ -45,6 +45,8 @@ SAMPLES_BYTES = (2 << 10, FREE_SAMPLE_BYTES, 128 << 10, 512 << 10, LONGEST_LINE_
 SAMPLE_LINES = 256  # the last of a sample, since lines that are not records are slow to parse
 UNZIPS_TO = 4  # times its size, about
 STALLED_AFTER_S = 5.0
+MOST_CONVOYED_BYTES = 768 << 10
+ARRIVED = web.RequestKey("arrived", float)
 
 _ARRAY_START = re.compile(rb"(\xef\xbb\xbf)?\s*\[")
 _BETWEEN_ELEMENTS = re.compile(rb"}\s*,\s*{")
@@ -55,9 +57,17 @@ routes = web.RouteTableDef()
 
 
 @routes.post("/v1/records")
-@allow("relay", "admin")
 async def save_records(request: web.Request) -> web.StreamResponse:
-    parts, rooms, started = parts_of(request), request.app[ROOMS], time.perf_counter()
+    """A large body is a batch by itself, and its sender may be waiting to send the next."""
+    request[ARRIVED] = time.perf_counter()
+    if (parts := request.app[READINESS].parts) and (size := request.content_length or 0) < MOST_CONVOYED_BYTES:
+        await parts.keeper.convoys.join(size)
+    return await _save_records(request)
+
+
+@allow("relay", "admin")
+async def _save_records(request: web.Request) -> web.StreamResponse:
+    parts, rooms, started = parts_of(request), request.app[ROOMS], request[ARRIVED]
     with rooms.bad_lines.share() as hold_bad_lines:
         async with contextlib.AsyncExitStack() as stack:
             body = await _read_in_turn(request, stack)

@@ -25,7 +25,7 @@ class Batcher:
     """Starts a batch at once when idle, and otherwise at most one in each gap. Batches may overlap.
 
     Where senders come in bursts, the first of them lingers for the rest, unless the last few had one sender each.
-    It stops lingering once `senders` have come.
+    It stops lingering once `senders` have come, unless that is 0.
     """
 
     def __init__(
@@ -70,7 +70,7 @@ class Batcher:
             and (linger_s := self._linger_s())
         ):
             self._timer, self._is_lingering = asyncio.get_running_loop().call_later(linger_s, self._start), True
-        has_all = self._is_lingering and self._senders and len(self._waiters) >= self._senders()
+        has_all = self._is_lingering and self._senders and 0 < self._senders() <= len(self._waiters)
         if self._timer is None or has_all or self._size >= self._full:
             self._start()
         return {window: why for window, why in (await waiter).items() if window in parcels}

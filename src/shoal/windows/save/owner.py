@@ -14,6 +14,7 @@ from shoal.runtime.tasks import PASSING, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.batching import Batcher, Fate, Parcels, Unsaved
+from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.crew import Append
 from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.settings import Window
@@ -34,9 +35,17 @@ class SaveInReserve(Call[Unsaved]):
 
 class Owner:
     def __init__(
-        self, calendar: Calendar, network: Messenger, tallies: SlotTallies, gap_s: Callable[[], float]
+        self,
+        calendar: Calendar,
+        network: Messenger,
+        tallies: SlotTallies,
+        gap_s: Callable[[], float],
+        convoys: Convoys,
+        senders: Callable[[], int],
     ) -> None:
-        self.batcher = Batcher(self._save_batch, gap_s)
+        self.batcher = Batcher(
+            self._save_batch, lambda: convoys.linger_s() or gap_s(), convoys.linger_s, senders=senders
+        )
         self.handlers: Handlers = {
             Save: lambda call: self.batcher.submit(call.parcels),
             SaveInReserve: lambda call: self._save_batch(call.parcels, call.token),

@@ -25,6 +25,7 @@ from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster
 from shoal.windows.save.batching import Batcher, Parcels, Unsaved
+from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.owner import Save, SaveInReserve
 from shoal.windows.settings import Window
 
@@ -109,6 +110,7 @@ class Router:
         own_gap_s: Callable[[], float],
         wall: Callable[[], float],
         travel_s: Callable[[], float],
+        convoys: Convoys,
     ) -> None:
         self._name, self._calendar, self._network, self._gap_s, self._wall = name, calendar, network, gap_s, wall
         self._travel_s, self._busy_until = travel_s, 0.0
@@ -116,15 +118,24 @@ class Router:
         self._to_owners = _Leg(calendar, network, Save, self._linked_owners)
         self._linked: tuple[Roster | None, set[str]] = None, set()
         self._own_gap_s, self._is_pooling = own_gap_s, False
-        self.entering = Batcher(self._enter, lambda: self._until_leaving_s() or own_gap_s(), self._until_leaving_s)
+        self._convoys = convoys
+        self.entering = Batcher(
+            self._enter,
+            lambda: convoys.linger_s() or self._until_leaving_s() or own_gap_s(),
+            lambda: convoys.linger_s() or self._until_leaving_s(),
+            senders=lambda: convoys.size * convoys.are_running,
+        )
         passing = Batcher(
-            lambda some: self._to_owners.send(self._united(some)), lambda: own_gap_s() if self._has_rows() else 0
+            lambda some: self._to_owners.send(self._united(some) if self.has_rows() else some),
+            lambda: convoys.linger_s() or (own_gap_s() if self.has_rows() else 0),
+            convoys.linger_s,
+            senders=lambda: len(calendar.placement().grid.row(self._seat)),
         )
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
         pooling = Batcher(
             lambda some: to_hubs.send(self._united(some)), self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES
         )
-        spreading = Batcher(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self._hubs)
+        spreading = Batcher(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self.column_size)
         self._batchers = self.entering, passing, pooling, spreading
         self.handlers: Handlers = {
             Forward: lambda call: passing.submit(call.parcels),
@@ -146,8 +157,8 @@ class Router:
     async def look_ahead(self) -> None:
         """A hub's links are idle between its turns. Sounded ahead, they find a silent node as soon as busy ones."""
         while True:
-            await asyncio.sleep(self._rest_of_turn_s() if self._has_rows() else IDLE_AFTER_S)
-            if self._has_rows() and asyncio.get_running_loop().time() < self._busy_until:
+            await asyncio.sleep(self._rest_of_turn_s() if self.has_rows() else IDLE_AFTER_S)
+            if self.has_rows() and asyncio.get_running_loop().time() < self._busy_until:
                 layout, hub = self._calendar.placement(), self._hub_seat(LOOK_AHEAD_S)
                 is_own_turn = layout.names[hub] == self._name
                 for seat in (*layout.grid.feeders(hub), *layout.grid.column(hub)) if is_own_turn else (hub,):
@@ -156,7 +167,8 @@ class Router:
     async def _enter(self, parcels: Parcels) -> Unsaved:
         """A large batch repays its own calls, and would only swamp a hub."""
         parcels = self._united(parcels)
-        self._is_pooling = self._has_rows() and sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
+        is_small = sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
+        self._is_pooling = self.has_rows() and is_small and not self._convoys.are_running
         if self._is_pooling:
             self._note_use()
             # A batch that reached a distant hub after its turn would wait there for a whole turn more.
@@ -187,9 +199,12 @@ class Router:
     def _to_hub_s(self) -> float:
         return min(self._travel_s(), self._gap_s())
 
-    def _hubs(self) -> int:
-        layout = self._calendar.placement()
-        return len(layout.grid.column(layout.seats.get(self._name, 0)))
+    @property
+    def _seat(self) -> int:
+        return self._calendar.placement().seats.get(self._name, 0)
+
+    def column_size(self) -> int:
+        return len(self._calendar.placement().grid.column(self._seat))
 
     def _until_leaving_s(self) -> float:
         """One batch a turn, just in time for its end: an earlier one would only wait at the hub. 0 if none is due."""
@@ -203,7 +218,7 @@ class Router:
         turn_s = TURN_GAPS * self._gap_s()
         return turn_s and turn_s * (1 + LEAST_TURN_LEFT - ((self._wall() + ahead_s) / turn_s + LEAST_TURN_LEFT) % 1)
 
-    def _has_rows(self) -> bool:
+    def has_rows(self) -> bool:
         """On a grid of one row the corner is the owner, which has a batch of its own."""
         grid = self._calendar.placement().grid
         return grid.width < grid.size
@@ -228,7 +243,7 @@ class Router:
         """
         layout, owners = self._calendar.placement(), self._present(self._calendar.owners(window))
         grid, here, ways = layout.grid, layout.seats.get(self._name, 0), list[list[str]]()
-        for owner in owners if self._has_rows() else owners[:1]:
+        for owner in owners if self.has_rows() else owners[:1]:
             there = layout.seats.get(owner, 0)
             seats = grid.corner(here, there), grid.corner(there, here)
             names = self._calendar.page.best_first(layout.names[seat] for seat in seats[:: -1 if column_first else 1])
