@@ -192,7 +192,8 @@ async def _live(
         lambda: keeper.load.is_shedding or keeper.backlog_queue.is_in_use,
         disk_watch.sync_s,
     )
-    access, relays = Access(keeper, gate, audit), RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.now)
+    access = Access(keeper, gate, audit)
+    relays = RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.clock.roughly)
     eraser = Eraser(keeper, store, refresher, casework, audit, keyring, Path(config.dir))
     search = MessageSearch(keeper, refresher, casework)
     parts = Parts(

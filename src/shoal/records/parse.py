@@ -12,7 +12,7 @@ from shoal.native import blobs, dealing, lines
 from shoal.records.folding import fold, starts_piece
 from shoal.records.marks import MARKED_LEVEL, SIGHTED_LEVEL, marks_for
 from shoal.records.receipt import RejectedLine
-from shoal.records.record import MESSAGE_PREFIXES
+from shoal.records.record import ALIAS_PREFIX
 from shoal.records.times import LATEST_S, epoch_seconds
 
 TRIMMED_LEVEL = 5  # below it, a name must reach the same lane through a node of either release
@@ -50,7 +50,7 @@ class Parsed:
 
     @property
     def is_message(self) -> NDArray[np.bool_]:
-        return np.isin(np.frombuffer(self.blob, np.uint8)[self.rows["start"]], [each[0] for each in MESSAGE_PREFIXES])
+        return np.asarray(np.frombuffer(self.blob, np.uint8)[self.rows["start"]] != ALIAS_PREFIX[0])
 
     def spans(self, seconds: int) -> NDArray[np.int64]:
         """The number of the slot, or other span of so many seconds, that each row is in."""

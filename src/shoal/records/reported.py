@@ -29,9 +29,8 @@ _decode = msgspec.msgpack.Decoder(ReportedAlias).decode
 
 def notes_on(parsed: Parsed) -> Iterator[tuple[int, bytes]]:
     """The row of each alias that names its relay, and its note."""
-    if ALIAS_PREFIX not in parsed.blob:  # as in most requests, which this spares the rest
+    if not len(rows := (~parsed.is_message).nonzero()[0]):
         return
-    rows = np.flatnonzero(~parsed.is_message)
     some = parsed.only(rows)
     for row, each, relay in zip(rows.tolist(), map(_decode, some.records), some.relays, strict=True):
         if relay:

@@ -68,6 +68,7 @@ class MachineClock:
         self._steady = asyncio.get_running_loop().time
         self._started = self._sure_at = self._used_at = self._steady()
         self._sure_offset: float | None = None
+        self._rough_at, self._rough = -math.inf, 0.0
         self._asleep_s, self._proven_offset = _asleep_s(), calendar.page.closed_through - self._started
         page = calendar.page
         self._last_opened = page.openings.last_before()
@@ -87,6 +88,13 @@ class MachineClock:
             if each <= min(proven + most_gap_s, leapt_to):
                 proven = max(proven, each)
         self._proven_offset = proven - steady
+
+    def roughly(self) -> float:
+        """The time, carried on from a reading of the last second. It is for frequent steps that decide nothing for good."""
+        steady = self._steady()
+        if steady >= self._rough_at + 1 or self._calendar.page.clock is not None:
+            self._rough_at, self._rough = steady, self.read().now
+        return self._rough + (steady - self._rough_at)
 
     def read(self) -> Time:
         page, steady = self._calendar.page, self._steady()

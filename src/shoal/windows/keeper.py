@@ -71,7 +71,7 @@ class Keeper:
         self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.load.is_shedding)
         self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
         self.member.on_append = self._outage_watch.note_saving
-        self.live_relays = LiveRelays(self.liveness.now)
+        self.live_relays = LiveRelays(self.liveness.clock.roughly)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
         tallies = SlotTallies(
             calendar,

@@ -17,7 +17,7 @@ from msgspec.structs import asdict
 
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
-from shoal.node.http.web import Refusal, allow, caller, hang_up, json, next_piece, read_body, read_json, write
+from shoal.node.http.web import Refusal, allow, caller, continuing, hang_up, json, next_piece, read_body, read_json, write
 from shoal.node.parts import READINESS, Parts, parts_of
 from shoal.node.rejecting import sender_of
 from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse
@@ -116,7 +116,7 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
         front, first = await _read_front(request, unadmitted.enter_context(rooms.long_fronts.share()))
         size = len(front) if (has_ended := request.content.at_eof()) else size
         if len(first.rows):
-            is_live = not is_backlog(float(first.ts.max()), keeper.liveness.now(), keeper.calendar.page)
+            is_live = not is_backlog(max(first.ts.tolist()), keeper.liveness.clock.roughly(), keeper.calendar.page)
         else:
             is_live = has_ended  # such as one line with no line feed. Nothing more of it can come slowly
         if is_live or size <= SMALL_BYTES:
@@ -143,15 +143,15 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
 
 async def _read_front(request: web.Request, hold: Callable[[int], None]) -> tuple[bytes, Parsed]:
     """Reads until it has a whole record, or has passed the longest. A longer body with none is not taken for live."""
-    front = bytearray()
+    front = continuing(await next_piece(request))
     for sample_bytes in SAMPLES_BYTES:
-        while len(front) < sample_bytes and (piece := await next_piece(request)):
+        while front.tell() < sample_bytes and (piece := await next_piece(request)):
             if sample_bytes > FREE_SAMPLE_BYTES:
                 hold(len(piece))
-            front += piece
-        if len((first := _first_records(bytes(front), sample_bytes)).rows):
+            front.write(piece)
+        if len((first := _first_records(front.getvalue(), sample_bytes)).rows):
             break
-    return bytes(front), first
+    return front.getvalue(), first
 
 
 def _first_records(front: bytes, sample_bytes: int = SAMPLES_BYTES[0]) -> Parsed:

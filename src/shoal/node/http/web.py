@@ -201,16 +201,22 @@ async def read_body(request: web.Request, most_bytes: int, hold: Hold = _hold_fr
         raise Refusal(415, "send the body as it is, or with Content-Encoding: gzip", {"Accept-Encoding": "gzip"})
     _limit(request.content_length or 0, most_bytes)
     await hold(len(front))
-    body, began = bytearray(front), time.monotonic()
+    body, began = continuing(front), time.monotonic()
     while piece := await next_piece(request):
-        if time.monotonic() > began + 3 * STALL_S + len(body) / LEAST_BYTES_A_SECOND:
+        if time.monotonic() > began + 3 * STALL_S + body.tell() / LEAST_BYTES_A_SECOND:
             raise Refusal(408, "the body came too slowly; send it again in smaller parts")
-        _limit(len(body) + len(piece), most_bytes)
+        _limit(body.tell() + len(piece), most_bytes)
         asked_at = time.monotonic()
         await hold(len(piece))
         began += time.monotonic() - asked_at  # that wait was not the sender's slowness
-        body += piece
-    return await _unzipped(body, most_bytes, hold) if encoding == "gzip" else bytes(body)
+        body.write(piece)
+    return await _unzipped(body.getvalue(), most_bytes, hold) if encoding == "gzip" else body.getvalue()
+
+
+def continuing(front: bytes) -> io.BytesIO:
+    """A buffer that copies nothing unless more is written to it. Most bodies come in one piece."""
+    (buffer := io.BytesIO(front)).seek(0, io.SEEK_END)
+    return buffer
 
 
 def _limit(size: int, most_bytes: int) -> None:
@@ -220,6 +226,8 @@ def _limit(size: int, most_bytes: int) -> None:
 
 async def next_piece(request: web.Request) -> bytes:
     try:
+        if request.content.is_eof():
+            return request.content.read_nowait()
         async with asyncio.timeout(STALL_S):
             return await request.content.readany()
     except TimeoutError:
@@ -228,7 +236,7 @@ async def next_piece(request: web.Request) -> bytes:
         raise Refusal(400, "the body is cut short; send it again") from error
 
 
-async def _unzipped(zipped: bytearray, most_bytes: int, hold: Hold) -> bytes:
+async def _unzipped(zipped: bytes, most_bytes: int, hold: Hold) -> bytes:
     file, body = gzip.GzipFile(fileobj=io.BytesIO(zipped)), bytearray()
     try:
         while piece := await asyncio.to_thread(file.read, 1 << 20):
