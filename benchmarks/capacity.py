@@ -20,13 +20,16 @@ import tempfile
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
 
+from benchmarks import relay_times
 from benchmarks.refresh import SHOAL, reports
 from benchmarks.refresh_figures import is_whole
 from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME
 from shoal.traffic.network import Network
+from shoal.traffic.report import merge
 from shoal.traffic.scenario import Scenario
 from shoal.traffic.truth import truth
 
@@ -45,6 +48,7 @@ def read_arguments():
     add("--period", type=int, default=60, help="seconds, in two windows")
     add("--other-scripts", action="store_true", help="a third of the words and names are not ASCII")
     add("--seed", type=int, default=0)
+    relay_times.add_flag(parser)
     return parser.parse_args()
 
 
@@ -69,15 +73,21 @@ def feeders(arguments, scenario, directory, start):
     network = [
         f"--{name.replace('_', '-')}={getattr(scenario, name)}" for name in ("users", "relays", "seen_by", "seed")
     ]
+    network += ["--own-times"] * scenario.own_times
     count = -(-arguments.nodes // 3)
     for first, stop in itertools.pairwise(scenario.relays * part // count for part in range(count + 1)):
         part = ["--relay", f"{first}-{stop - 1}", "--report", directory / f"report-{first}.json"]
         yield running(*shoal, "generate", "--cluster", directory, "--start", start, *network, *part)
 
 
-def cpu_at(moment, processes):
+def usage_at(moment, pid):
+    """The seconds of CPU and the bytes written of all that a process has started, with those that have ended."""
     time.sleep(max(0, moment - time.time()))
-    return sum(sum(process.cpu_times()[:2]) for process in processes)
+    usage = np.zeros(2)
+    for process in psutil.Process(pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            usage += sum(process.cpu_times()[:4]), process.io_counters().write_bytes
+    return usage
 
 
 def result_for(directory, end):
@@ -98,12 +108,12 @@ def is_right(arguments, scenario, directory, result):
     return agrees and is_whole(result["messages"], facts, network)
 
 
-def main():
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    arguments = read_arguments()
+def measure(arguments):
+    """Says whether the result was right and the cluster kept up."""
     period, relays = arguments.period, FULL_RELAYS * arguments.nodes // FULL_NODES
     users = arguments.users or FULL_USERS * arguments.nodes // FULL_NODES
-    scenario = Scenario(users=users, relays=relays, seen_by=min(1, RELAYS_FOR_A_USER / relays), seed=arguments.seed)
+    seen_by = min(1, RELAYS_FOR_A_USER / relays)
+    scenario = Scenario(users=users, relays=relays, seen_by=seen_by, seed=arguments.seed, own_times=arguments.own_times)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shoal-"))) / "cluster"
         times = ["--window", period // 2, "--every", period, "--horizon", period]
@@ -114,26 +124,33 @@ def main():
             time.sleep(0.5)
         start = int(time.time() + START_UP_S) // period * period + period
         first = start + period + period // 3
-        nodes, arguments.reports = psutil.Process(up.pid).children(recursive=True), str(directory / "report-*.json")
+        arguments.reports = str(directory / "report-*.json")
         with contextlib.ExitStack() as feeding:
             time.sleep(max(0, start - START_UP_S - time.time()))
             for feeder in feeders(arguments, scenario, directory, start):
                 feeding.enter_context(feeder)
-            before = cpu_at(first, nodes)
+            before = usage_at(first, up.pid)
             for last in range(first + period, start + 3 * period):  # longer if the refresh is still going on
-                cpu_s = cpu_at(last, nodes) - before
+                cpu_s, written = usage_at(last, up.pid) - before
                 if result := result_for(directory, start + 2 * period):
                     break
             else:
                 sys.exit("the refresh took a whole period")
-        seconds = [each for sent in reports(arguments) for at, each in sent.seconds.items() if first <= at < last]
+        report = merge(reports(arguments))
+        seconds = [each for at, each in report.seconds.items() if first <= at < last]
         right = is_right(arguments, scenario, directory, result)
     sent, behind_s = sum(each.sent for each in seconds), max(each.behind_s for each in seconds)
-    print(f"relays at most {behind_s} s behind")
+    print(f"acknowledged: half in {report.ack_s(0.5)} s, 99% in {report.ack_s(0.99)} s; at most {behind_s} s behind")
+    print(f"{written / sent:.0f} bytes written to disk for a sighting")
     span_s = last - first
     print(f"{arguments.nodes} nodes, {sent / span_s:,.0f} sightings a second on {cpu_s / span_s:.2f} cores")
     print(f"{sent / cpu_s:.0f} sightings a core-second")
-    sys.exit(not (right and behind_s <= MOST_BEHIND_S))
+    return right and behind_s <= MOST_BEHIND_S
+
+
+def main():
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.exit(not all([measure(arguments) for arguments in relay_times.each_way(read_arguments())]))
 
 
 if __name__ == "__main__":

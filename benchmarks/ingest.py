@@ -5,7 +5,7 @@
     python -m benchmarks.ingest --nodes 196 --relays 196 --tls --warm-up 15
 
 The traffic is the generator's: hot rooms, hot relays, hyperactive users, and about 20 sightings of each message.
-Sealing is left out, and so is the check of the answers: `benchmarks.refresh` has both.
+One window of 30 s is sealed meanwhile. `benchmarks.refresh` also has the refresh, and checks the answers.
 """
 
 import argparse
@@ -22,6 +22,7 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from benchmarks import relay_times
 from benchmarks.refresh import relays_feeding, reports
 from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, write_private
@@ -35,7 +36,7 @@ from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.traffic.report import FeedReport, merge
 
 SIGHTINGS_A_SECOND_FOR_A_USER_AND_RELAY = 1 / 800
-LONG_WINDOW_S = 86_400
+WINDOW_S, EVERY_S, REFRESH_S = 30, 900, 15
 MOST_BEHIND_S = 5
 
 
@@ -45,12 +46,12 @@ def read_arguments():
     add("--nodes", type=lambda text: [int(size) for size in text.split(",")], default=[25], help="sizes, run in turn")
     add("--rate", type=int, default=2500, help="sightings a second for each node, roughly")
     add("--warm-up", type=float, default=5, help="seconds")
-    add("--seconds", type=float, default=20)
+    add("--seconds", type=float, default=WINDOW_S)
     add("--seed", type=int, default=0)
     add("--feeders", type=int, default=4, help="processes that play the relays")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
-    add("--own-times", action="store_true", help="each relay stamps its own time, and a few clocks are wrong")
     add("--tls", action="store_true", help="as between real machines")
+    relay_times.add_flag(parser)
     parser.set_defaults(horizon=0, backfill=False)
     return parser.parse_args()
 
@@ -90,6 +91,8 @@ async def watch(arguments, directory):
     """The time, the nodes' own counts, the relays' report and the machine's counts, at each end of the stretch."""
     async with Cluster.open(directory) as cluster:
         samples = []
+        until_after_refresh_s = (REFRESH_S - time.time() - arguments.warm_up) % EVERY_S
+        await asyncio.sleep(until_after_refresh_s * (until_after_refresh_s < arguments.seconds + 2 * REFRESH_S))
         for pause_s in (arguments.warm_up, arguments.seconds):
             await asyncio.sleep(pause_s)
             machine = psutil.net_io_counters().packets_sent, psutil.cpu_stats().ctx_switches
@@ -126,9 +129,8 @@ def print_figures(first, last):
 def main():
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.stdout.reconfigure(line_buffering=True)
-    arguments, kept_up = read_arguments(), True
-    times = dict.fromkeys(("window_s", "every_s", "horizon_s"), LONG_WINDOW_S)
-    for nodes in arguments.nodes:
+    times, kept_up = {"window_s": WINDOW_S, "every_s": EVERY_S, "horizon_s": EVERY_S}, True
+    for arguments, nodes in ((each, nodes) for each in relay_times.each_way(read_arguments()) for nodes in each.nodes):
         arguments.users = round(arguments.rate * nodes / arguments.relays / SIGHTINGS_A_SECOND_FOR_A_USER_AND_RELAY)
         start = cluster_with_tls if arguments.tls else local.temporary
         with start(nodes, **times) as running, relays_feeding(arguments, running.directory):
