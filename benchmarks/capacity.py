@@ -150,7 +150,8 @@ def measure(arguments):
 
 def main():
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    sys.exit(not all([measure(arguments) for arguments in relay_times.each_way(read_arguments())]))
+    outcomes = [measure(arguments) for arguments in relay_times.each_way(read_arguments())]
+    sys.exit(not all(outcomes))
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ def add_flag(parser):
 
 
 def each_way(arguments):
-    """Sets `arguments.own_times` for each run in turn."""
-    for arguments.own_times in (False, True) if arguments.own_times is None else (arguments.own_times,):
-        print("With each relay's own times" if arguments.own_times else "With equal times", flush=True)
-        yield arguments
+    """The arguments of each run in turn."""
+    for own_times in (False, True) if arguments.own_times is None else (arguments.own_times,):
+        print("With each relay's own times" if own_times else "With equal times", flush=True)
+        yield argparse.Namespace(**vars(arguments) | {"own_times": own_times})

@@ -22,6 +22,7 @@ def version(cluster, number):
 
 def is_on_disk(cluster, text):
     files = [*cluster.directory.glob("n*/objects/*"), *cluster.directory.glob("n*/appends-1.db*")]
+    files += cluster.directory.glob("n*/appends-logs-1/*")
     for file in files:
         try:
             stored = file.read_bytes()

@@ -179,6 +179,7 @@ async def _live(
         LinkBudget(me.name, calendar).corners_for,
     )
     keyring.join(me.name, calendar, links)
+    store.follow_level(lambda: calendar.page.level)
     keeper = Keeper(me, calendar, ledger, links, store, time.time, Path(config.dir, "derived"))
     refresher = Refresher(keeper, forker)
     casework = Casework(keeper, refresher, Path(config.dir), time.time)

@@ -8,7 +8,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 import msgspec
-import numpy as np
 
 from shoal.native import blobs
 from shoal.records.parse import Parsed

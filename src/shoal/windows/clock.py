@@ -90,7 +90,7 @@ class MachineClock:
         self._proven_offset = proven - steady
 
     def roughly(self) -> float:
-        """The time, carried on from a reading of the last second. It is for frequent steps that decide nothing for good."""
+        """The time, carried on from a reading of the last second, for frequent steps that decide nothing for good."""
         steady = self._steady()
         if steady >= self._rough_at + 1 or self._calendar.page.clock is not None:
             self._rough_at, self._rough = steady, self.read().now

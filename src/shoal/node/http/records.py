@@ -17,7 +17,18 @@ from msgspec.structs import asdict
 
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
-from shoal.node.http.web import Refusal, allow, caller, continuing, hang_up, json, next_piece, read_body, read_json, write
+from shoal.node.http.web import (
+    Refusal,
+    allow,
+    caller,
+    continuing,
+    hang_up,
+    json,
+    next_piece,
+    read_body,
+    read_json,
+    write,
+)
 from shoal.node.parts import READINESS, Parts, parts_of
 from shoal.node.rejecting import sender_of
 from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse

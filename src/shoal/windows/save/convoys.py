@@ -1,9 +1,9 @@
 """A node that many relays feed does their work in bursts, on a beat that all nodes take from the clock.
 
-Code that runs once in a while finds the processor's caches cold, and that was most of a request's cost. So requests wait
-unread for the beat, and are then handled one after another. Their batches leave together, as a *convoy*. Each later hop
-waits only until its other senders' batches have come too, so a record waits for one beat, and not for a gap at each hop.
-A wrong clock only costs calls. See journal/cheaper-ingest.md.
+Code that runs once in a while finds the processor's caches cold, and that was much of a request's cost. So requests
+wait unread for the beat, and are then handled one after another. Their batches leave together, as a *convoy*. Each
+later hop waits only until its other senders' batches have come too, so a record waits for one beat, and not for a gap
+at each hop. A wrong clock only costs calls. See journal/cheaper-ingest.md.
 """
 
 import asyncio

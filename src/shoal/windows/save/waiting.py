@@ -6,6 +6,10 @@ import math
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Hashable
 from dataclasses import dataclass
+from itertools import repeat
+from operator import attrgetter
+
+import numpy as np
 
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
@@ -86,10 +90,11 @@ class FairQueue:
 
     def _grant(self) -> None:
         while self._waiting:
-            request = min(self._waiting, key=self._time_of)
-            if not self._has_room(request):
+            senders = list(map(attrgetter("sender"), self._waiting))
+            times = np.fromiter(map(self._times.get, senders, repeat(0.0)), np.float64, len(senders))
+            if not self._has_room(request := self._waiting[np.maximum(times, self._now).argmin()]):
                 return
-            self._let_in(request, senders=len({each.sender for each in self._waiting}))
+            self._let_in(request, senders=len(set(senders)))
             self._waiting.remove(request)
 
     def _has_room(self, request: _Request) -> bool:

@@ -1,4 +1,7 @@
-"""The batches of unsealed windows, in SQLite. One thread runs requests in order; those that wait share a commit."""
+"""The batches of unsealed windows. One thread runs requests in order, and those that wait share a commit.
+
+A window starts in SQLite, where many small ones share a sync. Once it is large, it goes on in files of its own.
+"""
 
 import asyncio
 import contextlib
@@ -10,16 +13,15 @@ import sqlite3
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
-import xxhash
-
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
+from shoal.windows.store.batch_logs import LOGGED_LEVEL, BatchLogs, checksum
 from shoal.windows.store.interface import Batches, Bookmark
 
 FILE_NAME = "appends-1.db"  # the number is the format's version
@@ -28,6 +30,8 @@ MOST_RESERVE_BYTES = 256 << 20
 PAGE_BYTES = 16384
 READ_BYTES = 4 << 20  # appends wait while a page of batches is read
 REWRITE_BYTES = 1 << 20
+LEAST_LOGGED_BYTES = 256 << 10  # of a window. For less, a file of its own would cost more than it saves
+FIRST_LOGGED_ROW = 1 << 62  # in a bookmark, a window's logged batches follow all of the table's
 SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
 WRITE_RETRY_S = 3.0
@@ -47,10 +51,6 @@ _NOT_DAMAGE = {
 T = TypeVar("T")
 _Request = tuple[Callable[[], Any], asyncio.Future[Any], int]
 log = logging.getLogger(__name__)
-
-
-def _checksum(window: Window, batch: bytes) -> bytes:
-    return xxhash.xxh3_64_digest(batch, seed=(window.slot << 20 ^ window.lane) % 2**64)
 
 
 def _is_damage(error: Exception) -> bool:
@@ -73,9 +73,11 @@ class Appends:
         self._busy_since: float | None = None
         self._is_failing, self._tried_at = False, -math.inf
         self._db: sqlite3.Connection | None = None
-        found = self._list()
-        self._written.update({window: batches for window, batches, _ in found})
-        self.sizes = Counter({window: size for window, _, size in found})
+        self._logs, self.sizes = BatchLogs(folder, self._connection), Counter[Window]()
+        self.level: Callable[[], int] = lambda: 0  # the cluster's format level, once the node knows it
+        for window, batches, size in self._list():
+            self._written[window] += batches
+            self.sizes[window] += size
         self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
         self._thread.start()
         self._scrubbing: asyncio.TimerHandle | None = None
@@ -83,9 +85,11 @@ class Appends:
 
     def append(self, window: Window, batch: bytes) -> asyncio.Future[None]:
         def insert() -> None:
-            self._connection().execute(
-                "INSERT INTO batches VALUES (?, ?, ?, ?)", (*window, _checksum(window, batch), batch)
-            )
+            if is_large or window in self._logs:
+                self._logs.append(window, batch)
+            else:
+                values = *window, checksum(window, batch), batch
+                self._connection().execute("INSERT INTO batches VALUES (?, ?, ?, ?)", values)
             self._uncommitted.append(window)
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
@@ -98,22 +102,16 @@ class Appends:
             self._request(self._shrink).cancel()  # it still runs
             raise RetryLater("the disk is full")
         self.sizes[window] += len(batch)
+        is_large = self.sizes[window] >= LEAST_LOGGED_BYTES and self.level() >= LOGGED_LEVEL
         return self._request(insert, len(batch))
 
     def read(self, window: Window, after: Bookmark) -> asyncio.Future[Batches]:
         def select() -> Batches:
-            query = (
-                "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
-                "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
-            )
             sound, size, is_damaged, last = list[bytes](), 0, after.is_damaged, after.row
-            with contextlib.closing(self._connection().execute(query, (*window, after.row))) as rows:
-                for row, checksum, batch in rows:
-                    last = row
-                    if not batch or checksum != _checksum(window, batch):
-                        is_damaged = True
-                        continue
-                    sound.append(batch)
+            with contextlib.closing(self._rows(window, after.row)) as rows:
+                for row, batch in rows:
+                    last, is_damaged = row, is_damaged or not batch
+                    sound += [batch] * bool(batch)
                     if (size := size + len(batch)) >= READ_BYTES:
                         break
             at = Bookmark(last, after.batches + len(sound), is_damaged)
@@ -126,6 +124,18 @@ class Appends:
 
         return self._request(select)
 
+    def _rows(self, window: Window, after: int) -> Generator[tuple[int, bytes], None, None]:
+        """The window's later batches, each with its row. A damaged one is empty."""
+        query = (
+            "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
+            "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
+        )
+        with contextlib.closing(self._connection().execute(query, (*window, after))) as rows:
+            for row, stored, batch in rows:
+                yield row, batch if batch and stored == checksum(window, batch) else b""
+        first = max(after + 1, FIRST_LOGGED_ROW)
+        yield from enumerate(self._logs.batches(window, first - FIRST_LOGGED_ROW), first)
+
     def life(self) -> asyncio.Future[int]:
         return self._request(lambda: self._connection().execute("PRAGMA user_version").fetchall()[0][0])
 
@@ -135,6 +145,7 @@ class Appends:
     async def discard(self, window: Window) -> None:
         def delete() -> None:
             self._connection().execute("DELETE FROM batches WHERE lane = ? AND slot = ?", window)
+            self._logs.discard(window)
             self._written.pop(window, None)
             self.damaged -= {window}
 
@@ -156,17 +167,18 @@ class Appends:
             while size < REWRITE_BYTES:
                 if not (found := db.execute(query, (after,)).fetchall()):
                     return None
-                after, lane, slot, checksum, batch = found[0]
-                is_sound = batch and checksum == _checksum(Window(lane, slot), batch)
+                after, lane, slot, stored, batch = found[0]
+                is_sound = batch and stored == checksum(Window(lane, slot), batch)
                 if (new := change(batch) if is_sound else b"") != batch:
-                    values = _checksum(Window(lane, slot), new), new, after
+                    values = checksum(Window(lane, slot), new), new, after
                     db.execute("UPDATE batches SET checksum = ?, batch = ? WHERE rowid = ?", values)
                 size += len(batch or b"") + PAGE_BYTES
             return after
 
-        row: int | None = 0
-        while row is not None:
-            row = await self._request(partial(rewrite_page, row))
+        for step in rewrite_page, partial(self._logs.rewrite_one, change):
+            row: int | None = 0
+            while row is not None:
+                row = await self._request(partial(step, row))
         await self._request(partial(self._scrub, damaged_kept_s=-math.inf))
 
     def is_full(self) -> bool:
@@ -209,6 +221,7 @@ class Appends:
             taken = self._path.stat().st_size
         except FileNotFoundError:
             taken = 0
+        taken += self._logs.nbytes
         return shutil.disk_usage(self._path.parent).free >= self.sharers * taken + 2 * size + self._reserve_bytes
 
     def _scrub_soon(self) -> None:
@@ -224,6 +237,7 @@ class Appends:
         with contextlib.suppress(OSError):
             if damaged.stat().st_mtime < time.time() - damaged_kept_s:
                 damaged.unlink()
+        self._logs.remove_unlisted()
         if self._has_room(0):
             self._connection().executescript("PRAGMA incremental_vacuum; PRAGMA wal_checkpoint(TRUNCATE);")
         else:
@@ -247,8 +261,11 @@ class Appends:
         try:
             query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
             rows = self._connection().execute(query).fetchall()
-            return [(Window(int(lane), int(slot)), batches, int(size)) for lane, slot, batches, size in rows]
+            found = [(Window(int(lane), int(slot)), batches, int(size)) for lane, slot, batches, size in rows]
+            return found + self._logs.find()
         except (sqlite3.Error, ValueError, TypeError) as error:
+            if not _is_damage(error) and self._logs.has_files():  # they would pass for files that are not listed
+                raise OSError(f"{self._path} cannot be read: {error}") from error
             self._recover_from(error)
             return []
 
@@ -275,12 +292,14 @@ class Appends:
 
     def _recover_from(self, error: Exception) -> None:
         """Closing rolls back. A damaged file is set aside: the crew has the other copies, and this node won't vouch."""
+        self._logs.roll_back()
         if self._db is not None:
             self._db.close()
             self._db = None
         if _is_damage(error):
             log.error("%s is damaged (%s), so it is set aside and a new one started.", self._path, error)
             self.damaged = self.damaged.union(self._written)
+            self._logs.forget_all()
             with contextlib.suppress(OSError):
                 self._path.replace(self._path.with_suffix(".damaged"))
                 Path(f"{self._path}-wal").unlink()
@@ -298,6 +317,7 @@ class Appends:
             outcomes: list[Any]
             try:
                 outcomes = [work() for work, _, _ in group]
+                self._logs.commit()
                 self._connection().commit()
                 self._written.update(self._uncommitted)
             except Exception as error:  # if this thread ended, every later request would wait for ever
