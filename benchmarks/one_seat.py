@@ -22,14 +22,14 @@ import xxhash
 from benchmarks import native
 from benchmarks.growth import QUESTION, Traffic
 from benchmarks.seats import run_seats
-from shoal.collectives.team import Team
+from shoal.collectives.team import Post, Team
 from shoal.refresh.work.examine import examine
 from shoal.traffic.scenario import Scenario
 
 SEAT = 1
 
 
-class Replay:
+class Replay(Post):
     def __init__(self, received):
         self.received, self.sent, self.size = iter(received), xxhash.xxh3_64(), 0
 

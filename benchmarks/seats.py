@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from shoal.collectives.team import Team
+from shoal.collectives.team import Post, Team
 
 HOP_S = (0.001, 0.005)
 LINK_S_PER_BYTE = 8e-9
@@ -51,7 +51,7 @@ class Cost(NamedTuple):
     phases: list[Phase]
 
 
-class SocketPost:
+class SocketPost(Post):
     def __init__(self, seat: int, listener: socket.socket, addresses: list[tuple[str, int]], cores: Any) -> None:
         self._seat, self._addresses, self._cores = seat, addresses, cores
         self._hop_s = np.random.default_rng(seat).uniform(*HOP_S, len(addresses)).tolist()

@@ -190,17 +190,38 @@ def test_every_seat_agrees_on_each_part_once_in_two_hops(size):
 
 @pytest.mark.parametrize(("size", "width"), [(6, 1), (11, 2), (17, 3), (20, 6), (25, 9), (50, 6)])
 def test_a_grid_of_any_width_gives_the_same_answers(size, width):
+    for root in 0, size - 1:
+        assert run_team(size, every_operation, root=root, width=width) == run_team(size, every_operation)
+
+
+@pytest.mark.parametrize(("seats", "cores", "width"), [(1, 8, 0), (3, 2, 0), (4, 3, 0), (17, 2, 0), (7, 6, 2)])
+def test_seats_of_several_processes_give_the_same_answers(seats, cores, width):
+    size = seats * cores
+    for root in 0, size - cores:
+        assert run_team(size, every_operation, root=root, width=width, cores=cores) == run_team(size, every_operation)
+
+
+def test_a_key_leaves_a_machine_once_however_many_of_its_processes_hold_it():
+    def work(team):
+        keys = np.random.default_rng(0).integers(0, 2**64, 50_000, np.uint64)
+        keyed_sum(team, keys, np.ones(len(keys), np.uint8))
+        return team.received["counts"]
+
+    assert sum(run_team(12, work, cores=4)) < 1.1 * sum(run_team(3, work))
+
+
+def every_operation(team):
     def split(part, edges, shares):
         return [[item for item in part if first <= item % shares < last] for first, last in pairwise(edges)]
 
-    def work(team):
-        return (
-            team.sum(np.array([team.seat])).tolist(),
-            keyed_sum(team, *zipf_keys(team.seat)).tolist(),
-            team.exchange({target: [team.seat] for target in range(size)}),
-            sorted(team.agree([team.seat], joined)),
-            sorted(joined(team.shared([team.seat], joined, split, list))),
-        )
-
-    for root in 0, size - 1:
-        assert run_team(size, work, root=root, width=width) == run_team(size, work)
+    items, notes = team.exchange_and_agree({target: [team.seat] for target in range(team.size)}, [team.seat], joined)
+    delegated = team.delegate(range(team.helpers), lambda share: share + 1)
+    assert delegated == list(range(1, team.helpers + 1)) * team.is_root
+    return (
+        team.sum(np.array([team.seat])).tolist(),
+        keyed_sum(team, *zipf_keys(team.seat)).tolist(),
+        items,
+        sorted(notes),
+        sorted(team.agree([team.seat], joined)),
+        sorted(joined(team.shared([team.seat], joined, split, list))),
+    )

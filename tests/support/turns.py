@@ -4,7 +4,7 @@ import threading
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
-from shoal.collectives.team import Team
+from shoal.collectives.team import Post, Team
 
 
 class _Turns:
@@ -18,7 +18,7 @@ class _Turns:
             self.gates[seat].release()
 
 
-class _Post:
+class _Post(Post):
     def __init__(self, seat, turns):
         self._seat, self._turns = seat, turns
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.collectives.team import Team
+from shoal.collectives.team import Post, Team
 from shoal.collectives.threads import SeatEnded
 from shoal.records.workers import Workers
 from shoal.windows.lanes import Lanes
@@ -23,7 +23,7 @@ SHORTEST_NAP_S, LONGEST_NAP_S = 0.0001, 0.004
 _ABANDONED = "abandoned"
 
 
-class _FolderPost:
+class _FolderPost(Post):
     """Payloads wait in files, so a sender never waits, and none is held in memory before it is wanted."""
 
     def __init__(self, folder: Path, seat: int) -> None:

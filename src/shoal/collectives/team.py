@@ -34,21 +34,24 @@ class LaneError(RuntimeError):
 class Team:
     """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none.
 
-    The grid is near-square, unless its `width` is given.
+    Each `cores` members in a row are processes of one machine, and have one place on the grid. The root is the first
+    of its machine. The grid is near-square, unless its `width` is given.
     """
 
     pools_rows = False
     """Whether Tucker3 is run on the users' own rows, as it is in a central run, and not on their summaries."""
 
-    def __init__(self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int, width: int = 0) -> None:
+    def __init__(
+        self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int, width: int = 0, cores: int = 1
+    ) -> None:
         if not all(0 <= member < size for member in (seat, root, *lanes)):
             raise ValueError(f"The seat, the root and every lane's seat must be within the team of {size}.")
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
-        grid = Grid.of(size, width)
-        self._wire = Wire(post, seat)
-        self._grid, self._branch = grid, Branch.of(grid, root, seat)
+        grid = Grid.of(size // cores, width)
+        self._wire = Wire(post, seat, cores)
+        self._grid, self._branch = grid, Branch.of_process(grid, cores, root, seat)
         self._hops = AllToAll(self._wire, grid)
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
@@ -98,7 +101,8 @@ class Team:
         if self._branch.parent is None:
             self._check_each_once(lanes)
             return merged
-        self._wire.send(self._branch.parent, codec.encode([lanes, merged]))
+        self._wire.send(self._branch.parent, self._wire.encode_for(self._branch.parent, [lanes, merged]))
+        self._wire.flush()
         return None
 
     @overload
@@ -126,6 +130,7 @@ class Team:
         payload = codec.encode(value) if parent is None else self._wire.receive(parent)
         for child in reversed(self._branch.children):
             self._wire.send(child, payload)
+        self._wire.flush()
         return cast(T, codec.decode(payload))
 
     def delegate(self, shares: Sequence[T], work: Callable[[T], R]) -> list[R]:
@@ -156,8 +161,8 @@ class Team:
 
         `in_all` is about how many keys the seats hold between them, and must be the same on each.
         """
-        if in_all >= DIRECT_FROM_KEYS * self.size**2:
-            return AllToAll(self._wire, Grid(self.size, self.size)).keyed(asks)
+        if in_all >= DIRECT_FROM_KEYS * self.size * self._grid.size:
+            return AllToAll(self._wire, Grid(self._grid.size, self._grid.size)).keyed(asks)
         return self._hops.keyed(asks)
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
@@ -187,7 +192,7 @@ def add(parts: list[Array]) -> Array:
     return functools.reduce(np.add, parts)
 
 
-class _NoPost:
+class _NoPost(Post):
     def send(self, seat: int, step: int, payload: bytes) -> None:
         raise LookupError(f"A team of one has no seat {seat}.")
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from shoal.collectives.team import Team
+from shoal.collectives.team import Post, Team
 
 T = TypeVar("T")
 
@@ -20,7 +20,7 @@ class _Mailbox:
         self.payloads: dict[tuple[int, int], bytes] = {}
 
 
-class _ThreadPost:
+class _ThreadPost(Post):
     def __init__(self, seat: int, mailboxes: list[_Mailbox], ended: set[int]) -> None:
         self._seat, self._mailboxes, self._ended = seat, mailboxes, ended
 
@@ -46,7 +46,12 @@ class _ThreadPost:
 
 
 def run_team(
-    size: int, work: Callable[[Team], T], lanes: Sequence[int] | None = None, root: int = 0, width: int = 0
+    size: int,
+    work: Callable[[Team], T],
+    lanes: Sequence[int] | None = None,
+    root: int = 0,
+    width: int = 0,
+    cores: int = 1,
 ) -> list[T]:
     """Each seat's answer, with one lane a seat unless `lanes` says otherwise. A seat's error is raised here."""
     mailboxes = [_Mailbox() for _ in range(size)]
@@ -55,7 +60,7 @@ def run_team(
     def sit(seat: int) -> T:
         post = _ThreadPost(seat, mailboxes, ended)
         try:
-            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root, width))
+            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root, width, cores))
         finally:
             post.end()
 

@@ -13,6 +13,16 @@ class Branch:
     children: tuple[int, ...]
 
     @classmethod
+    def of_process(cls, grid: Grid, cores: int, root: int, member: int) -> "Branch":
+        """Where a seat is `cores` processes, its first gathers the others, and has the seat's place in the tree."""
+        seat, process = divmod(member, cores)
+        if process:
+            return cls(member - process, ())
+        whole = cls.of(grid, root // cores, seat)
+        children = *range(member + 1, member + cores), *(child * cores for child in whole.children)
+        return cls(None if whole.parent is None else whole.parent * cores, children)
+
+    @classmethod
     def of(cls, grid: Grid, root: int, seat: int) -> "Branch":
         """Along each column to the root's row, then along that row.
 

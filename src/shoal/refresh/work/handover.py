@@ -103,7 +103,7 @@ class Handover(Team):
     def __init__(self, post: Post, member: int, plan: Plan, settings: Settings) -> None:
         cores, scope = plan.cores, plan.job.scope
         readers = [seat * cores for seat in plan.lanes]
-        super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.grid.width * cores)
+        super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.grid.width, cores)
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
         cuts = settings.lanes_between(settings.first_alias_slot(scope.since), last)
         if cuts[-1].number > len(plan.lanes):
@@ -170,5 +170,6 @@ class Handover(Team):
         self._wire.next_step()
         for target in self._targets:
             self._wire.send(target, msgspec.msgpack.encode(delivery(target)))
+        self._wire.flush()
         theirs = (msgspec.msgpack.decode(self._wire.receive(source), type=_Delivery) for source in self._sources)
         return [delivery(self.seat), *theirs]
