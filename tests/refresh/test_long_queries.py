@@ -27,7 +27,7 @@ long_range.MOST_WHOLE = 20_000
 import shoal.refresh.work.stretches as stretches, shoal.casework.members_messages as members
 stretches.STRETCH_RECORDS, members.MOST_IN_FULL = 1, 600
 """
-TWO_CORES = "import shoal.refresh.work.cores as cores; cores._power_of_two = lambda _: 2\n"
+TWO_CORES = "import shoal.refresh.work.cores as cores; cores._whole = lambda _: 2\n"
 SAME = "messages", "users", "other_names", "nicks", "held_since", "capped", "signature"
 
 

@@ -39,9 +39,7 @@ def shoal_json(*arguments, **options):
 
 def seat_on_cores(cores, folder, monkeypatch):
     """Nodes started from now on run each seat as this many processes, whatever the machine and the load."""
-    (folder / "sitecustomize.py").write_text(
-        f"import shoal.refresh.work.cores as c; c._power_of_two = lambda _: {cores}"
-    )
+    (folder / "sitecustomize.py").write_text(f"import shoal.refresh.work.cores as c; c._whole = lambda _: {cores}")
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 
 

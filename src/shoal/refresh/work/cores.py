@@ -1,4 +1,4 @@
-"""How many processes share a seat. See journal/seat-processes.md."""
+"""How many processes share a seat. See journal/seat-processes.md and journal/every-core.md."""
 
 import functools
 from collections.abc import Mapping
@@ -7,9 +7,11 @@ from yarl import URL
 
 from shoal.records.workers import usable_cores
 from shoal.runtime import cgroups
+from shoal.runtime.memory import memory_limit
 
-MOST_CORES = 4  # a team's payloads grow with its size, and the root's own work does not shrink
-RECORDS_A_CORE = 200_000  # for fewer, the added payloads cost about what the second core saves
+RECORDS_A_CORE = 100_000  # for fewer, the added payloads cost about what a further core saves
+MEMORY_A_CORE = 256 << 20  # a container may see far more cores than it has the memory to use
+MOST_CORES = 128  # each process is handed a socket to every other, in one message
 
 
 @functools.cache
@@ -18,16 +20,22 @@ def _machine_cores() -> float:
 
 
 def own_cores(name: str, urls: Mapping[str, str]) -> int:
-    """This node's share of its machine: 1, 2 or 4, so that any lesser number divides it."""
+    """This node's share of its machine."""
     host = URL(urls.get(name, "")).raw_host
     nodes_here = sum(URL(url).raw_host == host for url in urls.values() if host and host in url)
-    return _power_of_two(_machine_cores() / max(nodes_here, 1))
+    return _whole(min(_machine_cores() / max(nodes_here, 1), memory_limit() / MEMORY_A_CORE))
 
 
-def cores_for(records_a_lane: float, cores: int) -> int:
-    """The lead goes by its own machine. A smaller one runs as many processes, and is only no faster for them."""
-    return min(cores, _power_of_two(records_a_lane / RECORDS_A_CORE))
+def cores_for(records_a_seat: float, cores: int) -> int:
+    """All the cores, or half of them again and again, or one. So tables that were cut for more serve fewer as well.
+
+    The lead goes by its own machine. A smaller one runs as many processes, and is only no faster for them.
+    """
+    worth = _whole(records_a_seat / RECORDS_A_CORE)
+    while cores > worth and not cores % 2:
+        cores //= 2
+    return cores if cores <= worth**2 else 1
 
 
-def _power_of_two(at_most: float) -> int:
-    return 1 << (min(max(int(at_most), 1), MOST_CORES).bit_length() - 1)
+def _whole(cores: float) -> int:
+    return min(max(int(cores), 1), MOST_CORES)

@@ -1,22 +1,30 @@
 """Carries a team's payloads between its members, which are child processes, over their nodes' network.
 
-A refresh sends hundreds of payloads from every node, so each goes one way with no reply. The node reads only the
-address, and passes the rest on as it is.
+A refresh sends hundreds of payloads from every node, so each goes one way with no reply. A process gives its node all
+the small letters of a step at once, and those of a seat's processes for one other seat travel as one note. The
+processes of one seat write straight to each other. See journal/every-core.md.
 """
 
 import asyncio
 import contextlib
 import pickle
-from collections.abc import Awaitable, Callable, Collection, Iterator
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
 
+from shoal.collectives.team import Post
 from shoal.refresh.work.plan import Plan
 from shoal.runtime.network import Messenger
 from shoal.runtime.processes.child import Notes
+from shoal.runtime.processes.inboxes import Inbox, inboxes_for
+from shoal.runtime.processes.pool import Correspondent
 
 UNCLAIMED_FOR_S = 120.0
+MOST_HELD_BYTES = 64 << 10  # more go at once, and travel while the step's other payloads are encoded
 _NODE = -1  # as the source of a letter: the member's own node
 
 
@@ -26,26 +34,57 @@ class _Letter(msgspec.Struct, array_like=True, gc=False):
     target: int
     step: int
     payload: memoryview
+    enclosed: "Sequence[_Letter]" = ()  # others for the same seat
+
+
+class _Bundle(msgspec.Struct, array_like=True, gc=False):
+    """What a process gives its node. If it has a `shared_step`, every process of the seat gives one for that step."""
+
+    letters: list[_Letter]
+    shared_step: int | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(_Letter).decode
+_decode, _decode_bundle = msgspec.msgpack.Decoder(_Letter).decode, msgspec.msgpack.Decoder(_Bundle).decode
 
 
-class SeatPost:
+class SeatPost(Post):
     """One member's `Post`, in its own process."""
 
     def __init__(self, notes: Notes, attempt: str, member: int) -> None:
         self._notes, self._attempt, self._member = notes, attempt, member
         self._letters: dict[tuple[int, int], memoryview] = {}
-        self._asked = 0
+        self._held, self._held_bytes, self._step, self._asked = list[_Letter](), 0, 0, 0
+        self._inbox, self._siblings = None, range(0)
+        if notes.sockets:
+            first = member - member % (cores := len(notes.sockets) - 1)
+            self._inbox = Inbox(notes.sockets, member - first, notes.say_waiting)
+            self._siblings = range(first, first + cores)
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
-        self._notes.send(_encode(_Letter(self._attempt, self._member, seat, step, memoryview(payload))))
+        letter, self._step = _Letter(self._attempt, self._member, seat, step, memoryview(payload)), step
+        if self._inbox and seat in self._siblings:
+            self._inbox.send(seat - self._siblings.start, _encode(letter))
+            return
+        self._held.append(letter)
+        self._held_bytes += len(payload)
+        if self._held_bytes > MOST_HELD_BYTES:
+            self._hand_in(None)
+
+    def flush(self, with_seat: bool = False) -> None:
+        if self._held or with_seat:
+            self._hand_in(self._step if with_seat else None)
+        if self._inbox:
+            self._inbox.flush()
+
+    def _hand_in(self, shared_step: int | None) -> None:
+        self._notes.send(_encode(_Bundle(self._held, shared_step)))
+        self._held, self._held_bytes = [], 0
 
     def receive(self, seat: int, step: int) -> bytes:
         while (seat, step) not in self._letters:
-            letter = _decode(self._notes.receive())
+            self.flush()
+            letter = _decode((self._inbox if self._inbox and seat in self._siblings else self._notes).receive())
             self._letters[letter.source, letter.step] = letter.payload
         return bytes(self._letters.pop((seat, step)))
 
@@ -64,12 +103,14 @@ class Box:
     """One member's letters, on its node. They wait here until its process has started, or while it is held."""
 
     def __init__(self, attempt: str, member: int) -> None:
-        self._attempt, self._member = attempt, member
+        self._attempt, self.member = attempt, member
         self._waiting: list[bytes] = []
         self._tell: Callable[[bytes], None] | None = None
         self._is_held = False
         self.is_at_work = True  # as opposed to waiting for a letter, or done
         self.questions = asyncio.Queue[bytes]()
+        self.sockets: Sequence[socket.socket] = ()  # for its process, to reach the seat's others
+        self.bundles = defaultdict[int, list[_Bundle]](list)  # on a seat's first box: those that wait, by step
 
     def note_waiting(self, is_waiting: bool) -> None:
         self.is_at_work = not is_waiting
@@ -91,7 +132,7 @@ class Box:
         self.answer(0, b"")
 
     def answer(self, number: int, payload: bytes) -> None:
-        self.put(_encode(_Letter(self._attempt, _NODE, self._member, number, memoryview(payload))))
+        self.put(_encode(_Letter(self._attempt, _NODE, self.member, number, memoryview(payload))))
 
     def _pass_on(self) -> None:
         if self._tell and not self._is_held:
@@ -121,27 +162,47 @@ class Mail:
         network.listen(self._accept)
 
     @contextlib.contextmanager
-    def open(self, plan: Plan, seat: int) -> Iterator[dict[int, Box]]:
-        """The box of each of the seat's members."""
+    def open(self, plan: Plan, seat: int, may_be_held: bool = False) -> Iterator[dict[int, Box]]:
+        """The box of each of the seat's members. If they `may_be_held`, all their letters must pass through those."""
         keys = [(plan.attempt, seat * plan.cores + process) for process in range(plan.cores)]
         self._claimed.update(keys)
+        boxes = {key[1]: self._box(key) for key in keys}
         try:
-            yield {key[1]: self._box(key) for key in keys}
+            with inboxes_for(0 if may_be_held else plan.cores) as inboxes:
+                for box, sockets in zip(boxes.values(), inboxes, strict=False):
+                    box.sockets = sockets
+                yield boxes
         finally:
             self._claimed.difference_update(keys)
             for key in keys:
                 del self._boxes[key]
 
-    def send(self, plan: Plan, lost: asyncio.Future[str], note: bytes) -> None:
-        """`lost` gets the name of a node that a payload could not reach by any route."""
-        if (letter := _decode(note)).target == _NODE:
-            self._box((letter.attempt, letter.source)).questions.put_nowait(bytes(letter.payload))
-        else:
-            self._network.tell(plan.hosts[letter.target // plan.cores], note, lost)
+    def correspondent(self, plan: Plan, box: Box, lost: asyncio.Future[str]) -> Correspondent:
+        """For the box's process. `lost` gets the name of a node that a payload could not reach by any route."""
+        return Correspondent(box.connect, partial(self._send, plan, box, lost), box.note_waiting, box.sockets)
+
+    def _send(self, plan: Plan, box: Box, lost: asyncio.Future[str], note: bytes) -> None:
+        bundles = [_decode_bundle(note)]
+        if plan.cores > 1 and (step := bundles[0].shared_step) is not None:
+            waiting = self._box((plan.attempt, box.member - box.member % plan.cores)).bundles
+            waiting[step] += bundles
+            bundles = waiting.pop(step) if len(waiting[step]) == plan.cores else []
+        by_seat = defaultdict[int, list[_Letter]](list)
+        for letter in (letter for bundle in bundles for letter in bundle.letters):
+            if letter.target == _NODE:
+                box.questions.put_nowait(bytes(letter.payload))
+            else:
+                by_seat[letter.target // plan.cores].append(letter)
+        for seat, (first, *others) in by_seat.items():
+            first.enclosed = others
+            self._network.tell(plan.hosts[seat], _encode(first), lost)
 
     def _accept(self, note: bytes) -> None:
-        if (letter := _decode(note)).source != _NODE:
-            self._box((letter.attempt, letter.target)).put(note)
+        first = _decode(note)
+        letters, first.enclosed = [first, *first.enclosed], ()
+        for letter in letters:
+            if letter.source != _NODE:
+                self._box((letter.attempt, letter.target)).put(_encode(letter) if letters[1:] else note)
 
     def _box(self, key: tuple[str, int]) -> Box:
         if key not in self._boxes:

@@ -59,8 +59,11 @@ class Prepared(NamedTuple):
     def nbytes(self) -> int:
         return len(self.file) if isinstance(self.file, bytes) else self.file.nbytes
 
+    def suits(self, processes: int) -> bool:
+        return not len(self.shards) % processes
+
     def tables(self, process: int = 0, processes: int = 1) -> list[Loaded]:
-        """One process's shards. The number of processes must divide the number of shards."""
+        """One process's shards. It must `suit` the number of processes."""
         return [cast(Loaded, shard.read()) for shard in self.shards[process::processes]]
 
     def stubs(self, process: int = 0, processes: int = 1) -> list[Stubs]:

@@ -126,7 +126,7 @@ class QueryReading:
             if source.key in ask.held:
                 return Fetched(source, None)
             ready = ask.wants_all and not self._seating.is_dealt(source) and self._tables.if_ready(source)
-            if ready and len(ready.shards) >= self._plan.cores:
+            if ready and ready.suits(self._plan.cores):
                 self._mapped.append(ready)
                 return Fetched(source, ready)
             return Fetched(source, await source.fetch(self._reader.objects))

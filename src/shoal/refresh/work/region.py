@@ -33,13 +33,17 @@ class Planner:
     def own_cores(self) -> int:
         return own_cores(self._name, self._calendar.urls)
 
+    def lanes_a_node(self) -> float:
+        return self._calendar.settings.lanes / len(self._calendar.urls)
+
     def plan_for(self, attempt: str, job: Job, absent: Collection[str], root: str | None = None) -> Plan:
         """With this node at the root, unless another is named."""
         if job.kind == "long":  # each seat keeps its lanes and all their users, so that its summaries still hold
             return replace(Plan.made(attempt, job, self._calendar.placement(), root or self._name, absent), split={})
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
-        cores = cores_for(self._records_a_lane(slots), self.own_cores())
-        return replace(self._seated(attempt, job, absent, root or self._name), cores=cores)
+        plan = self._seated(attempt, job, absent, root or self._name)
+        records_a_seat = self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts))
+        return replace(plan, cores=cores_for(records_a_seat, self.own_cores()))
 
     def lanes_to_keep_ready(self) -> list[int]:
         """Those that this node reads in a job over the whole cluster, or over its region."""

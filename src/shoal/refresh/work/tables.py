@@ -1,13 +1,14 @@
 """Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Hashable, Iterator, Set
 from functools import partial
 from typing import Any, NamedTuple
 
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
-from shoal.refresh.work.cores import cores_for
+from shoal.refresh.work.cores import MOST_CORES, cores_for
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.scope import look_back_retained
@@ -81,16 +82,21 @@ class Tables:
         return await self._prepared(source, cores, niceness, only, with_words=False)
 
     async def _prepared(self, source: Source, cores: int, niceness: int, only: Only, with_words: bool) -> Prepared:
-        self._cores_asked = max(self._cores_asked, cores)
-        if (ready := self._kept(source)) and len(ready.shards) >= cores and ready.has_words >= with_words:
+        self._cores_asked = both if (both := math.lcm(self._cores_asked, cores)) <= MOST_CORES else cores
+        if (ready := self._kept(source)) and ready.suits(cores) and ready.has_words >= with_words:
             return ready
         if only != ALL:
             return await self._make(source, cores, niceness, with_words, only)
-        slots = self._calendar.page.timing.horizon_s // self._calendar.settings.window_s
-        shards = max(cores_for(SHARD_SLACK * source.records * slots, self._planner.own_cores()), self._cores_asked)
+        shards = self.shards_for(source.records)
         return await self._making.run(
             (source.key, shards, with_words), partial(self._make, source, shards, niceness, with_words)
         )
+
+    def shards_for(self, records: int) -> int:
+        """For a window of so many. Leads on other machines may ask for other numbers of processes than this one's."""
+        page = self._calendar.page
+        windows = page.timing.horizon_s // page.settings.window_s * self._planner.lanes_a_node()
+        return math.lcm(cores_for(SHARD_SLACK * records * windows, self._planner.own_cores()), self._cores_asked)
 
     async def _make(self, source: Source, shards: int, niceness: int, with_words: bool, only: Only = ALL) -> Prepared:
         """Only a small source is fetched before its turn, so memory does not grow with the queue."""

@@ -40,7 +40,7 @@ from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import Sweeper
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.processes.child import Notes, TaskFailed
-from shoal.runtime.processes.pool import Correspondent, Pool
+from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -113,9 +113,10 @@ class Worker:
             self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         finishing = self._churn.before_stopping() if plan.job.is_of_a_period else contextlib.nullcontext()
-        with finishing, self._mail.open(plan, seat) as boxes, self._precedence.seated(plan):
+        gives_way = self._precedence.must_give_way(plan.job.kind)
+        with finishing, self._mail.open(plan, seat, gives_way) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
-            giving_way = boxes.values() if self._precedence.must_give_way(plan.job.kind) else ()
+            giving_way = boxes.values() if gives_way else ()
             period_s = self._calendar.page.timing.every_s if plan.job.kind == "reissue" else math.inf
             holds = [spawn(self._precedence.give_way(box.hold, period_s)) for box in giving_way]
             try:
@@ -198,8 +199,7 @@ class Worker:
         return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
 
     async def _in_child(self, work: Callable[[Notes], T], plan: Plan, box: Box, lost: asyncio.Future[str]) -> T:
-        correspondent = Correspondent(box.connect, partial(self._mail.send, plan, lost), box.note_waiting)
-        result = await self._pool.converse(work, correspondent, NICENESS[plan.job.kind])
+        result = await self._pool.converse(work, self._mail.correspondent(plan, box, lost), NICENESS[plan.job.kind])
         box.is_at_work = False
         return result
 

@@ -26,10 +26,15 @@ class TaskFailed(Exception):
 
 
 class Notes:
-    """The child's end of its socket. If the node has gone, the process ends."""
+    """The child's end of its socket. If the node has gone, the process ends. `sockets` came with its task."""
 
     def __init__(self, connection: socket.socket) -> None:
         self._reader, self._writer = connection.makefile("rb", READ_BYTES), connection.makefile("wb", READ_BYTES)
+        self.sockets: list[socket.socket] = []
+
+    def say_waiting(self) -> None:
+        """For a task that waits for something other than a note, and would otherwise seem to hang."""
+        self.send(b"", FrameKind.PING)
 
     def send(self, body: bytes, kind: FrameKind = FrameKind.NOTE) -> None:
         try:
@@ -46,7 +51,7 @@ class Notes:
             if its_kind == kind:
                 return body
             if its_kind == FrameKind.PING:
-                self.send(b"", FrameKind.PING)
+                self.say_waiting()
 
     def _read(self, size: int) -> bytes:
         with contextlib.suppress(ConnectionError):
@@ -55,12 +60,12 @@ class Notes:
         os._exit(0)
 
 
-def serve(connection: socket.socket) -> None:
+def serve(connection: socket.socket, hatch: socket.socket) -> None:
     _limit_memory()
     notes = Notes(connection)
     while True:
         # Linux keeps a priority for each thread, and only root may raise one again.
-        (thread := threading.Thread(target=_run, args=(notes.receive(FrameKind.TASK), notes))).start()
+        (thread := threading.Thread(target=_run, args=(notes.receive(FrameKind.TASK), notes, hatch))).start()
         thread.join()
 
 
@@ -72,10 +77,12 @@ def _limit_memory() -> None:
         Path("/proc/self/oom_score_adj").write_text("1000")
 
 
-def _run(pickled: bytes, notes: Notes) -> None:
+def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
     notes.send(b"", FrameKind.BEGUN)
     try:
         task: Task = pickle.loads(pickled)
+        if task.sockets:
+            notes.sockets = [socket.socket(fileno=each) for each in socket.recv_fds(hatch, 1, task.sockets)[1]]
         os.nice(task.niceness)
         kind, answer = FrameKind.RETURNED, pickle.dumps(task.work(notes) if task.takes_notes else task.work(), 5)
     except PASSING as error:
@@ -84,4 +91,6 @@ def _run(pickled: bytes, notes: Notes) -> None:
         log.exception("An analysis failed.")
         blame = RetryLater if is_machine_trouble(error) else TaskFailed
         kind, answer = FrameKind.RAISED, pickle.dumps(blame(described(error)))
+    while notes.sockets:
+        notes.sockets.pop().close()
     notes.send(answer, kind=kind)

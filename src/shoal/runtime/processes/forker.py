@@ -1,8 +1,9 @@
 """A small process that forks a node's children, so that each starts in milliseconds with its modules loaded.
 
 The node cannot fork them itself, since it has threads, and a child would pin a copy of its memory. Each request brings
-two sockets. The child talks to the node over the first. The second is its tether: the forker writes the child's id
-and later its exit status to it, and kills the child when the node closes it, as happens however the node ends.
+three sockets. The child talks to the node over the first. The second is its tether: the forker writes the child's id
+and later its exit status to it, and kills the child when the node closes it, as happens however the node ends. The
+third is a hatch, through which the node hands it other sockets.
 """
 
 import contextlib
@@ -39,11 +40,11 @@ class Forker:
                 _serve(theirs)
         self.pid = pid
 
-    def fork(self) -> tuple[socket.socket, socket.socket]:
-        """The node's ends of a new child's connection and tether."""
-        (connection, their_connection), (tether, their_tether) = socket.socketpair(), socket.socketpair()
-        with their_connection, their_tether:
-            ends = [their_connection.fileno(), their_tether.fileno()]
+    def fork(self) -> tuple[socket.socket, ...]:
+        """The node's ends of a new child's connection, tether and hatch."""
+        pairs = [socket.socketpair() for _ in range(3)]
+        with contextlib.ExitStack() as stack:
+            ends = [stack.enter_context(their_end).fileno() for _, their_end in pairs]
             try:
                 socket.send_fds(self._requests, [b"+"], ends)
             except ConnectionError:
@@ -51,7 +52,7 @@ class Forker:
                     self._program = subprocess.Popen([sys.executable, "-m", __name__], stdin=theirs.fileno())
                 self.pid = self._program.pid
                 socket.send_fds(self._requests, [b"+"], ends)
-        return connection, tether
+        return tuple(ours for ours, _ in pairs)
 
     def kill(self) -> None:
         """Its children live on, and the next `fork` starts another forker."""
@@ -93,17 +94,17 @@ def _fork_on_request(requests: socket.socket) -> None:
             for pid in list(tethers):
                 _reap(pid, tethers, os.WNOHANG)
         if requests in ready:
-            if not (ends := socket.recv_fds(requests, 1, 2)[1]):
+            if not (ends := socket.recv_fds(requests, 1, 3)[1]):
                 for pid in tethers:
                     os.kill(pid, signal.SIGKILL)
                 return
-            connection, tether = (socket.socket(fileno=end) for end in ends)
-            with connection:
+            connection, tether, hatch = (socket.socket(fileno=end) for end in ends)
+            with connection, hatch:
                 if not (pid := os.fork()):
                     signal.set_wakeup_fd(-1)
                     for other in (requests, exits, alarm, tether, *tethers.values()):
                         other.close()
-                    child.serve(connection)
+                    child.serve(connection, hatch)
                 tethers[pid] = tether
                 with contextlib.suppress(ConnectionError):
                     tether.send(NUMBER.pack(pid))

@@ -18,11 +18,15 @@ class FrameKind(IntEnum):
 
 
 class Task(NamedTuple):
-    """If it `takes_notes`, `work` is given the child's `Notes`. `niceness` is the priority that it gives up."""
+    """If it `takes_notes`, `work` is given the child's `Notes`. `niceness` is the priority that it gives up.
+
+    So many `sockets` wait for it in the child's hatch.
+    """
 
     work: Callable[..., Any]
     takes_notes: bool
     niceness: int
+    sockets: int = 0
 
 
 def header(kind: FrameKind, body: bytes) -> bytes:

@@ -8,7 +8,7 @@ import pickle
 import signal
 import socket
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
 
@@ -36,17 +36,19 @@ MEMORY_FOR_A_SPARE = 256 << 20  # beyond twice that, which a node needs for its 
 class Correspondent(NamedTuple):
     """`connect` is given the way to send notes to a task, once that has been sent. `hear` is given the task's notes.
 
-    `on_waiting` is told twice a second whether the task has been found waiting for a note.
+    `on_waiting` is told twice a second whether the task has been found waiting for a note. The task gets copies of the
+    `sockets`, of which there may be 253.
     """
 
     connect: Callable[[Callable[[bytes], None]], None]
     hear: Callable[[bytes], None]
     on_waiting: Callable[[bool], None] = lambda _: None
+    sockets: Sequence[socket.socket] = ()
 
 
 class _Child(asyncio.Protocol):
-    def __init__(self, tether: socket.socket) -> None:
-        self._tether, self._unread = tether, bytearray()
+    def __init__(self, tether: socket.socket, hatch: socket.socket) -> None:
+        self._tether, self._hatch, self._unread = tether, hatch, bytearray()
         self._answer: asyncio.Future[tuple[int, bytes] | None] | None = None
         self._correspondent: Correspondent | None = None
         self._transport: asyncio.Transport | None = None
@@ -77,6 +79,9 @@ class _Child(asyncio.Protocol):
             self._memory_kills, self._counted_at = _memory_kills(), loop.time()
         self._answer, self._correspondent = loop.create_future(), correspondent
         self._pulse, self._has_begun = Pulse(), False
+        if correspondent and correspondent.sockets:
+            with contextlib.suppress(ConnectionError):  # the child has ended, which its connection will show
+                socket.send_fds(self._hatch, [b"+"], [each.fileno() for each in correspondent.sockets])
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
             correspondent.connect(lambda note: self._tell(note, correspondent))
@@ -118,6 +123,7 @@ class _Child(asyncio.Protocol):
             with contextlib.suppress(psutil.Error):
                 self._process.kill()
         self._tether.close()
+        self._hatch.close()
         if self._transport:
             self._transport.abort()
 
@@ -192,7 +198,7 @@ class Pool:
 
     async def converse(self, work: Callable[[Notes], T], correspondent: Correspondent, niceness: int = 0) -> T:
         """The same, for work that sends and receives notes."""
-        return cast(T, await self._run(Task(work, True, niceness), correspondent))
+        return cast(T, await self._run(Task(work, True, niceness, len(correspondent.sockets)), correspondent))
 
     @property
     def cpu_s(self) -> float:
@@ -280,5 +286,5 @@ class Pool:
             if (child := self._idle.pop()).is_alive:
                 return child, None
             child.kill()
-        connection, tether = self._forker.fork()
-        return _Child(tether), connection
+        connection, tether, hatch = self._forker.fork()
+        return _Child(tether, hatch), connection
