@@ -62,15 +62,15 @@ class AllToAll:
                 wire.next_step()
             else:
                 part = merge(wire.swap(targets, [part] * len(targets), sources))
-        return self._from_first(part)
+        return self._from_first(part, merge)
 
-    def _from_first(self, value: T) -> T:
-        """That of the seat's first process."""
+    def _from_first(self, value: T, merge: Callable[[list[T]], T]) -> T:
+        """That of the seat's first process. Merging it gives it back the type that it lost on the way."""
         wire = self._wire
         if wire.cores > 1:
             targets = range(0) if wire.process else wire.siblings
             [value] = wire.swap(targets, [value] * len(targets), wire.siblings[:1])
-        return value
+        return merge([value]) if wire.process else value
 
     def exchange(self, items: Mapping[int, list[Any]], note: T, merge: Callable[[list[T]], T]) -> tuple[list[Any], T]:
         """Parcels are passed on unopened, and the notes are merged on the way as in `agree`."""
@@ -96,7 +96,7 @@ class AllToAll:
             parcels, notes = pass_on(self._machine, lambda target: target % cores, 1)
         parcels, notes = pass_on(self._row, lambda target: target // cores % width, self._size)
         parcels, notes = pass_on(self._column, lambda target: target // cores // width, self._size)
-        note = self._from_first(notes[0] if notes else note)
+        note = self._from_first(notes[0] if notes else note, merge)
         batches = {source: codec.decode(batch) for source, _, batch in parcels}
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]], note
