@@ -19,7 +19,7 @@ def test_a_parcelled_table_gives_its_records_back_without_holding_them_in_memory
     table = parcel.open()
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert peak_bytes + len(parcel.outline) < sum(map(len, records)) / 20
+    assert peak_bytes + len(pickle.dumps(parcel)) < sum(map(len, records)) / 20
     assert not list(tmp_path.iterdir())
     assert table.records(np.arange(len(table))) == records
     assert table.message(1999).id == "1999"

@@ -230,4 +230,40 @@ static PyObject *united(PyObject *module, PyObject *args) {
     return answer;
 }
 
-MODULE(uniting, find_hashes, FUNCTION(united))
+static bool add_key(Union *all, uint64_t key) {
+    uint8_t *out = room_for(all, sizeof key);
+    if (out) all->out_size = put_bytes(out, &key, sizeof key) - all->out;
+    return out;
+}
+
+static Outcome list_keys(Union *all) {
+    for (const uint8_t *at = all->blob.at, *end = at + all->blob.size, *next; at < end; at = next) {
+        Message message;
+        if (is_notes(next = at, end)) {
+            Outcome outcome = list_notes(all, &next, end);
+            for (size_t i = 0; !outcome && i < all->count; i++) outcome = add_key(all, all->parts[i].hash) ? SOUND : NO_MEMORY;
+            if (outcome) return outcome;
+            all->count = 0;
+        } else if (!(next = is_sighted(at, end) ? read_message(at, end, &message) : read_record(at, end, &message.ts))) {
+            return NOT_WHOLE;
+        } else if (is_sighted(at, end) && !add_key(all, key_of(body_of(at, &message)))) {
+            return NO_MEMORY;
+        }
+    }
+    return SOUND;
+}
+
+static PyObject *keys(PyObject *module, PyObject *bytes) {
+    Union all = {.window_s = 1};
+    if (!span_of(bytes, &all.blob)) return NULL;
+    PyThreadState *state = release_gil(all.blob.size);
+    Outcome outcome = list_keys(&all);
+    take_gil(state);
+    PyObject *answer = outcome == NO_MEMORY ? PyErr_NoMemory()
+                       : outcome            ? not_a_blob()
+                                            : PyBytes_FromStringAndSize((char *)all.out, all.out_size);
+    PyMem_RawFree(all.parts), PyMem_RawFree(all.out);
+    return answer;
+}
+
+MODULE(uniting, find_hashes, FUNCTION(united), FUNCTION_OF_ONE(keys))

@@ -4,3 +4,6 @@ def united(blob: bytes, window_s: int, /) -> bytes:
     That record depends on neither order nor repeats. Other records stay as they are, and so do the notes on messages
     that are not in the blob.
     """
+
+def keys(blob: bytes, /) -> bytes:
+    """The 64 bits by which a note refers to a message: for each sighted message and each note, in order."""

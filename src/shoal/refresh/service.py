@@ -25,6 +25,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
+from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
@@ -106,6 +107,8 @@ class Refresher(Results):
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
+        self._last_windows = LastWindows(keeper, planner, self.tables, self.pool)
+        self.reader.drafted = self._last_windows.drafted
         plans, derived = SegmentPlans(calendar, keeper.seals), keeper.derived
         self.segments = SegmentSearch(calendar, keeper.seals, keeper.sealer, derived, plans)
         stored = name, calendar, keeper.seals, objects, derived, plans

@@ -19,13 +19,13 @@ _ALIGNMENT = 64
 
 @dataclass(frozen=True)
 class Mapped(Generic[T]):
-    """A value whose arrays wait in a file. They are mapped, so the system can drop them when memory is short.
+    """A value that waits in a file. Its arrays are mapped, so the system can drop them when memory is short.
 
     So are long bytes, which come back as something that can only be measured and sliced.
     """
 
     path: Path
-    outline: bytes
+    outline: slice
     spans: list[slice]
 
     @classmethod
@@ -46,7 +46,7 @@ class Mapped(Generic[T]):
                 raise FileNotFoundError(f"{path} has been closed, and now names another file")
             write(b"")  # an empty file cannot be mapped
             Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
-        return cls(path, outline.getvalue(), spans)
+            return cls(path, write(outline.getvalue()), spans)
 
     def read(self) -> T:
         with self.path.open("rb") as file:
@@ -96,7 +96,7 @@ class MemoryFile:
 
 class _Unpacker(pickle.Unpickler):
     def __init__(self, mapped: Mapped[T], view: memoryview) -> None:
-        super().__init__(io.BytesIO(mapped.outline), buffers=[view[span] for span in mapped.spans])
+        super().__init__(io.BytesIO(view[mapped.outline]), buffers=[view[span] for span in mapped.spans])
         self._view = view
 
     def persistent_load(self, span: slice) -> "_MappedBytes":

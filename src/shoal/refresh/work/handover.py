@@ -32,12 +32,12 @@ from shoal.windows.settings import Settings
 class Dealt(NamedTuple):
     """One window's contents, by member of the team."""
 
-    file: MemoryFile
+    files: tuple[MemoryFile]
     shares: Mapped[dict[int, Contents]]
 
     @property
     def nbytes(self) -> int:
-        return self.file.nbytes
+        return self.files[0].nbytes
 
 
 SeatReading = Reading[Prepared | Dealt, Prepared | Dealt]
@@ -87,7 +87,7 @@ def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Conte
 
 async def deal(pool: Pool, stored: bytes, seating: Seating, reader: int, niceness: int) -> Dealt:
     file = MemoryFile()
-    return Dealt(file, await pool.run(partial(_deal_into, file, stored, seating, reader), niceness))
+    return Dealt((file,), await pool.run(partial(_deal_into, file, stored, seating, reader), niceness))
 
 
 def _deal_into(file: MemoryFile, stored: bytes, seating: Seating, reader: int) -> Mapped[dict[int, Contents]]:

@@ -88,9 +88,9 @@ class SeatPost(Post):
             self._letters[letter.source, letter.step] = letter.payload
         return bytes(self._letters.pop((seat, step)))
 
-    def await_release(self) -> None:
-        """Until the node calls `Box.release`."""
-        self.receive(_NODE, 0)
+    def await_release(self) -> Any:
+        """What the node gives `Box.release`."""
+        return pickle.loads(self.receive(_NODE, 0))
 
     def ask_node(self, question: object) -> Any:
         """Every member of a seat must ask the same, in the same order."""
@@ -128,8 +128,8 @@ class Box:
         self._is_held = is_held
         self._pass_on()
 
-    def release(self) -> None:
-        self.answer(0, b"")
+    def release(self, value: object = None) -> None:
+        self.answer(0, pickle.dumps(value))
 
     def answer(self, number: int, payload: bytes) -> None:
         self.put(_encode(_Letter(self._attempt, _NODE, self.member, number, memoryview(payload))))

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from typing import NamedTuple, cast
+from typing import NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,8 @@ from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import ALL, Contents, Only, Opened
 from shoal.windows.seal.shares import shares_of
+
+T_co = TypeVar("T_co", covariant=True)
 
 MOST_UNMADE_BYTES = 32 << 10
 _DRAW_SHIFT = np.uint64(16)  # the bits of a name's hash above this say next to nothing about its lane
@@ -35,6 +37,10 @@ class Loaded(NamedTuple):
         return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
 
 
+class Shard(Protocol[T_co]):
+    def read(self) -> T_co: ...
+
+
 class _Unmade(NamedTuple):
     """A shard that is made by whoever reads it."""
 
@@ -51,13 +57,13 @@ class _Unmade(NamedTuple):
 class Prepared(NamedTuple):
     """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs."""
 
-    file: MemoryFile | bytes
-    shards: Sequence[Mapped[Loaded | Stubs] | _Unmade]
+    files: Sequence[MemoryFile | bytes]
+    shards: Sequence[Shard[Loaded | Stubs]]
     has_words: bool
 
     @property
     def nbytes(self) -> int:
-        return len(self.file) if isinstance(self.file, bytes) else self.file.nbytes
+        return sum(len(file) if isinstance(file, bytes) else file.nbytes for file in self.files)
 
     def suits(self, processes: int) -> bool:
         return not len(self.shards) % processes
@@ -75,12 +81,14 @@ async def prepare(
     pool: Pool, stored: bytes, shards: int, with_words: bool, niceness: int, only: Only = ALL
 ) -> Prepared:
     file = MemoryFile()
-    return Prepared(file, await pool.run(partial(_write, file, stored, shards, with_words, only), niceness), with_words)
+    return Prepared(
+        [file], await pool.run(partial(_write, file, stored, shards, with_words, only), niceness), with_words
+    )
 
 
 def unmade(stored: bytes, shards: int, with_words: bool, only: Only = ALL) -> Prepared:
     """For a window so small that a child's task and a file would cost more than its table."""
-    return Prepared(stored, [_Unmade(stored, shard, shards, with_words, only) for shard in range(shards)], with_words)
+    return Prepared([stored], [_Unmade(stored, shard, shards, with_words, only) for shard in range(shards)], with_words)
 
 
 def _write(file: MemoryFile, stored: bytes, shards: int, with_words: bool, only: Only) -> list[Mapped[Loaded | Stubs]]:
@@ -92,7 +100,7 @@ def _made(stored: bytes, numbers: Sequence[int], shards: int, with_words: bool, 
     blob, columns, wanted = opened = Opened.of(stored, only)
     if columns and Contents.of(blob).blob:
         blob, columns = opened.records(), None
-    parts = _cut(Contents.of(first_in_each_second(blob)), shards)
+    parts = cut_by_user(Contents.of(first_in_each_second(blob)), shards)
     for number in numbers:
         part = parts[number]
         if columns is None:
@@ -105,7 +113,7 @@ def _made(stored: bytes, numbers: Sequence[int], shards: int, with_words: bool, 
             yield Stubs.of_blob(columns.records(rows), part.stamps)
 
 
-def _cut(contents: Contents, shards: int) -> list[Contents]:
+def cut_by_user(contents: Contents, shards: int) -> list[Contents]:
     if shards == 1:
         return [contents]
     shares = shares_of(contents, lambda name_hashes: draws_of(name_hashes) % shards)

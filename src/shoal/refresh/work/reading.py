@@ -23,7 +23,7 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedFiles
 from shoal.windows.seal.contents import Contents
 from shoal.windows.seal.open_windows import OpenWindows
-from shoal.windows.seal.sealer import Sealer
+from shoal.windows.seal.sealer import Drafted, Sealer
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.second_opinion import CanRead, SecondOpinion
 from shoal.windows.seal.sources import Source, merged, sources_in
@@ -54,8 +54,12 @@ class Reading(Generic[T, E]):
     history: NameTable = field(default_factory=NameTable)
     windows: list[CoveredWindow] = field(default_factory=list)
     alias_gaps: list[AliasGap] = field(default_factory=list)
-    drafts: list[Seal] = field(default_factory=list)
+    drafts: list[Drafted] = field(default_factory=list)
     is_unmeasured: bool = False
+
+    def __getstate__(self) -> dict[str, object]:
+        """Only the node can confirm drafts, so its children are not sent them."""
+        return vars(self) | {"drafts": []}
 
     @property
     def names(self) -> NameTable:
@@ -77,6 +81,7 @@ class Reader:
         derived: DerivedFiles,
     ) -> None:
         self.calendar, self.objects, self.seals, self.sealer = calendar, objects, seals, sealer
+        self.drafted: Callable[[Window], Awaitable[Drafted]] = sealer.drafted
         self.patience = Patience(calendar, second_opinion)
         self.checkpoints = Checkpoints(calendar, objects, seals, derived)
         self.aliases = AliasReader(calendar, objects, seals, sealer, self.checkpoints, self.patience)
@@ -126,9 +131,10 @@ class Reader:
 
         await together(add(Window(lane, slot)) for slot in self.calendar.settings.slots_with(lane, scope.open.slots))
 
-    async def confirm(self, readings: Iterable[Reading[T, E]]) -> None:
-        """Raises RetryLater unless what was read is what was sealed."""
-        await together(self.sealer.confirm(draft) for reading in readings for draft in reading.drafts)
+    async def confirm(self, readings: Iterable[Reading[T, E]]) -> list[CoveredWindow]:
+        """The drafted windows as they were sealed. Raises RetryLater unless that is what was read."""
+        seals = await together(draft.confirm() for reading in readings for draft in reading.drafts)
+        return [_covered(self.calendar, seal.window, seal) for seal in seals]
 
 
 class _LaneRead(Generic[T, E]):
@@ -197,12 +203,13 @@ class _LaneRead(Generic[T, E]):
         if is_draft:
             await reader.calendar.until_closed(self._scope.read_through)
         async with self._room:
-            seal = await (reader.sealer.drafted if is_draft else reader.sealer.settled)(Window(self._lane, slot))
+            drafts = [await reader.drafted(Window(self._lane, slot))] if is_draft else []
+            seal = drafts[0].seal if drafts else await reader.sealer.settled(Window(self._lane, slot))
             is_needed = slot < self._own.stop or is_needed_later(seal, self._stretches)
             aliases = await reader.aliases.of(seal) if is_needed else []
             await self._take_messages(seal)
             reading.aliases += aliases * (slot >= self._own.start)
-            reading.drafts += [seal] * is_draft
+            reading.drafts += drafts
             return seal
 
     async def _take_messages(self, seal: Seal) -> None:

@@ -1,12 +1,14 @@
 """What one process of a seat does: it takes its users' records from the windows that were read, and analyses them."""
 
 from dataclasses import replace
+from itertools import chain
 
 import msgspec
 import xxhash
 
+from shoal.collectives.team import Team
 from shoal.identity.nearby import Nearby
-from shoal.refresh.result import Result
+from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.short_coverage import runs_until
 from shoal.refresh.work.examine import Holdings, examine
 from shoal.refresh.work.handover import Handover, SeatReading
@@ -49,9 +51,18 @@ def sit(
         measures_from=job.measures_from,
     )
     result = examine(holdings, job.question, settings, team, job.unless)
-    if job.kind == "refresh":  # it read drafts, and the root must hear from every seat that they were sealed
-        post.await_release()
-        team.collect(True, all)  # this follows each seat's last payload up the tree, so the root hardly waits for it
+    return _as_sealed(result, post.await_release(), team) if job.kind == "refresh" else result
+
+
+def _as_sealed(result: Result | None, own: list[CoveredWindow], team: Team) -> Result | None:
+    """A refresh reads drafts, so the root must hear from every seat that they were sealed, and under which digests.
+
+    This follows each seat's last payload up the tree, so the root hardly waits for it.
+    """
+    heard = team.collect(own if team.seat in team.lanes else [], lambda parts: list(chain.from_iterable(parts)))
+    if result and heard:
+        sealed = {(each.lane, each.start): each for each in msgspec.convert(heard, list[CoveredWindow])}
+        result.coverage.windows[:] = [sealed.get((each.lane, each.start), each) for each in result.coverage.windows]
     return result
 
 

@@ -1,9 +1,10 @@
 """Sealed windows as tables of keywords. They are made as each window seals, so a refresh finds most of them ready."""
 
 import asyncio
+import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Hashable, Iterator, Set
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator, Set
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -64,10 +65,23 @@ class Tables:
         self._making = Once[tuple[Hashable, int, bool], Prepared]()
         self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._planner.own_cores()))
         self._cores_asked = 1
+        self._previewed: dict[Window, tuple[str, Callable[[Source, int], Awaitable[Prepared]]]] = {}
 
     def room(self, niceness: int) -> asyncio.Semaphore:
         """For one window on each core. A refresh's windows do not queue behind a query's."""
         return self._room[niceness]
+
+    @contextlib.contextmanager
+    def loading_with(
+        self, window: Window, digest: str, load: Callable[[Source, int], Awaitable[Prepared]]
+    ) -> Iterator[None]:
+        """Meanwhile `load` serves the source with this provisional digest, and the window's lasting table can wait."""
+        self._previewed[window] = digest, load
+        try:
+            yield
+        finally:
+            del self._previewed[window]
+            self._sealer.sealed.fire()
 
     def if_ready(self, source: Source) -> Prepared | None:
         prepared = self._kept(source)
@@ -83,6 +97,9 @@ class Tables:
 
     async def _prepared(self, source: Source, cores: int, niceness: int, only: Only, with_words: bool) -> Prepared:
         self._cores_asked = both if (both := math.lcm(self._cores_asked, cores)) <= MOST_CORES else cores
+        digest, load = self._previewed.get(Window(source.lane, source.slot), ("", None))
+        if load and source.objects[0].digest == digest:
+            return await load(source, cores)
         if (ready := self._kept(source)) and ready.suits(cores) and ready.has_words >= with_words:
             return ready
         if only != ALL:
@@ -165,5 +182,6 @@ class Tables:
         windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
         seals = filter(None, map(self._seals.known.get, windows))
         for source in sorted(sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last):
-            if source.within is None and not self._kept(source):
+            can_wait = Window(source.lane, source.slot) in self._previewed
+            if source.within is None and not (self._kept(source) or can_wait):
                 yield (self.load if source.last >= settings.slot(start) else self.stubs)(source)

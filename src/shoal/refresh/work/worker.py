@@ -175,9 +175,9 @@ class Worker:
             return await self._in_child(work, plan, boxes[member], lost)
 
         async def confirm() -> None:
-            await self._reader.confirm(readings)
+            sealed = await self._reader.confirm(readings)
             for box in boxes.values():
-                box.release()
+                box.release(sealed)
 
         return (await together([*map(run, boxes), confirm()]))[0]
 
@@ -218,7 +218,7 @@ class Worker:
 
         async def noted(load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source) -> Prepared | Dealt:
             loaded = await load_or_deal(load, source)
-            sizes.append(max(loaded.nbytes, LEAST_FILE_BYTES * isinstance(loaded.file, MemoryFile)))
+            sizes.append(max(loaded.nbytes, LEAST_FILE_BYTES * sum(isinstance(f, MemoryFile) for f in loaded.files)))
             return loaded
 
         load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)

@@ -9,13 +9,15 @@ record, and the ledger keeps the first.
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import NamedTuple
 
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
-from shoal.windows.seal.sealing import Sealing
+from shoal.windows.seal.previews import AsStored, Preview, PreviewPart, Series
+from shoal.windows.seal.sealing import LAST_INSTALMENTS_S, Sealing
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.union import Union
 from shoal.windows.settings import Window
@@ -27,6 +29,7 @@ SLOWEST_BYTES_A_SECOND = 8 << 20  # a large window earns its owner more patience
 MOST_AT_ONCE = {256 << 10: 64, 16 << 20: 8, math.inf: 2}  # by a window's bytes. A small one's seal is all waiting
 AHEAD_BYTES, AHEAD_EVERY_S = 4 << 20, 1.0
 LAST_STRETCH_S = 10.0  # of a window, in which its owner takes in whatever has come
+SERIES_KEPT_S = 10.0  # after a window is stored, for a reader that is behind
 
 
 class Settle(Call[Seal]):
@@ -41,6 +44,16 @@ class Draft(Call[Seal]):
     window: Window
 
 
+class Drafted(NamedTuple):
+    """What a closed window's seal will almost surely be. Nothing made from it may be shown before it is confirmed.
+
+    `confirm` gives the ledger's seal, or raises RetryLater if that has other records.
+    """
+
+    seal: Seal
+    confirm: Callable[[], Awaitable[Seal]]
+
+
 class Sealer:
     def __init__(
         self, name: str, calendar: Calendar, network: Messenger, disk: Disk, seals: Seals, objects: Objects
@@ -49,7 +62,10 @@ class Sealer:
         self.handlers: Handlers = {
             Settle: lambda call: self._sealing.run(call.window, partial(self._seal, call.window)),
             Draft: self._draft,
+            Preview: self._preview,
+            AsStored: self._as_stored,
         }
+        self._series = dict[str, Series]()
         self._drafts, self._drafted = dict[Window, Seal](), Signal()
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
@@ -93,15 +109,40 @@ class Sealer:
         self.sealed.fire()
         return seal
 
-    async def drafted(self, window: Window) -> Seal:
-        """What a closed window's seal will almost surely be. Nothing made from it may be shown before `confirm`."""
-        return await self._at_hand(window) or await self._ask_owners(Draft(window))
+    async def drafted(self, window: Window) -> Drafted:
+        draft = await self._at_hand(window) or await self._ask_owners(Draft(window))
+        return Drafted(draft, partial(self.confirm, draft))
 
-    async def confirm(self, draft: Seal) -> None:
-        """Raises RetryLater unless the ledger has sealed the same records."""
+    async def confirm(self, draft: Seal) -> Seal:
         seal = await self.settled(draft.window)
         if seal.copies != draft.copies:
             raise RetryLater(f"lane {draft.lane} of slot {draft.slot} was sealed by a rival, with other records")
+        return seal
+
+    async def _preview(self, call: Preview) -> PreviewPart:
+        if call.series:
+            return await self._named(call.series).part(call.number)
+        window, page = call.window, self._calendar.page
+        is_open = window.slot > page.closed and page.was_opened(window.slot) and not page.is_erasing
+        if not is_open or self._calendar.owners(window)[0] != self._name:
+            raise RetryLater("this node is not working ahead on the window")
+        if window not in self._ahead:
+            self._ahead[window] = self._begin(window)
+        series = self._ahead[window].series = self._ahead[window].series or Series()
+        return await self._series.setdefault(series.name, series).part(0)
+
+    async def _as_stored(self, call: AsStored) -> Seal:
+        return await self._named(call.series).as_stored()
+
+    def _named(self, series: str) -> Series:
+        if series not in self._series:
+            raise RetryLater("the preview was given up")
+        return self._series[series]
+
+    async def _close(self, sealing: Sealing) -> None:
+        if sealing.series:
+            asyncio.get_running_loop().call_later(SERIES_KEPT_S, self._series.pop, sealing.series.name)
+        await sealing.close()
 
     async def _at_hand(self, window: Window) -> Seal | None:
         if seal := await self._seals.at_hand(window):
@@ -142,7 +183,7 @@ class Sealer:
             try:
                 proposal = await sealing.finish()
             finally:
-                await sealing.close()
+                await self._close(sealing)
             if seal := await self._propose(proposal):
                 return seal
             raise RetryLater("the window is not retained")
@@ -165,7 +206,9 @@ class Sealer:
                 if window.slot <= calendar.page.closed or calendar.owners(window)[0] != self._name:
                     continue
                 until_close_s, size = partial(self._until_close_s, window, now), self._disk.size(window)
-                if size - taken[window] >= AHEAD_BYTES or (taken[window] and until_close_s() < LAST_STRETCH_S):
+                is_previewed = window in self._ahead and self._ahead[window].series
+                stretch_s = LAST_STRETCH_S if taken[window] else LAST_INSTALMENTS_S if is_previewed else -math.inf
+                if size - taken[window] >= AHEAD_BYTES or until_close_s() < stretch_s:
                     taken[window], page = size, calendar.page
                     crew = calendar.crew(window)
                     mates = [name for name in crew if name != self._name and name not in page.avoided]
@@ -181,7 +224,7 @@ class Sealer:
 
     async def _drop_ahead(self, window: Window) -> None:
         if sealing := self._ahead.pop(window, None):
-            await sealing.close()
+            await self._close(sealing)
 
     def _until_close_s(self, window: Window, now: Callable[[], float]) -> float:
         return (window.slot + 1) * self._calendar.settings.window_s - now()

@@ -10,13 +10,16 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Recall, Testimony
 from shoal.windows.save.rerouting import writable_layout
-from shoal.windows.seal.contents import digest_of
+from shoal.windows.seal.contents import Packed, digest_of
+from shoal.windows.seal.previews import Series
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
 from shoal.windows.seal.testimonies import hear_crew
 from shoal.windows.seal.union import MOST_PARTS, UNSPILLED_BYTES, Union
@@ -29,10 +32,15 @@ T = TypeVar("T")
 PUT_BYTES = 8 << 20
 STORED_BYTES_A_SECOND = 2 << 20  # of one lane's late records, on a slow core that has several lanes and other work
 LEAST_STORED_AHEAD_BYTES = 1 << 20
+INSTALMENT_BYTES, MOST_INSTALMENT_BYTES = 8 << 20, 32 << 20
+LAST_INSTALMENTS_S = 2.0  # from so long before a slot's end until its close, an instalment has whatever has come
 
 
 class Sealing:
-    """`late_bytes_stored` is how much of the window's late records has been stored ahead."""
+    """`late_bytes_stored` is how much of the window's late records has been stored ahead.
+
+    It has a `series` once a reader has asked for a preview.
+    """
 
     def __init__(
         self, name: str, window: Window, union: Union, calendar: Calendar, network: Messenger, objects: Objects
@@ -44,6 +52,8 @@ class Sealing:
         self._known, self._bookmarks = frozenset[str](), defaultdict[str, Bookmark](lambda: START)
         self._parts, self._late_slots, self._unsent = list[LatePart](), set[int](), dict[Copy, bytes]()
         self._using_union, self._is_finishing = asyncio.Lock(), False
+        self.series: Series | None = None
+        self._left_uncut = 0
 
     @property
     def is_outdated(self) -> bool:
@@ -65,6 +75,19 @@ class Sealing:
                 await self._store_ahead(until_close_s())
                 if testimony.more is None:
                     break
+        async with self._using_union:
+            least_bytes = INSTALMENT_BYTES if until_close_s() > LAST_INSTALMENTS_S else 0
+            is_due = not self._is_finishing and self._union.uncut_bytes - self._left_uncut > least_bytes
+            if is_due and (series := self._going_series()):
+                series.add(await self._work(self._union.cut))
+                self._left_uncut = self._union.uncut_bytes
+
+    def _going_series(self) -> Series | None:
+        """It is given up if records come faster than they are cut, or the same messages keep coming back."""
+        paid = self._union.instalments
+        if self.series and max(self._union.uncut_bytes, 2 * paid.void_bytes - paid.nbytes) > MOST_INSTALMENT_BYTES:
+            self.series.end()
+        return None if not self.series or self.series.has_ended else self.series
 
     async def finish(self) -> Seal:
         """Fences the crew, and stores the rest. It may be called only once the slot has closed, and only once."""
@@ -77,6 +100,8 @@ class Sealing:
 
     async def close(self) -> None:
         self._is_finishing = True
+        if self.series:
+            self.series.end()
         async with self._using_union:
             self._union.close()
 
@@ -158,14 +183,26 @@ class Sealing:
             await self._pack_late(slots)
             if self._has_much_unsent:
                 holders = await self._send(holders)
+        if series := self._going_series():
+            instalment, packed = await self._work(self._union.cut_last)
+            provisional = self._draft(packed, series.name, holders)
+            series.add(instalment, provisional, {copy.digest: blob for copy, blob in self._unsent.items()})
         packed = await self._work(self._union.pack)
-        digest = self._queue("messages", packed.main) if packed.records else digest_of(packed.main)
+        digest = await self._work(partial(digest_of, packed.main))
+        if packed.records:
+            self._unsent[Copy("messages", *self._window, digest)] = packed.main
+        draft = replace(self._draft(packed, digest, holders), holders=await self._send(holders))
+        if series:
+            series.end(draft)
+        return draft
+
+    def _draft(self, packed: Packed, digest: str, holders: tuple[str, ...]) -> Seal:
         aliases = self._queue("aliases", packed.aliases) if packed.aliases else None
         return Seal(
             lane=self._window.lane,
             slot=self._window.slot,
             owner=self._name,
-            holders=await self._send(holders),
+            holders=holders,
             records=packed.records + sum(part.records for part in self._parts),
             digest=digest,
             aliases=aliases,

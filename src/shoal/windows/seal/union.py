@@ -21,6 +21,7 @@ from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import Packed, PackedLate, digest_of, pack, pack_late, records_in, union_of
+from shoal.windows.seal.instalments import Instalment, Instalments
 from shoal.windows.settings import Settings, Window
 
 UNMERGED_BYTES = min(64 << 20, memory_limit() // 64)  # more than the usual window, which is then sorted only once
@@ -45,8 +46,13 @@ class Distinct:
             self._blobs = list(union_of(self.taken(), self._window_s))
             self.least_bytes = self._bytes = sum(map(len, self._blobs))
 
+    @property
+    def nbytes(self) -> int:
+        return self._bytes
+
     def taken(self) -> Iterator[bytes]:
         """Gives up the blobs, so that each is freed once its taker is done with it."""
+        self.least_bytes = self._bytes = 0
         while self._blobs:
             yield self._blobs.pop()
 
@@ -66,6 +72,7 @@ class Union:
         self._packed, self._packed_bytes = list[tuple[set[int], bytes | tuple[int, int]]](), 0  # each with its slots
         self._unpacked_bytes, self.has_failed = 0, False
         self._file: IO[bytes] | None = None
+        self.instalments = Instalments(settings.window_s)
 
     def add(self, batches: Iterable[bytes], known: frozenset[str]) -> frozenset[str]:
         """Takes the batches whose digests are not `known`, and returns those digests."""
@@ -139,9 +146,27 @@ class Union:
                 noted.append(known.lacking(with_notes))
         return b"".join(noted), notes
 
+    @property
+    def uncut_bytes(self) -> int:
+        """Of the window's own records that are in no instalment."""
+        return self._own.nbytes
+
+    def cut(self) -> Instalment:
+        instalment, rest = self.instalments.cut(self._own.taken())
+        self._own.add(rest)
+        return instalment
+
+    def cut_last(self) -> tuple[Instalment, Packed]:
+        """With all the rest of the main object. Then what `pack` will give, but for that object."""
+        instalment = self.cut()
+        self._own.add(rest := self._own.ordered())
+        packed = pack(self._window, [rest], self._settings)
+        instalment = instalment._replace(records=records_in(packed.main) + instalment.records)
+        return instalment, packed._replace(main=b"", records=packed.records + self.instalments.messages)
+
     def pack(self) -> Packed:
         """The window's own records, and all its aliases. It comes after every `pack_late`."""
-        return pack(self._window, self._own.taken(), self._settings)
+        return pack(self._window, itertools.chain(self._own.taken(), self.instalments.taken()), self._settings)
 
     def close(self) -> None:
         if self._file:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections import ChainMap
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from functools import partial
 
@@ -59,7 +60,7 @@ class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self.found_damage, self.packer = Signal(), Packer(disk)
-        self._letting_go = list[set[str]]()
+        self._letting_go, self._borrowed = list[set[str]](), ChainMap[str, bytes]()
         self.handlers: Handlers = {
             Put: self._put,
             Get: lambda call: self.read(call.digest),
@@ -97,6 +98,15 @@ class Objects:
             yield
         finally:
             self._letting_go.remove(some)
+
+    @contextlib.contextmanager
+    def borrowing(self, objects: dict[str, bytes]) -> Iterator[None]:
+        """Meanwhile this node can fetch and locate these objects of a draft, by digest, though nobody may hold them."""
+        self._borrowed.maps.append(objects)
+        try:
+            yield
+        finally:
+            self._borrowed.maps.remove(objects)
 
     def has(self, digest: str) -> bool:
         return self._disk.has(digest)
@@ -142,6 +152,8 @@ class Objects:
 
     async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
         """From this node if it can, else from a holder or the lane's present crew."""
+        if digest in self._borrowed:
+            return self._borrowed[digest]
         sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
         return await first_answer(sources, FETCH_PATIENCE_S)
 
@@ -170,7 +182,7 @@ class Objects:
 
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
         """A node that has the object."""
-        if self.has(digest):
+        if self.has(digest) or digest in self._borrowed:
             return self._name
 
         async def ask(name: str) -> str:
