@@ -31,7 +31,7 @@ from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 
 RELAYS, WINDOW_S, PERIOD_S = 400, 150, 900
-SENDERS = 2
+SENDERS, UNDER_WAY_BYTES = 2, 32 << 20
 ALL_CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -72,7 +72,7 @@ def spent(before, after):
 
 
 def send(directory, bodies, ready):
-    """Over a connection for each relay. It speaks HTTP itself, since a client library would cost as much as the node."""
+    """Over many connections. It speaks HTTP itself, since a client library would cost as much as the node."""
     manifest, rest = msgspec.json.decode((directory / FILE_NAME).read_bytes(), type=ClientManifest), iter(bodies)
     url = urlsplit(manifest.nodes[0].url)
     context = ssl.create_default_context(cafile=directory / manifest.ca) if url.scheme == "https" else None
@@ -84,7 +84,8 @@ def send(directory, bodies, ready):
             assert b'"saved":%d,' % lines in (answer := await reader.readuntil(b"}")), answer
 
     async def run():
-        streams = [await asyncio.open_connection(url.hostname, url.port, ssl=context) for _ in range(RELAYS // SENDERS)]
+        count = min(RELAYS, UNDER_WAY_BYTES * len(bodies) // sum(len(body) for body, _ in bodies)) // SENDERS
+        streams = [await asyncio.open_connection(url.hostname, url.port, ssl=context) for _ in range(count)]
         ready.wait()
         await asyncio.gather(*(keep_sending(*each) for each in streams))
 

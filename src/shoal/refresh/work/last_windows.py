@@ -7,6 +7,7 @@ anything goes wrong, the window is read from its stored draft, as any other woul
 import asyncio
 import contextlib
 from functools import partial
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -55,6 +56,12 @@ class LastWindows:
         if not followed or followed.is_void.is_set() or (seal and not followed.is_stored_as(seal)):
             return await self._sealer.drafted(window)
         return await first_value(self._provisional(followed), self._sealer.drafted(window))
+
+    def so_far(self, window: Window, cores: int) -> list[Prepared]:
+        """The first of the `instalments` that the window's draft will be loaded with, as far as they are ready."""
+        parts = self._followed[window].parts if window in self._followed else []
+        ready = [each.result() for each in takewhile(lambda each: each.done() and each.result(), parts)]
+        return [each.prepared for each in ready if each and each.prepared.suits(cores)]
 
     async def _provisional(self, followed: _Previewed) -> Drafted:
         draft = await asyncio.shield(followed.draft)

@@ -55,11 +55,15 @@ class _Unmade(NamedTuple):
 
 
 class Prepared(NamedTuple):
-    """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs."""
+    """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs.
+
+    If it was made in `instalments`, those have the same sightings between them, but some of them more than once.
+    """
 
     files: Sequence[MemoryFile | bytes]
     shards: Sequence[Shard[Loaded | Stubs]]
     has_words: bool
+    instalments: Sequence["Prepared"] = ()
 
     @property
     def nbytes(self) -> int:

@@ -1,8 +1,8 @@
 """A window's tables, made an instalment at a time. Whoever reads a shard joins its parts."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar, cast
 
 import numpy as np
 
@@ -18,46 +18,50 @@ from shoal.runtime.processes.pool import Pool
 from shoal.windows.seal.contents import Contents
 from shoal.windows.seal.instalments import Instalment, keys_in
 
+T = TypeVar("T")
+
 MOST_UNMADE_BYTES = 128 << 10  # a child's task and a file would cost more than the table of so few
 
 
-class _Part(NamedTuple):
-    """One shard of an instalment, with its messages' keys in order, and the row of each. The last needs none."""
-
-    loaded: Loaded
-    rows: Places
-    keys: Keys
-
-    @classmethod
-    def of(cls, contents: Contents) -> "_Part":
-        return cls(Loaded.of(contents), *in_order(keys_in(contents.blob)))
+_Keyed = tuple[Places, Keys]
+"""A shard's rows in the order of their messages' keys, and those keys."""
 
 
-class _UnmadePart(NamedTuple):
+class _UnmadePart(NamedTuple, Generic[T]):
+    make: Callable[[Contents], T]
     records: bytes
     shard: int
     shards: int
 
-    def read(self) -> _Part:
-        return _Part.of(_shards_of(self.records, self.shards)[self.shard])
+    def read(self) -> T:
+        return self.make(_shards_of(self.records, self.shards)[self.shard])
 
 
 class PreparedPart(NamedTuple):
-    file: MemoryFile | bytes
-    shards: Sequence[Shard[_Part]]
+    prepared: Prepared
+    keyed: Sequence[Shard[_Keyed]]
     replaced: bytes
 
 
 async def prepare_part(pool: Pool, instalment: Instalment, shards: int) -> PreparedPart:
     records, replaced = instalment
     if len(records) <= MOST_UNMADE_BYTES:
-        return PreparedPart(records, [_UnmadePart(records, shard, shards) for shard in range(shards)], replaced)
-    file = MemoryFile()
-    return PreparedPart(file, await pool.run(partial(_write, file, records, shards)), replaced)
+
+        def lazily(make: Callable[[Contents], T]) -> list[_UnmadePart[T]]:
+            return [_UnmadePart(make, records, shard, shards) for shard in range(shards)]
+
+        return PreparedPart(Prepared([records], lazily(Loaded.of), True), lazily(_keyed), replaced)
+    tables, keyed = await pool.run(partial(_write, file := MemoryFile(), records, shards))
+    return PreparedPart(Prepared([file], tables, True), keyed, replaced)
 
 
-def _write(file: MemoryFile, records: bytes, shards: int) -> list[Mapped[_Part]]:
-    return [file.add(_Part.of(each)) for each in _shards_of(records, shards)]
+def _write(file: MemoryFile, records: bytes, shards: int) -> tuple[list[Mapped[Loaded]], list[Mapped[_Keyed]]]:
+    parts = _shards_of(records, shards)
+    return [file.add(Loaded.of(each)) for each in parts], [file.add(_keyed(each)) for each in parts]
+
+
+def _keyed(contents: Contents) -> _Keyed:
+    return in_order(keys_in(contents.blob))
 
 
 def _shards_of(records: bytes, shards: int) -> list[Contents]:
@@ -65,23 +69,25 @@ def _shards_of(records: bytes, shards: int) -> list[Contents]:
 
 
 class _JoinedShard(NamedTuple):
-    parts: list[Shard[_Part]]
-    replaced: list[bytes]
+    parts: Sequence[PreparedPart]
+    shard: int
 
     def read(self) -> Loaded:
-        parts, standing = [each.read() for each in self.parts], []
-        for after, part in enumerate(parts, 1):
-            standing.append(np.ones(len(part.loaded.table), np.bool_))
-            void = np.frombuffer(b"".join(self.replaced[after:]), np.uint64)
-            standing[-1][part.rows[matches(part.keys, void)[0]]] = False
-        table = Stack([part.loaded.table for part in parts]).take(np.concatenate(standing))
-        return parts[-1].loaded._replace(table=table.within_rate())
+        loaded, standing = [cast(Loaded, part.prepared.shards[self.shard].read()) for part in self.parts], []
+        for after, part in enumerate(self.parts, 1):
+            rows, keys = part.keyed[self.shard].read()
+            void = np.frombuffer(b"".join(later.replaced for later in self.parts[after:]), np.uint64)
+            standing.append(np.ones(len(loaded[after - 1].table), np.bool_))
+            standing[-1][rows[matches(keys, void)[0]]] = False
+        table = Stack([each.table for each in loaded]).take(np.concatenate(standing))
+        return loaded[-1]._replace(table=table.within_rate())
 
 
 def joined(parts: Sequence[PreparedPart]) -> Prepared:
     """The whole window, from all its instalments. Only the last has records that are not sighted messages."""
-    replaced, by_shard = [part.replaced for part in parts], zip(*(part.shards for part in parts), strict=True)
-    return Prepared([part.file for part in parts], [_JoinedShard(list(some), replaced) for some in by_shard], True)
+    instalments = [part.prepared for part in parts]
+    shards = [_JoinedShard(parts, shard) for shard in range(len(instalments[0].shards))]
+    return Prepared([file for each in instalments for file in each.files], shards, True, instalments)
 
 
 def has_same_records(prepared: Prepared, stored: bytes) -> bool:
