@@ -118,7 +118,7 @@ def intake(arguments):
 async def move_clock(directory, end):
     """The result that ends there, if one does."""
     async with Cluster.open(directory) as cluster:
-        await cluster.request("POST", "/v1/clock", msgspec.json.encode({"now": end + 2}))
+        await cluster.request("POST", "/v1/clock", body=msgspec.json.encode({"now": end + 2}))
         return None if end % PERIOD_S else (await first_result(cluster, end, 0, 0))[0]
 
 

@@ -1,4 +1,4 @@
-/* Bytes that grow at their end. Needs the GIL. */
+/* Bytes that grow at their end. Only `bytes_of` needs the GIL. PyMem_RawFree frees them. */
 #pragma once
 
 #include "module.h"
@@ -12,8 +12,8 @@ typedef struct {
 static inline bool reserve(Buffer *buffer, size_t more) {
     if (buffer->at && buffer->room - buffer->size >= more) return true;
     size_t room = Py_MAX(2 * buffer->room, buffer->size + more);
-    uint8_t *at = PyMem_Realloc(buffer->at, room);
-    if (!at) return PyErr_NoMemory();
+    uint8_t *at = PyMem_RawRealloc(buffer->at, room);
+    if (!at) return no_memory();
     buffer->at = at, buffer->room = room;
     return true;
 }

@@ -38,6 +38,7 @@ typedef struct {
 typedef struct {
     Py_buffer blob, rows, lanes, slots, marks;
     PyObject *relays;
+    Py_ssize_t relay_count;
     int is_sighted;
     Numbering windows, sightings;
     uint32_t *hand_of_row;
@@ -64,8 +65,8 @@ static bool measure_hands(Deal *deal, size_t count) {
     for (size_t i = 0; i < count; i++) {
         Row row = row_at(deal, i);
         if (row.start < 0 || row.size < 0 || row.size > deal->blob.len - row.start || row.relay < 0 ||
-            row.relay >= PyList_GET_SIZE(deal->relays))
-            return PyErr_Format(PyExc_ValueError, "row %zu is not of this blob", i);
+            row.relay >= deal->relay_count)
+            return raised(PyExc_ValueError, "a row is not of this blob");
         size_t known = deal->windows.count,
                number = number_of(&deal->windows, integer_at(&deal->lanes, i), integer_at(&deal->slots, i));
         Hand *hand = &deal->hands[deal->hand_of_row[i] = number];
@@ -75,6 +76,14 @@ static bool measure_hands(Deal *deal, size_t count) {
             number_of(&deal->sightings, number, hand->last_relay = row.relay);
     }
     return true;
+}
+
+static bool are_measured(Deal *deal, size_t count) {
+    deal->relay_count = PyList_GET_SIZE(deal->relays);
+    PyThreadState *state = release_gil(deal->rows.len);
+    bool is_sound = measure_hands(deal, count);
+    take_gil(state);
+    return is_sound;
 }
 
 static PyObject *fill_hands(Deal *deal, size_t count) {
@@ -87,6 +96,7 @@ static PyObject *fill_hands(Deal *deal, size_t count) {
         if (hand) PyList_SET_ITEM(hands, i, hand);
         else Py_CLEAR(hands);
     }
+    PyThreadState *state = release_gil(deal->blob.len);
     for (size_t i = 0; hands && i < count; i++) {
         Row row = row_at(deal, i);
         Hand *hand = &deal->hands[deal->hand_of_row[i]];
@@ -102,6 +112,7 @@ static PyObject *fill_hands(Deal *deal, size_t count) {
         }
         hand->out += row.size + gain;
     }
+    take_gil(state);
     return hands;
 }
 
@@ -131,7 +142,7 @@ static PyObject *deal(PyObject *module, PyObject *args) {
     else if (!start_numbering(&deal.windows, count) || !start_numbering(&deal.sightings, count) ||
              !(deal.hand_of_row = PyMem_New(uint32_t, count)) || !(deal.hands = PyMem_New(Hand, count)))
         PyErr_NoMemory();
-    else if (measure_hands(&deal, count) && (hands = fill_hands(&deal, count)))
+    else if (are_measured(&deal, count) && (hands = fill_hands(&deal, count)))
         dealt = Py_BuildValue("NN", hands, list_sightings(&deal));
     void *arrays[] = {deal.windows.pairs,    deal.windows.places, deal.sightings.pairs,
                       deal.sightings.places, deal.hand_of_row,    deal.hands};

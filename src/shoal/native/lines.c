@@ -1,6 +1,6 @@
 /* JSON Lines to a blob of canonical records. The wording of each rejection is in records/parse.py.
  *
- * The GIL is kept: a node gives this a millisecond's work at a time, and would wait longer to get the GIL back. */
+ * It works without the GIL until a line needs Python. It then keeps the GIL for a while, since the next may too. */
 #include "folded.h"
 #include "json.h"
 #include "row.h"
@@ -9,6 +9,7 @@
 #define MOST_DIGITS 19           /* that always fit in 64 bits */
 #define MOST_FRAMING 48          /* a record's bytes besides its strings */
 #define RELAY_BITS 10
+#define LINES_WITH_GIL 16
 
 enum { USER, TS, ID, ROOM, TEXT, RELAY, SAME_AS, NICK, FIELDS, OTHER = FIELDS };
 static const char *const NAMES[FIELDS] = {"user", "ts", "id", "room", "text", "relay", "same_as", "nick"};
@@ -38,13 +39,23 @@ typedef struct {
     uint8_t *spare;
     Buffer blob, rows, user, same_as;
     PyObject *relays, *relay_places, *rejected;
-    uint32_t recent_relays[1 << RELAY_BITS];
+    struct {
+        const char *name; /* which `relays` keeps */
+        uint32_t size, place;
+    } recent_relays[1 << RELAY_BITS];
+    PyThreadState *released; /* while it does not have the GIL */
+    int64_t lines_with_gil, patience; /* which doubles whenever it has to take the GIL back */
     Second seconds[10]; /* by their last digit */
 
     Value values[FIELDS];
     const char *problem; /* NULL while the line is sound, and after an exception */
     int field;
 } Parser;
+
+static inline void need_gil(Parser *parser) {
+    if (parser->released) take_gil(parser->released), parser->patience *= 2;
+    parser->released = NULL, parser->lines_with_gil = parser->patience;
+}
 
 static bool fails(Parser *parser, const char *problem, int field) {
     parser->problem = problem, parser->field = field;
@@ -67,7 +78,7 @@ static inline bool is_longer(Span text, size_t most_characters) {
 }
 
 /* The nearest double. Digits that a double holds exactly, over a power of ten, are rounded only once. */
-static inline double number_in(Span token) {
+static inline double number_in(Parser *parser, Span token) {
     uint64_t digits = 0, scale = 1, step = 1;
     size_t i = 0;
     for (; i < token.size && i < MOST_DIGITS; i++) {
@@ -76,6 +87,7 @@ static inline double number_in(Span token) {
         else break;
     }
     char *rest;
+    need_gil(parser);
     if (i == token.size && digits <= EXACT_BELOW) return (double)digits / (double)scale;
     return PyOS_string_to_double((const char *)token.at, &rest, NULL);
 }
@@ -108,7 +120,7 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
         if (!(*place = after_number(at, &is_integer))) return fails(parser, "syntax", OTHER);
         value->kind = is_integer && field != TS ? INTEGER : REAL;
         value->text = (Span){at, *place - at};
-        value->number = value->kind == REAL ? number_in(value->text) : 0;
+        value->number = value->kind == REAL ? number_in(parser, value->text) : 0;
         if (is_integer && value->text.size == 2 && !memcmp(at, "-0", 2)) value->text = (Span){at + 1, 1};
         if (value->number == -1.0 && PyErr_Occurred()) return false;
         return (field != TEXT && isfinite(value->number)) || fails(parser, "must", field);
@@ -169,11 +181,18 @@ static inline bool make_string(Parser *parser, int field, bool is_optional) {
 }
 
 static inline bool make_name(Parser *parser, int field, Buffer *out) {
-    return make_string(parser, field, false) && fold_name(&parser->folding, out, &parser->values[field].text);
+    Span *name = &parser->values[field].text;
+    if (!make_string(parser, field, false) || !reserve(out, name->size)) return false;
+    uint8_t all = 0;
+    for (size_t i = 0; i < name->size; i++) all |= name->at[i], out->at[i] = Py_TOLOWER(name->at[i]);
+    if (all < 0x80) return name->at = out->at, true;
+    need_gil(parser);
+    return fold_name(&parser->folding, out, name);
 }
 
 /* Asks `epoch_seconds`. If that refuses the time, its ValueError is left set. */
 static bool ask_time(Parser *parser, const Value *value, double *ts) {
+    need_gil(parser);
     PyObject *given = value->kind == REAL ? PyFloat_FromDouble(value->number)
                                           : PyUnicode_FromStringAndSize((const char *)value->text.at, value->text.size);
     PyObject *seconds = given ? PyObject_CallOneArg(parser->epoch_seconds, given) : NULL;
@@ -217,7 +236,7 @@ static bool recall_time(Parser *parser, Span text, double *ts) {
     char number[sizeof key.digits + sizeof key.text] = {0};
     memcpy(number, known->digits, sizeof known->digits);
     memcpy(number + known->size, text.at + front, zone - front);
-    *ts = number_in((Span){(uint8_t *)number, known->size + zone - front});
+    *ts = number_in(parser, (Span){(uint8_t *)number, known->size + zone - front});
     return *ts > 0 && *ts <= parser->latest_s;
 }
 
@@ -225,6 +244,7 @@ static inline bool make_time(Parser *parser, double *ts) {
     Value *value = &parser->values[TS];
     if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
     if (value->kind == STRING && recall_time(parser, value->text, ts)) return true;
+    need_gil(parser);
     return !PyErr_Occurred() && ask_time(parser, value, ts);
 }
 
@@ -279,20 +299,18 @@ static inline bool put_message(Parser *parser, Row *row) {
 /* The relay's place in `relays`, which starts with None, or -1 after an exception. */
 static inline Py_ssize_t place_of_relay(Parser *parser, Span relay) {
     if (!relay.size) return 0;
-    uint32_t *recent = &parser->recent_relays[xxh3(relay.at, relay.size) >> (64 - RELAY_BITS)];
-    if (*recent) {
-        Py_ssize_t size;
-        const char *known = PyUnicode_AsUTF8AndSize(PyList_GET_ITEM(parser->relays, *recent), &size);
-        if (!known) return -1;
-        if ((size_t)size == relay.size && !memcmp(known, relay.at, size)) return *recent;
-    }
+    __auto_type recent = &parser->recent_relays[xxh3(relay.at, relay.size) >> (64 - RELAY_BITS)];
+    if (recent->size == relay.size && !memcmp(recent->name, relay.at, relay.size)) return recent->place;
+    need_gil(parser);
     Py_ssize_t next = PyList_GET_SIZE(parser->relays), place = -1;
     PyObject *name = PyUnicode_FromStringAndSize((const char *)relay.at, relay.size),
              *number = PyLong_FromSsize_t(next);
     PyObject *found = name && number ? PyDict_SetDefault(parser->relay_places, name, number) : NULL;
     if (found) place = PyLong_AsSsize_t(found);
     if (place == next && PyList_Append(parser->relays, name) < 0) place = -1;
-    if (place > 0) *recent = place;
+    const char *kept = place > 0 ? PyUnicode_AsUTF8(PyList_GET_ITEM(parser->relays, place)) : NULL;
+    if (kept) recent->name = kept, recent->size = relay.size, recent->place = place;
+    else place = -1;
     Py_XDECREF(name);
     Py_XDECREF(number);
     return place;
@@ -314,6 +332,7 @@ static bool add_record(Parser *parser, int64_t line) {
 
 static bool reject(Parser *parser, int64_t line, Span text) {
     PyObject *detail;
+    need_gil(parser);
     if (!strcmp(parser->problem, "time")) {
         PyObject *type, *error, *traceback;
         PyErr_Fetch(&type, &error, &traceback);
@@ -336,6 +355,7 @@ static bool reject(Parser *parser, int64_t line, Span text) {
 static bool parse_lines(Parser *parser, const uint8_t *start, int64_t line) {
     for (const uint8_t *stop; start < parser->end; start = stop + 1, line++) {
         const uint8_t *text = after_word(start, "\xEF\xBB\xBF") ?: start;
+        if (!parser->released && !parser->lines_with_gil--) parser->released = release_gil(parser->end - start);
         parser->problem = NULL, stop = text;
         bool is_sound = read_line(parser, &stop);
         if (!is_sound) {
@@ -355,7 +375,7 @@ static bool parse_lines(Parser *parser, const uint8_t *start, int64_t line) {
 static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *body, *parsed = NULL;
     long long first_line;
-    Parser parser = {0};
+    Parser parser = {.lines_with_gil = LINES_WITH_GIL, .patience = LINES_WITH_GIL};
     if (!PyArg_ParseTuple(args, "SL(nnndOOO)pp", &body, &first_line, &parser.longest_line, &parser.longest_name,
                           &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
                           &parser.folding.starts_piece, &parser.refuses_padding, &parser.trims))
@@ -368,12 +388,14 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         (parser.rejected = PyList_New(0)) && reserve(&spare, size) && reserve(&parser.blob, size) &&
         reserve(&parser.rows, size / 2)) {
         parser.spare = spare.at;
-        if (parse_lines(&parser, start, first_line))
+        bool is_parsed = parse_lines(&parser, start, first_line);
+        need_gil(&parser);
+        if (is_parsed)
             parsed =
                 Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);
     }
     Buffer *buffers[] = {&spare, &parser.blob, &parser.rows, &parser.user, &parser.same_as};
-    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyMem_Free(buffers[i]->at);
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyMem_RawFree(buffers[i]->at);
     Py_XDECREF(parser.relays);
     Py_XDECREF(parser.relay_places);
     Py_XDECREF(parser.rejected);

@@ -40,6 +40,17 @@ static inline uint64_t load64(const uint8_t *at) {
     return value;
 }
 
+/* Sets an error, with or without the GIL, and gives NULL. */
+static __attribute__((cold, unused)) PyObject *raised(PyObject *type, const char *complaint) {
+    PyGILState_STATE gil = PyGILState_Ensure();
+    if (complaint) PyErr_SetString(type, complaint);
+    else PyErr_SetNone(type);
+    PyGILState_Release(gil);
+    return NULL;
+}
+
+static inline PyObject *no_memory(void) { return raised(PyExc_MemoryError, NULL); }
+
 #define LONG_BYTES (1 << 18) /* less is done sooner than a busy process would give the GIL back */
 
 static inline PyThreadState *release_gil(size_t bytes) { return bytes >= LONG_BYTES ? PyEval_SaveThread() : NULL; }

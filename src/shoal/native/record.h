@@ -27,7 +27,7 @@ typedef struct {
     const uint8_t *after;
 } Message;
 
-static inline PyObject *not_a_blob(void) { return PyErr_Format(PyExc_ValueError, NOT_A_BLOB); }
+static inline PyObject *not_a_blob(void) { return raised(PyExc_ValueError, NOT_A_BLOB); }
 
 static inline bool span_of(PyObject *bytes, Span *span) {
     Py_ssize_t size = 0;

@@ -31,7 +31,7 @@ static PyObject *expanded(PyObject *module, PyObject *bytes) {
         marks.size = count * sizeof(uint32_t), times.size = count * sizeof(uint64_t);
     }
     PyObject *answer = PyErr_Occurred() ? NULL : Py_BuildValue("NNN", bytes_of(&starts), bytes_of(&marks), bytes_of(&times));
-    PyMem_Free(starts.at), PyMem_Free(marks.at), PyMem_Free(times.at);
+    PyMem_RawFree(starts.at), PyMem_RawFree(marks.at), PyMem_RawFree(times.at);
     return answer;
 }
 
@@ -52,10 +52,10 @@ static bool make_room(Tallies *all, size_t more) {
     Tallies larger = {NULL, all->used, all->bits};
     while (8 * all->used + 2 * more > (size_t)1 << larger.bits) larger.bits++;
     if (all->places && larger.bits == all->bits) return true;
-    if (!(larger.places = PyMem_Calloc((size_t)1 << larger.bits, sizeof(struct Tally)))) return PyErr_NoMemory();
+    if (!(larger.places = PyMem_RawCalloc((size_t)1 << larger.bits, sizeof(struct Tally)))) return no_memory();
     for (size_t i = 0; all->places && i < (size_t)1 << all->bits; i++)
         if (all->places[i].count) *tally_of(&larger, all->places[i].mark) = all->places[i];
-    PyMem_Free(all->places);
+    PyMem_RawFree(all->places);
     *all = larger;
     return true;
 }
@@ -76,7 +76,7 @@ static PyObject *tallied(PyObject *module, PyObject *bytes) {
     for (size_t i = 0; all.places && i < (size_t)1 << all.bits; i++)
         if (all.places[i].count) all.places[kept++] = all.places[i];
     PyObject *answer = PyErr_Occurred() ? NULL : PyBytes_FromStringAndSize((char *)all.places, kept * sizeof(struct Tally));
-    PyMem_Free(all.places);
+    PyMem_RawFree(all.places);
     return answer;
 }
 
@@ -106,7 +106,7 @@ static PyObject *only(PyObject *module, PyObject *args) {
     }
     bool is_sound = !PyErr_Occurred() && seen == (size_t)keep.len && append(&out, done, end - done);
     PyObject *answer = is_sound ? bytes_of(&out) : NULL;
-    PyMem_Free(out.at), PyMem_Free(spare.at);
+    PyMem_RawFree(out.at), PyMem_RawFree(spare.at);
     return released(&keep, 1, answer, "each sighting needs one flag");
 }
 
@@ -124,7 +124,7 @@ static PyObject *stripped(PyObject *bytes, bool keeps_times) {
         if (!keeps_times) put_time(out.at + place + body_of(record, &message).front.size, as_bits(-1));
     }
     PyObject *answer = !PyErr_Occurred() && append(&out, done, end - done) ? bytes_of(&out) : NULL;
-    PyMem_Free(out.at);
+    PyMem_RawFree(out.at);
     return answer;
 }
 
