@@ -63,7 +63,7 @@ def owner(monkeypatch):
         async def save(window, records, succeeds=True, token=""):
             fresh, refused = await kept.admit(window, records, token)
             for each in fresh if succeeds else ():
-                each.note_saved()
+                await each.note_saved()
                 save.batches.append(each.for_crew)
             return blobs.count(each.records for each in fresh), set(refused.values())
 

@@ -52,8 +52,12 @@ static __attribute__((cold, unused)) PyObject *raised(PyObject *type, const char
 static inline PyObject *no_memory(void) { return raised(PyExc_MemoryError, NULL); }
 
 #define LONG_BYTES (1 << 18) /* less is done sooner than a busy process would give the GIL back */
+#define LONG_IN_THREAD_BYTES (1 << 14) /* any thread but the first, which runs the event loop, can afford to wait for it */
 
-static inline PyThreadState *release_gil(size_t bytes) { return bytes >= LONG_BYTES ? PyEval_SaveThread() : NULL; }
+static inline PyThreadState *release_gil(size_t bytes) {
+    bool is_long = bytes >= LONG_BYTES || (bytes >= LONG_IN_THREAD_BYTES && PyThreadState_GetID(PyThreadState_Get()) > 1);
+    return is_long ? PyEval_SaveThread() : NULL;
+}
 
 static inline void take_gil(PyThreadState *state) {
     if (state) PyEval_RestoreThread(state);

@@ -93,7 +93,7 @@ class Refresher(Results):
 
     def __init__(self, keeper: Keeper, forker: Forker) -> None:
         name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
-        planner = Planner(name, calendar, keeper.liveness, keeper.seals)
+        planner = self._planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
         self.watermarks = WatermarkBoard(name, calendar, network)
         keeper.intake.on_late = self.watermarks.note_late

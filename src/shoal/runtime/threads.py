@@ -1,13 +1,14 @@
 """Spreads the native loops of a node's own process over its cores. See journal/every-core.md."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 T = TypeVar("T")
 
-LEAST_BYTES = 256 << 10  # for less, native loops keep the GIL, and two wake-ups would cost more than they save
+LEAST_BYTES = 96 << 10  # for less, two wake-ups would cost the event loop more than they save it
 
 
 class _Threads:
@@ -26,8 +27,14 @@ def use_cores(count: int) -> None:
 async def on_a_core(nbytes: int, work: Callable[[], T]) -> T:
     """For work on so many bytes that only computes, mostly without the GIL. On one core it is simply called.
 
-    If the caller is cancelled, work that has begun still runs to its end.
+    A caller that is cancelled still waits for the work to end, so a lock that it holds covers all of that.
     """
     if _Threads.pool is None or nbytes < LEAST_BYTES:
         return work()
-    return await asyncio.get_running_loop().run_in_executor(_Threads.pool, work)
+    running = asyncio.get_running_loop().run_in_executor(_Threads.pool, work)
+    try:
+        return await asyncio.shield(running)
+    finally:
+        while not running.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([running])

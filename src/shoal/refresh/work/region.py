@@ -6,12 +6,14 @@ holds a copy of nearly every lane. Its seats then have three times the work, but
 
 from collections import Counter
 from collections.abc import Collection
+from functools import partial
 
 from msgspec.structs import replace
 
 from shoal.refresh.work.cores import cores_for, own_cores
 from shoal.refresh.work.plan import Job, Plan
 from shoal.runtime.grid import DIRECT_UP_TO
+from shoal.runtime.threads import use_cores
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.placement import Placement
@@ -32,6 +34,14 @@ class Planner:
 
     def own_cores(self) -> int:
         return own_cores(self._name, self._calendar.urls)
+
+    async def keep_sharing_cores(self) -> None:
+        """The node's own threads get the same share of the machine as its children."""
+        roster = None
+        while True:
+            await self._calendar.until(partial(lambda seen, page: page.roster != seen, roster))
+            roster = self._calendar.page.roster
+            use_cores(self.own_cores())
 
     def lanes_a_node(self) -> float:
         return self._calendar.settings.lanes / len(self._calendar.urls)

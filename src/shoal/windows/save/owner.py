@@ -73,6 +73,6 @@ class Owner:
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
                     for each in fresh:
-                        each.note_saved()
+                        await each.note_saved()
                     return refused
         return "closed" if None in epochs else "unknown"

@@ -8,6 +8,7 @@ batches, so a new one does not start from nothing.
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.sightings import united
 from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
+from shoal.runtime.threads import on_a_core
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
 from shoal.windows.save.backlog import is_backlog, may_be_put_off
@@ -112,10 +114,12 @@ class Admitted(NamedTuple):
     tally: SlotTally
     records: bytes
     for_crew: bytes
+    in_use: asyncio.Lock
 
-    def note_saved(self) -> None:
+    async def note_saved(self) -> None:
         """Only now may a note refer to these messages, since every seal of the window will have them."""
-        self.tally.saved.hold(self.records)
+        async with self.in_use:
+            await on_a_core(len(self.records), partial(self.tally.saved.hold, self.records))
 
 
 def _without(records: bytes, some: bytes) -> bytes:
@@ -124,8 +128,11 @@ def _without(records: bytes, some: bytes) -> bytes:
 
 
 class _OpenWindow:
+    """Whoever changes one of its tallies holds `in_use`, since that may happen in a thread."""
+
     def __init__(self) -> None:
         self.tallies: dict[int, SlotTally] = {}
+        self.in_use = asyncio.Lock()
         self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.known_bytes, self.read_to = 0, START  # of this node's own batches
@@ -159,26 +166,35 @@ class SlotTallies:
         if (size := self._disk.size(window)) > state.known_bytes + LEAST_INHERITED_BYTES:
             state.known_bytes = size
             await asyncio.wait([spawn(self._read_own(window, state))], timeout=READ_WAIT_S)
-        slots = by_slot(united(records, settings.window_s), settings.window_s)
+        slots = await on_a_core(len(records), lambda: by_slot(united(records, settings.window_s), settings.window_s))
         offers = {self._tally(state, slot): blob for slot, blob in slots.items()}
         if late := {tally: blob for tally, blob in offers.items() if tally.slot < window.slot}:
             await self._list_sealed(window, state, [tally.slot for tally in late])
             if behind := [tally for tally, blob in late.items() if self._is_worth_reading(state, tally, blob)]:
                 await asyncio.wait([spawn(self._read_sealed(state, behind))], timeout=READ_WAIT_S)
+        async with state.in_use:
+            self._forget(state)
+            return await self._admit_offers(window, state, offers, sender)
+
+    async def _admit_offers(
+        self, window: Window, state: _OpenWindow, offers: dict[SlotTally, bytes], sender: str
+    ) -> tuple[list[Admitted], dict[int, Limit]]:
         fresh, refused, is_full = list[Admitted](), dict[int, Limit](), self._is_full(window, state)
-        has_alias_room = self._has_alias_room(window, state)
+        has_alias_room, calendar = self._has_alias_room(window, state), self._calendar
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = may_be_put_off(tally.slot, window), tally.nbytes, tally.alias_bytes
             if is_backlog and is_full:
-                admitted, its_refused = tally.put_off(blob, self._calendar.page.level)
+                judge = partial(tally.put_off, blob, calendar.page.level)
             else:
-                admitted, its_refused = tally.admit(blob, has_alias_room, sender)
+                judge = partial(tally.admit, blob, has_alias_room, sender)
+            admitted, its_refused = await on_a_core(len(blob), judge)
             state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
             if admitted:
-                may_be_erased = self._calendar.erased.after(tally.slot * settings.window_s)  # from under a note
-                for_crew = admitted if may_be_erased else tally.saved.noted(admitted)
-                fresh.append(Admitted(tally, admitted, for_crew))
+                may_be_erased = calendar.erased.after(tally.slot * calendar.settings.window_s)  # from under a note
+                note = partial(tally.saved.noted, admitted)
+                for_crew = admitted if may_be_erased else await on_a_core(len(admitted), note)
+                fresh.append(Admitted(tally, admitted, for_crew, state.in_use))
                 state.late_bytes += len(for_crew) * (tally.slot < window.slot)
                 state.backlog_bytes += len(for_crew) * is_backlog
                 state.known_bytes += len(for_crew) + LIST_HEADER_BYTES
@@ -221,8 +237,11 @@ class SlotTallies:
         in_time = STORED_BYTES_A_SECOND * max((window.slot + 1) * settings.window_s - self._now(), 0)
         return unstored > in_time
 
-    def _forget(self) -> None:
-        """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest."""
+    def _forget(self, own: _OpenWindow | None = None) -> None:
+        """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest.
+
+        A window that is in use is left alone, unless it is the caller's `own`.
+        """
         share = MEMORY_SHARE if self._calendar.settings.clock is None else REPLAY_MEMORY_SHARE
         closed, most = self._calendar.page.closed, min(self._memory, share_of_machine(self._nodes_here())) * share
         if closed == self._closed and self._bytes <= most:
@@ -231,6 +250,7 @@ class SlotTallies:
             del self._windows[window]
         held = [(tally, state) for state in self._windows.values() for tally in state.tallies.values()]
         self._closed, self._bytes = closed, sum(tally.nbytes for tally, _ in held)
+        held = [(tally, state) for tally, state in held if state is own or not state.in_use.locked()]
         held.sort(key=lambda each: each[0].slot)
         for tally, _ in held:
             self._bytes -= tally.quota.forget_copies() if self._bytes > most else 0
@@ -286,9 +306,11 @@ class SlotTallies:
         for tally, source in unread:
             async with self._one_at_a_time:
                 if state.tallies.get(tally.slot) is tally and (stored := await or_none(source.fetch(self._objects))):
-                    blob, before = await asyncio.to_thread(self._of_slot, stored, tally.slot), tally.nbytes
-                    tally.quota.charge(tally.saved.add(blob))
-                    self._bytes += tally.nbytes - before
+                    blob = await asyncio.to_thread(self._of_slot, stored, tally.slot)
+                    async with state.in_use:
+                        before = tally.nbytes
+                        tally.quota.charge(tally.saved.add(blob))
+                        self._bytes += tally.nbytes - before
                     self._forget()
 
     async def _read_own(self, window: Window, state: _OpenWindow) -> None:
@@ -301,11 +323,12 @@ class SlotTallies:
             async with self._one_at_a_time:
                 batches, _, more, state.read_to = await self._disk.read(window, state.read_to)
                 if blob := by_slot(b"".join(map(blobs.unlisted, batches)), window_s).get(window.slot):
-                    tally = self._tally(state, window.slot)
-                    before, aliases_before = tally.nbytes, tally.alias_bytes
-                    tally.inherit(united(blob, window_s))
-                    state.alias_bytes += tally.alias_bytes - aliases_before
-                    self._bytes += tally.nbytes - before
+                    async with state.in_use:
+                        tally = self._tally(state, window.slot)
+                        before, aliases_before = tally.nbytes, tally.alias_bytes
+                        tally.inherit(united(blob, window_s))
+                        state.alias_bytes += tally.alias_bytes - aliases_before
+                        self._bytes += tally.nbytes - before
                 self._forget()
                 has_more = more is not None
 
