@@ -4,6 +4,8 @@ import os
 import threading
 import time
 
+from shoal.runtime.processes.inboxes import Inbox
+
 
 def spin(notes):
     notes.send(b"%d" % os.getpid())
@@ -32,3 +34,17 @@ def burn(cpu_s, size):
     held, until = b"x" * size, time.process_time() + cpu_s
     while time.process_time() < until:
         held.isascii()
+
+
+def swap_with_all(number, sizes, notes):
+    """Writes everything before it reads anything."""
+    inbox, others = Inbox(notes.sockets, number, notes.say_waiting), set(range(len(notes.sockets) - 1)) - {number}
+    for other in others:
+        for size in sizes:
+            inbox.send(other, bytes([number]) * size)
+    inbox.flush()
+    return sorted((sorted(set(each)), len(each)) for _ in others for _ in sizes for each in [inbox.receive()])
+
+
+def wait_for_a_sibling(notes):
+    return Inbox(notes.sockets, 0, notes.say_waiting).receive()

@@ -14,8 +14,18 @@ from shoal.runtime.processes import pool as pool_module
 from shoal.runtime.processes import pulse
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.forker import Forker
+from shoal.runtime.processes.inboxes import PIECE_BYTES, Inbox, inboxes_for
 from shoal.runtime.processes.pool import Correspondent, Pool
-from tests.runtime.tasks_for_children import burn, deadlock, reverse, spin, throw, wait_for_a_note
+from tests.runtime.tasks_for_children import (
+    burn,
+    deadlock,
+    reverse,
+    spin,
+    swap_with_all,
+    throw,
+    wait_for_a_note,
+    wait_for_a_sibling,
+)
 from tests.support.cluster import wait_for
 
 
@@ -116,3 +126,27 @@ def test_threads_take_long_turns_only_on_one_core_and_only_while_asked(pool, mon
     pool.take_turns(False)
     assert turn_s == pytest.approx(usual_s if cores - {0} else 0.05)
     assert sys.getswitchinterval() == pytest.approx(usual_s)
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux has inboxes")
+async def test_children_that_all_write_to_each_other_at_once_do_not_block_and_keep_no_sockets(pool):
+    sizes, files = [1, PIECE_BYTES, PIECE_BYTES + 1, 12 << 20], []
+    for _ in range(2):
+        with inboxes_for(3) as inboxes:
+            works = (partial(swap_with_all, number, sizes) for number in range(3))
+            heard = await asyncio.gather(
+                *map(pool.converse, works, (Correspondent(id, id, id, each) for each in inboxes))
+            )
+        assert heard == [[([other], size) for other in range(3) if other != own for size in sizes] for own in range(3)]
+        files.append(psutil.Process(await pool.run(os.getpid)).num_fds())
+    assert files[0] == files[1]
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux has inboxes")
+async def test_a_child_that_waits_for_a_sibling_does_not_seem_to_hang(pool):
+    with inboxes_for(2) as (first, second):
+        looks = []
+        waiting = asyncio.create_task(pool.converse(wait_for_a_sibling, Correspondent(id, id, looks.append, first)))
+        await asyncio.to_thread(wait_for, lambda: sum(looks[1:]) > 2, "the task to be found waiting")
+        Inbox(second, 1, print).send(0, b"at last")
+        assert await waiting == b"at last"

@@ -70,7 +70,7 @@ async def _confirm_before_sync(self, call):
 
 
 async def _trust_the_draft(self, draft):
-    pass
+    return draft
 
 
 async def _trust_a_free_key(self, seal):

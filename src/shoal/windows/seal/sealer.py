@@ -124,7 +124,7 @@ class Sealer:
             return await self._named(call.series).part(call.number)
         window, page = call.window, self._calendar.page
         is_open = window.slot > page.closed and page.was_opened(window.slot) and not page.is_erasing
-        if not is_open or self._calendar.owners(window)[0] != self._name:
+        if not (is_open and window in self._disk.windows()) or self._calendar.owners(window)[0] != self._name:
             raise RetryLater("this node is not working ahead on the window")
         if window not in self._ahead:
             self._ahead[window] = self._begin(window)
