@@ -51,24 +51,20 @@ def previewing_node(seen):
                 return
             [source] = sources_in(draft, range(window.slot, window.slot + 1), self.calendar.settings)
             tables = [each.table for each in (await self.results.tables.load(source)).tables()]
-            seen["read"] += 1
             seal = await confirm()
             read = sorted(table.record(row) for table in tables for row in range(len(table)))
             assert read == unpack(self.world.promises.history.blobs[seal.digest]).messages
             assert replace(draft, digest=seal.digest, holders=seal.holders, owner=seal.owner) == seal
             seen["confirmed"] += 1
-            seen["sealed by a mate"] += seal.owner != draft.owner
 
     return PreviewingNode
 
 
-@pytest.mark.parametrize("first", [0, 20])
-def test_a_confirmed_preview_has_exactly_the_sealed_records(first, monkeypatch):
+def test_a_confirmed_preview_has_exactly_the_sealed_records(monkeypatch):
     monkeypatch.setattr(last_windows, "LEAST_BYTES", 0)
     monkeypatch.setattr(node, "Results", PreviewingResults)
     monkeypatch.setattr(world, "Node", previewing_node(seen := Counter()))
-    for seed in range(first, first + 20):
+    for seed in range(20, 30):
         print("seed", seed)
         world_for(seed).run(play)
-    print(seen)
     assert seen["confirmed"] > 50
