@@ -3,7 +3,6 @@
 from collections import Counter
 from types import SimpleNamespace
 
-import pytest
 from msgspec.structs import replace
 
 from shoal.refresh.service import Results

@@ -146,4 +146,5 @@ class Refresher(Results):
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         deriving = self.tables.keep_ready(), self._indexer.run(), self.reader.checkpoints.keep_up(self._name)
-        return [*super().duties(), *deriving, self.archive.long.follow(), self._long_lead.run()]
+        hastening = self._last_windows.run(), self._planner.keep_sharing_cores()
+        return [*super().duties(), *hastening, *deriving, self.archive.long.follow(), self._long_lead.run()]
