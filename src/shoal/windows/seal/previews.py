@@ -41,7 +41,7 @@ class AsStored(Call[Seal]):
     series: str
 
 
-class Series:
+class PreviewSeries:
     """The parts of one sealing. Once it `has_ended` no more will come, whether or not it is whole."""
 
     def __init__(self) -> None:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, Signal, first_answer, first_done, keep_trying
 from shoal.windows.calendar import Calendar
-from shoal.windows.seal.previews import AsStored, Preview, PreviewPart, Series
+from shoal.windows.seal.previews import AsStored, Preview, PreviewPart, PreviewSeries
 from shoal.windows.seal.sealing import LAST_INSTALMENTS_S, Sealing
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.union import Union
@@ -65,7 +65,7 @@ class Sealer:
             Preview: self._preview,
             AsStored: self._as_stored,
         }
-        self._series = dict[str, Series]()
+        self._series = dict[str, PreviewSeries]()
         self._drafts, self._drafted = dict[Window, Seal](), Signal()
         self._name, self._calendar, self._network, self._seals, self._objects = name, calendar, network, seals, objects
         self._sealing, self._tending = Once[Window, Seal](), Once[Window, None]()
@@ -128,13 +128,13 @@ class Sealer:
             raise RetryLater("this node is not working ahead on the window")
         if window not in self._ahead:
             self._ahead[window] = self._begin(window)
-        series = self._ahead[window].series = self._ahead[window].series or Series()
+        series = self._ahead[window].series = self._ahead[window].series or PreviewSeries()
         return await self._series.setdefault(series.name, series).part(0)
 
     async def _as_stored(self, call: AsStored) -> Seal:
         return await self._named(call.series).as_stored()
 
-    def _named(self, series: str) -> Series:
+    def _named(self, series: str) -> PreviewSeries:
         if series not in self._series:
             raise RetryLater("the preview was given up")
         return self._series[series]

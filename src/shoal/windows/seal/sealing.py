@@ -19,7 +19,7 @@ from shoal.windows.placement import quorum
 from shoal.windows.save.crew import Fence, Recall, Testimony
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import Packed, digest_of
-from shoal.windows.seal.previews import Series
+from shoal.windows.seal.previews import PreviewSeries
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
 from shoal.windows.seal.testimonies import hear_crew
 from shoal.windows.seal.union import MOST_PARTS, UNSPILLED_BYTES, Union
@@ -52,7 +52,7 @@ class Sealing:
         self._known, self._bookmarks = frozenset[str](), defaultdict[str, Bookmark](lambda: START)
         self._parts, self._late_slots, self._unsent = list[LatePart](), set[int](), dict[Copy, bytes]()
         self._using_union, self._is_finishing = asyncio.Lock(), False
-        self.series: Series | None = None
+        self.series: PreviewSeries | None = None
         self._left_uncut = 0
 
     @property
@@ -82,7 +82,7 @@ class Sealing:
                 series.add(await self._work(self._union.cut))
                 self._left_uncut = self._union.uncut_bytes
 
-    def _going_series(self) -> Series | None:
+    def _going_series(self) -> PreviewSeries | None:
         """It is given up if records come faster than they are cut, or the same messages keep coming back."""
         paid = self._union.instalments
         if self.series and max(self._union.uncut_bytes, 2 * paid.void_bytes - paid.nbytes) > MOST_INSTALMENT_BYTES:
