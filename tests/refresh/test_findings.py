@@ -31,6 +31,7 @@ async def reissued(head, meanwhile=None):
     archive.advance.side_effect = lambda head, after, also=None: after
     archive.newest_versions.return_value = dict.fromkeys(range(900, head.done + 1, 900))
     page = Mock(settings=settings, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
+    page.is_interim.return_value = False
     calendar = Mock(settings=settings, page=page, refresh=AsyncMock(return_value=page))
     recall = AsyncMock(name_for_publishing=AsyncMock(return_value=Memory()), join_ids_soon=Mock())
     publisher = Publisher("n0", calendar, None, None, archive, recall)
