@@ -29,7 +29,7 @@ async def reissued(head, meanwhile=None):
     """The head after the range that ends at 900 is made again, from the same records as its last version."""
     settings, archive = Settings(lanes=1), AsyncMock()
     archive.advance.side_effect = lambda head, after, also=None: after
-    archive.newest_versions.return_value = dict.fromkeys(range(900, head.done + 1, 900))
+    archive.newest_of_tiles.return_value = dict.fromkeys(range(900, head.done + 1, 900))
     page = Mock(settings=settings, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
     page.is_interim.return_value = False
     calendar = Mock(settings=settings, page=page, refresh=AsyncMock(return_value=page))
