@@ -36,8 +36,8 @@ def save(cluster, lines):
 
 def awaited(cluster, is_wanted):
     def look():
-        version = cluster.status()["long"]["version"]
-        return version and is_wanted(found := json.loads(cluster.request("GET", f"/v1/results/{version}"))) and found
+        answer = cluster.call("GET", "/v1/results/long")
+        return answer.status == 200 and is_wanted(found := answer.json()) and found
 
     result = wait_for(lambda: look() or time.sleep(0.5), "a long result", PATIENCE_S)
     long, cost = result["long"], result["cost"]

@@ -32,6 +32,7 @@ TINY = {
     "joining": "--nodes 3 --to 4 --users 2000 --relays 20 --window 5 --horizon 15 --feeders 1",
     "ledger": "sqlite --nodes 4 --repeats 1",
     "repair": "--megabytes 1",
+    "long_lane": "lane --hours 1 --more 0 --users 100",
     "long_query": "lane --hours 1 --users 300 --copies 2",
     "long_results": ". --nodes 1 --hours 1",
     "month": "site --days 0.125 --messages 500 --refreshes 1 --idle 1",

@@ -42,7 +42,8 @@ def settings_for(nodes: int, **given: Any) -> Settings:
     }
     try:
         settings = Settings(**fitted | given)
-        settings.check_long_horizon(long_horizon_s)
+        if long_horizon_s != usual.long_horizon_s:  # that one always means as much as is retained
+            settings.check_long_horizon(long_horizon_s)
     except ValueError as error:
         raise CommandError(str(error)) from None
     if settings.horizon_s < settings.every_s and not settings.single_use:

@@ -133,6 +133,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         is_current = age_s <= 0 or (age_s <= CAMPAIGN_SHOWN_FOR_S and part <= whole)
         is_fuller = 4 * len(self.known.members) > 5 * len(part)
         shown, other = (self, periods) if (is_current and is_fuller) or not periods.summary.version else (periods, self)
+        if shown is self and not whole <= periods.known.members.keys() and not self.known.appearances[1:]:
+            shown = replace(self, summary=replace(self.summary, grown_at=self.summary.last_seen))
         rulings = filter(None, (self.summary.ruling, periods.summary.ruling))
         known = replace(shown.known, ruled_at=max(self.known.ruled_at, periods.known.ruled_at))
         return replace(shown, known=known, other=other).with_ruling(max(rulings, key=lambda it: it.at, default=None))

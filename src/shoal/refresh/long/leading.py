@@ -30,6 +30,7 @@ from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import look_elsewhere
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.errors import described
 from shoal.runtime.tasks import PASSING, first_done, first_value
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar, Page
@@ -39,6 +40,7 @@ from shoal.windows.liveness import Liveness
 LANE = 6  # the first of its crew that is well leads; other duties have the lanes before it
 FIRST_PAUSE_S, LONGEST_PAUSE_S, PAUSE_AFTER_FAILURE_S = 0.5, 30.0, 900.0
 QUIET_S, LONGEST_WAIT_S = 1.0, 120.0
+LONGEST_REASON = 200
 SMALL_LANE_RECORDS = 1_000_000  # in a whole range; a pass over these takes a second or so
 LEAST_NEWS = 0.01  # of a larger range's records; fewer late ones wait for the next range
 
@@ -147,10 +149,14 @@ class LongLead:
             if result := await first_value(self._run_job(job), self._until_outdated(question, page)):
                 doubt_gaps(self._liveness, result.coverage, started)
                 long = await self._publish(result, long, head, page)
-        except (CannotAnalyse, TooLarge) as error:
-            log.warning("The long range that ends at %s could not be analysed: %s", moment(end), error)
+        except (*PASSING, Replaced):
+            raise
+        except Exception as error:  # whatever it is, the node's other work must go on
+            is_foreseen = isinstance(error, CannotAnalyse | TooLarge)
+            reason = (str(error) if is_foreseen else described(error))[:LONGEST_REASON]
+            log.warning("The long range to %s could not be analysed: %s", moment(end), reason, exc_info=not is_foreseen)
             self._retry_at = asyncio.get_running_loop().time() + PAUSE_AFTER_FAILURE_S
-            await self._archive.long.advance(long, replace(long, failed_end=end, failure=str(error)[:200]))
+            await self._archive.long.advance(long, replace(long, failed_end=end, failure=reason))
         else:
             self._looked_at = _LookedAt(long.version, head.version, page.erasure_step)
 
@@ -160,9 +166,9 @@ class LongLead:
         is_costly = long.records > SMALL_LANE_RECORDS * page.settings.lanes
         return Job(
             question,
-            head.reviewed,
+            page.closed_through,
             "long",
-            elsewhere=look_elsewhere(start, end, head.reviewed, head.links, head.clocks, page),
+            elsewhere=look_elsewhere(start, end, page.closed_through, head.links, head.clocks, page),
             clocks=head.clocks,
             links=tuple(link for link in head.links if any(link.across(start, end))),
             unless_inputs=long.inputs if is_reissue else None,

@@ -138,8 +138,21 @@ class LongSeat:
             return replace(clock, since=max(clock.since, oldest), until=min(clock.holds_until, until), stands=False)
 
         clocks = [as_then(each) for each in hour.clocks if each.since < until and each.holds_until > oldest]
-        read = hour.start, hour.end, oldest, hour.since, until, hour.elsewhere, hour.twinned
+        read = (
+            hour.start,
+            hour.end,
+            oldest,
+            hour.since,
+            until,
+            hour.elsewhere,
+            hour.twinned * self._may_be_twinned(hour),
+        )
         return key_of([msgspec.json.encode([__version__, self._plan.lanes, read, clocks, marks]).decode()])
+
+    def _may_be_twinned(self, hour: Scope) -> bool:
+        """Whether it may hold copies of messages that have expired. Only a range's first hours do."""
+        reach_s = max((link.most for link in self._job.links), default=0) + self._settings.longest_horizon_s
+        return hour.since <= self._job.scope.start + reach_s
 
     def _hour(self, hour: Scope, name: DerivedName, loader: StretchLoader) -> CountedHour:
         """Counting needs every seat, since a renamed person's messages lie in several lanes."""
