@@ -20,7 +20,7 @@ from shoal.traffic.truth import Truth
 from training.scenes import real_chat
 
 MESSAGES = 30_000, 60_000, 100_000, 100_000, 200_000, 400_000
-PACES = 10, 25, 25, 50, 50, 50, 100, 300, 1000
+PACES = 10, 20, 20, 30, 30, 50, 50, 50, 70, 100, 300, 1000
 FEWEST_USERS = 400
 
 
@@ -51,7 +51,7 @@ def scene(seed: int, chats: Sequence[Path]) -> Scene:
         users=users,
         days=1 if pace > 500 else days,
         pace=pace,
-        rooms=max(30, users // rng.choice([8, 15, 25, 50])),
+        rooms=max(50, users // rng.choice([8, 15, 25, 50])),
         newcomers=rng.uniform(0.05, 0.5),
         wander=rng.choice([0.02, 0.05, 0.1, 0.2]),
         most_homes=rng.randint(2, 7),
@@ -64,8 +64,8 @@ def scene(seed: int, chats: Sequence[Path]) -> Scene:
     else:
         text = invented_text(rng, english=rng.choice([0, 0.7, 0.95]))
     town = Town(plan, rng, Tongue(rng, text, rng.choice([1.3, 2, 3, 5]), rng.uniform(0.005, 0.06)))
-    most = min(30, 8 + users // 60)
-    return Scene.of(DaysOfChat.of(town, rng.randint(most // 2, most), rng.randint(most // 2, most)))
+    most = min(40, 12 + users // 50)
+    return Scene.of(DaysOfChat.of(town, rng.randint(most // 4, most), rng.randint(most // 2, 3 * most // 2)))
 
 
 @functools.cache

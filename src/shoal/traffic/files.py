@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.traffic.days.chat import DaysOfChat
 from shoal.traffic.network import Dispatch, Network
 from shoal.traffic.outbox import Outbox
 from shoal.traffic.scenario import DEFAULT_START, Scenario
@@ -45,9 +46,7 @@ def write_files(
     end = start + seconds
     facts = truth(network, start, end, workers)
     paths = {relay: relay_file(out, relay) for relay in relays}
-    if strays := sorted(set(out.glob("relay-*.jsonl")) - {relay_file(out, relay) for relay in range(scenario.relays)}):
-        raise FileExistsError(f"{strays[0]} belongs to a larger network: remove it, or choose another folder")
-    out.mkdir(parents=True, exist_ok=True)
+    _make_folder(out, scenario.relays)
     for path in paths.values():
         path.write_bytes(b"")
     step_s = network.seconds_for(STEP_MESSAGES)
@@ -60,6 +59,22 @@ def write_files(
     _append(paths, outbox.take())
     write_truth(out / "truth.json", facts)
     return facts
+
+
+def write_days(chat: DaysOfChat, out: Path, relays: int) -> Truth:
+    """The same files for days of chat."""
+    _make_folder(out, relays)
+    for relay in range(relays):
+        with relay_file(out, relay).open("wb") as file:
+            file.writelines(chat.sightings(relay, relays))
+    write_truth(out / "truth.json", facts := chat.truth())
+    return facts
+
+
+def _make_folder(out: Path, relays: int) -> None:
+    if strays := sorted(set(out.glob("relay-*.jsonl")) - {relay_file(out, relay) for relay in range(relays)}):
+        raise FileExistsError(f"{strays[0]} belongs to a larger network: remove it, or choose another folder")
+    out.mkdir(parents=True, exist_ok=True)
 
 
 def _append(paths: dict[int, Path], parcels: list[Dispatch]) -> None:

@@ -88,6 +88,10 @@ def test_a_renamed_person_is_one_member(chat, central, hours):
 
 
 @pytest.mark.parametrize("count", [0, 1])
-def test_seats_with_nothing(hours, count):
+def test_seats_with_nothing(chat, hours, count):
     found = run_team(4, lambda team: long_pass(hours[:count] * (team.seat == 2), 0, 3600, team, lambda wanted: []))
-    assert found[0].findings.groups == []
+    guilty = {name for each in chat.storylines if each.is_campaign for name in each.members}
+    assert crews_in(found[0].findings) == crews_in(
+        long_pass(hours[:count], 0, 3600, Team.solo(), lambda _: []).findings
+    )
+    assert found[2].members <= guilty

@@ -64,7 +64,7 @@ def test_a_dropped_line_outlasts_a_long_talk():
     table = said(*talk, ("ann", 900.0, "#far", "try zorblax at https://zorblax.example/go"))
     spelt = spelt_keys("try zorblax at https://zorblax.example/go")
     kept = [spelt[key][0] for key in summarize(table, known_in(table)).keys.key.tolist() if key in spelt]
-    assert {"zorblax", "zorblax.example", "zorblax.example/go"} <= set(kept)
+    assert {"zorblax", "zorblax.example/go"} <= set(kept)
 
 
 def test_one_user_in_countless_rooms_leaves_a_bounded_summary():
@@ -84,8 +84,8 @@ def test_an_hour_with_next_to_no_words(texts):
     [
         ("shop.example/a", ["shop.example"]),
         ("u7.shop12.co.uk/a", ["u7.shop12.co.uk", "shop.co.uk"]),
-        ("github.com/someone/thing", ["github.com/someone"]),
-        ("t.me/somebody", []),
+        ("github.com/someone/thing", ["github.com/someone", "github.com"]),
+        ("t.me/somebody", ["t.me"]),
         ("10.1.2.3/a", ["10.1.2.3"]),
         ("word", []),
     ],

@@ -8,11 +8,16 @@ from pathlib import Path
 from shoal.cli import options
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, moment, progress
-from shoal.traffic.files import write_files, write_truth
+from shoal.traffic.days.chat import DaysOfChat
+from shoal.traffic.days.town import DAY, TownPlan
+from shoal.traffic.files import write_days, write_files, write_truth
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, OUTAGES, PRESETS, Scenario
-from shoal.traffic.styles import KINDS
-from shoal.traffic.truth import truth
+from shoal.traffic.styles import KINDS, PERIOD_S
+from shoal.traffic.truth import Truth, truth
+
+NOT_WITH_DAYS = "cluster truth seen_by kinds sizes outages own_times relay seconds backfill report wall_clock"
+USERS_A_STORYLINE, RELAYS_WITH_DAYS = 200, 8
 
 
 def relay_range(text: str) -> range:
@@ -55,6 +60,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="each relay stamps its own time on its copies, and a few clocks are wrong (default: no)",
     )
 
+    add(
+        "--days",
+        type=options.positive,
+        metavar="N",
+        help=f"instead of a preset, so many days with slow campaigns, by default among {TownPlan.users} users who each "
+        f"send {TownPlan.pace} messages a day; needs --out",
+    )
+
     add = parser.add_argument_group("the part to make").add_argument
     add("--relay", type=relay_range, metavar="I[-J]", help="only these relays, J included (default: all)")
     add("--start", type=options.epoch, metavar="EPOCH", help=f"default: {DEFAULT_START}, or the cluster's time")
@@ -77,6 +90,9 @@ def run(arguments: argparse.Namespace) -> int:
     preset = PRESETS[arguments.preset]
     given = {field.name: value for field in fields(Scenario) if (value := getattr(arguments, field.name)) is not None}
     try:
+        if arguments.days:
+            _print_summary(_write_days(arguments))
+            return 0
         scenario = replace(preset.scenario, **given)
         relays = arguments.relay or range(scenario.relays)
         if arguments.cluster:
@@ -114,6 +130,26 @@ def _write(scenario: Scenario, relays: range, seconds: int, arguments: argparse.
             facts = write_files(
                 scenario, arguments.out, start, seconds, relays=relays, workers=arguments.workers, progress=bar.update
             )
+    _print_summary(facts)
+
+
+def _write_days(arguments: argparse.Namespace) -> Truth:
+    odd = [name for name in NOT_WITH_DAYS.split() if getattr(arguments, name)] + ["preset"] * (
+        arguments.preset != "default"
+    )
+    if odd:
+        raise CommandError(f"--days takes no --{odd[0].replace('_', '-')}: it writes files to --out, for `shoal send`")
+    users = arguments.users or TownPlan.users
+    pace = TownPlan.pace if arguments.messages is None else arguments.messages * DAY / PERIOD_S
+    plan = TownPlan(users, arguments.days, pace, arguments.rooms or max(TownPlan.rooms, users // 25))
+    storylines = -(-users // USERS_A_STORYLINE)
+    campaigns = storylines if arguments.groups is None else arguments.groups
+    start = DEFAULT_START if arguments.start is None else int(arguments.start)
+    chat = DaysOfChat.drawn(plan, arguments.seed or 0, campaigns, storylines * (arguments.decoys is not False), start)
+    return write_days(chat, arguments.out, arguments.relays or RELAYS_WITH_DAYS)
+
+
+def _print_summary(facts: Truth) -> None:
     print(
         f"{moment(facts.start)} to {moment(facts.end)}: {counted(facts.unique_messages, 'message')} from "
         f"{counted(facts.users, 'user')}, with {counted(len(facts.groups), 'planted group')}"

@@ -10,7 +10,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, runs
-from shoal.detector.long.columns import LOW_HALF, WHOLE, end_to_end, paired, run_totals, totals_by
+from shoal.detector.long.columns import LOW_HALF, WHOLE, end_to_end, looked_up, paired, run_totals, totals_by
 from shoal.detector.long.history import LongHistory
 from shoal.detector.long.keys import kind_of
 from shoal.detector.long.summary import HOUR_S
@@ -99,6 +99,17 @@ class LongActs:
     def plus(self, more: "LongActs") -> "LongActs":
         both = replace(self, rows=ActRows(*end_to_end([self.rows, more.rows])))
         return both.moved(both.rows.candidate, self.count)
+
+    def beside(self, others: "LongActs") -> "LongActs":
+        """These candidates, and then the others."""
+        later = others.changed(candidate=others.rows.candidate + self.count)
+        return LongActs(self.history, self.count + others.count, ActRows(*end_to_end([self.rows, later.rows])))
+
+    def holding(self, candidate: Array, keys: Array) -> tuple[Array, Array, Array]:
+        """Wherever one of the `keys` is in an act of its `candidate`: which act, which key, and the entry."""
+        entry, key = self.history.entries_of(keys)
+        act = looked_up(self.ids, np.cumsum(self.ones), paired(candidate[key], self.history.keys.visit[entry])) - 1
+        return act[act >= 0], key[act >= 0], entry[act >= 0]
 
     def totals(self, columns: Sequence[Array]) -> Array:
         """Columns x candidates: this seat's totals of values that each act has."""

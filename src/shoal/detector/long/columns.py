@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts
@@ -52,6 +54,12 @@ def surprise(hits: Array, tries: Array, chance: Array | float) -> Array:
 def end_to_end(parts: Sequence[Sequence[Array]]) -> list[Array]:
     """Joins tables that have the same columns."""
     return [np.concatenate(column) for column in zip(*parts, strict=True)]
+
+
+def components(one: Array, other: Array, count: int) -> Array:
+    """For each of so many things, the first that it is linked to, through any number of these pairs."""
+    label = connected_components(coo_array((np.ones(len(one)), (one, other)), (count, count)), directed=False)[1]
+    return np.asarray(np.unique(label, return_index=True)[1][label])
 
 
 def least(parts: list[Array]) -> Array:

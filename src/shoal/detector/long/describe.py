@@ -16,15 +16,17 @@ from shoal.collectives.team import Team
 from shoal.detector.everyday import GRAMMAR
 from shoal.detector.findings import Timeline
 from shoal.detector.long.acts import LongActs
-from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, least, looked_up, paired, places
+from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, least, paired, places
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.keys import KeyKind, kind_of, spelt_keys
 from shoal.detector.long.summary import HOUR_S
 from shoal.records.keywords import keyword_hash
-from shoal.records.record import Message, stable_hash
+from shoal.records.record import Message, mixed, stable_hash
 
 Reader = Callable[[list[tuple[str, int]]], Iterable[Message]]
 """Gives the messages that each person sent in each whole second."""
+_Samples = dict[int, tuple[str, int]]
+"""For things to be spelt, by their number: who said them, and when."""
 
 MOST_KEYS, MOST_KEYWORDS, MOST_ROOMS, MOST_BINS = 16, 20, 4, 96
 LEAST_SHOWN = 0.15
@@ -70,22 +72,27 @@ def _hours(span_s: int) -> list[int]:
     return [-(-span_s // (MOST_BINS * HOUR_S)) * HOUR_S]
 
 
-def _shown_keys(acts: LongActs, grower: Grower) -> tuple[list[int], list[int], dict[int, tuple[str, int]]]:
-    """The candidate of each key to show, the key, and the message to read for those that fall to this seat."""
+def _shown_keys(acts: LongActs, grower: Grower) -> tuple[list[int], list[int], _Samples]:
+    """The candidate of each key to show, the key, and the messages to read for those that fall to this seat.
+
+    A keyword is something that was said, so a site with many pages is shown as several of those.
+    """
     own, history = grower.own_keys(acts), acts.history
     telling, kind = own.uses * own.weight, kind_of(own.key)
     is_single = ~np.isin(kind, (KeyKind.PHRASE, KeyKind.PAIR))
     is_worthy = telling >= LEAST_SHOWN * telling[np.arange(len(kind)) - places(own.candidate)]
     at = np.flatnonzero(is_worthy | (kind == KeyKind.LINK) & (2 * own.uses > own.in_all))
-    own = own.take(at[np.lexsort((-(telling * (1 + 3 * is_single))[at], own.candidate[at]))])
-    own = own.take(places(own.candidate) < MOST_KEYS)
-    entry, key = history.entries_of(own.key)
-    is_act = looked_up(acts.ids, acts.ones, paired(own.candidate[key], history.keys.visit[entry]))
-    visit, second = history.keys.visit[entry[is_act]], history.keys.second[entry[is_act]]
-    return own.candidate.tolist(), own.key.tolist(), _drawn(acts, key[is_act], len(own.key), visit, second, grower.team)
+    at = at[np.lexsort((-(telling * (1 + 3 * is_single))[at], own.candidate[at]))]
+    at = np.append(at, np.tile(at[(is_worthy & (kind == KeyKind.SITE))[at]], MOST_KEYS))
+    at = at[np.argsort(own.candidate[at], kind="stable")]
+    own = own.take(at[places(own.candidate[at]) < MOST_KEYS])
+    act, key, entry = acts.holding(own.candidate, own.key)
+    salt = places(own.candidate) * (kind_of(own.key) == KeyKind.SITE)
+    samples = _drawn(acts.take(act).changed(second=history.keys.second[entry]), key, salt, grower.team)
+    return own.candidate.tolist(), own.key.tolist(), samples
 
 
-def _shown_rooms(acts: LongActs, team: Team) -> tuple[list[int], list[int], dict[int, tuple[str, int]]]:
+def _shown_rooms(acts: LongActs, team: Team) -> tuple[list[int], list[int], _Samples]:
     """The same for the rooms with the most acts."""
 
     def busiest(parts: list[list[Array]]) -> list[Array]:
@@ -97,22 +104,20 @@ def _shown_rooms(acts: LongActs, team: Team) -> tuple[list[int], list[int], dict
     own = paired(acts.room, acts.rows.candidate).view(np.uint64)
     cells, order = team.combine(at_owners(team, own, acts.rows.times), busiest)[0], np.argsort(own)
     act, room = matches(own[order], cells)
-    samples = _drawn(acts, room, len(cells), acts.rows.visit[order[act]], acts.rows.second[order[act]], team)
+    samples = _drawn(acts.take(order[act]), room, np.zeros(len(cells), np.int64), team)
     return (cells & np.uint64(LOW_HALF)).tolist(), (cells >> np.uint64(32)).tolist(), samples
 
 
-def _drawn(
-    acts: LongActs, thing: Array, things: int, visit: Array, second: Array, team: Team
-) -> dict[int, tuple[str, int]]:
-    """Of the visits that show each thing, the one with the least lot, if it is ours. So one message shows many."""
-    history, lowest = acts.history, np.full(things, np.iinfo(np.int64).max)
-    np.minimum.at(lowest, thing, history.lots[visit])
-    won = history.lots[visit] == team.combine(lowest, least)[thing]
-    users, ts = history.visits.user[visit[won]], history.visits.hour[visit[won]].astype(np.int64) * HOUR_S + second[won]
-    return {at: (history.names[user], t) for at, user, t in zip(thing[won].tolist(), users, ts.tolist(), strict=True)}
+def _drawn(acts: LongActs, thing: Array, salt: Array, team: Team) -> _Samples:
+    """Of the acts that show each thing, the one with the least lot. Things with one `salt` mostly draw one message."""
+    lots = mixed((acts.history.lots[acts.rows.visit] + salt[thing]).view(np.uint64))
+    lowest = np.full(len(salt), np.iinfo(np.uint64).max, np.uint64)
+    np.minimum.at(lowest, thing, lots)
+    won, names = lots == team.combine(lowest, least)[thing], acts.history.names
+    return {at: (names[user], ts) for at, user, ts in np.stack([thing, acts.user, acts.ts], 1)[won].tolist()}
 
 
-def _spelt(keys: list[int], samples: dict[int, tuple[str, int]], read: list[Message]) -> list[tuple[int, list[str]]]:
+def _spelt(keys: list[int], samples: _Samples, read: list[Message]) -> list[tuple[int, list[str]]]:
     texts, keys_in = dict[int, list[str]](), functools.lru_cache(MOST_KEYS)(spelt_keys)
     for message in read:
         texts.setdefault(int(message.ts), []).append(message.text)

@@ -154,7 +154,8 @@ def _stable_order(small: Array) -> Array:
 def _by_key(columns: list[Array]) -> KeyRows:
     """Empties `columns`, to save memory. A visit that came in several summaries may have a key twice, which adds up."""
     order = _stable_order(columns[0])
-    order = order[np.argsort(columns[1][order], kind="stable")]
+    order = order[_stable_order((columns[1] >> np.uint64(33)).astype(np.int32)[order])]
+    order = order[np.argsort(columns[1][order], kind="stable")]  # which is quick, now that few are out of order
     rows = KeyRows(*(columns.pop(0)[order] for _ in NO_KEYS))
     if (is_new := firsts(rows.key) | firsts(rows.visit)).all():
         return rows

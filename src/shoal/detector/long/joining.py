@@ -1,15 +1,16 @@
-"""Which candidates are one campaign: those with much the same people, and those that follow each other about."""
+"""Which candidates are one campaign: those with the same people or site, or that follow each other about."""
 
 import numpy as np
 import scipy.sparse
-from scipy.sparse.csgraph import connected_components
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, ranges
 from shoal.collectives.team import Team
 from shoal.detector.long.acts import LongActs
-from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, paired
-from shoal.detector.long.keys import SPARE, SPARE_BITS
+from shoal.detector.long.columns import LOW_HALF, at_owners, components, end_to_end, paired, totals_by
+from shoal.detector.long.keys import SPARE, SPARE_BITS, KeyKind, kind_of
+from shoal.detector.long.own_keys import PURE, OwnKeys
+from shoal.detector.long.summary import HOUR_S
 
 STEP_S = 300
 """Two acts meet if they are in one room, in the same or neighbouring steps of time."""
@@ -31,6 +32,16 @@ def same_people(acts: LongActs, team: Team) -> tuple[Array, Array]:
     return one[is_same], other[is_same]
 
 
+def same_site(acts: LongActs, own: OwnKeys, team: Team) -> tuple[Array, Array]:
+    """The pairs that both have a link or site in most of their acts, which hardly anybody else posts."""
+    key, size = np.unique(own.key, return_inverse=True)[1], team.sum(acts.totals([acts.ones]))[0]
+    is_theirs = totals_by(key, own.uses, 0)[key] >= PURE * own.in_all
+    own = own.take(is_theirs & (kind_of(own.key) <= KeyKind.SITE) & (2 * own.uses >= size[own.candidate]))
+    own = own.take(np.argsort(own.key))
+    is_same = own.key[1:] == own.key[:-1]
+    return own.candidate[1:][is_same], own.candidate[:-1][is_same]
+
+
 def following(acts: LongActs, team: Team) -> tuple[Array, Array]:
     """The pairs of which one has most of its acts just where and when the other acts, as in a staged talk."""
     step = (acts.ts // STEP_S).astype(np.uint64) & np.uint64((1 << _STEP_BITS) - 1)
@@ -46,16 +57,20 @@ def following(acts: LongActs, team: Team) -> tuple[Array, Array]:
 
     pairs, weights = end_to_end([meetings(0, 2), meetings(-STEPS_OFF, -1), meetings(STEPS_OFF, -1)])
     one, other, twice = _of_pairs(pairs, weights, team)
-    follows = twice >= np.maximum(team.sum(acts.totals([acts.ones]))[0][one], 2 * FEWEST_MEETINGS)
+    by_room, by_hour = team.sum(
+        np.stack([acts.histogram(at % 97, 97, acts.ones) for at in (acts.room, acts.ts // HOUR_S)])
+    )
+    size = by_room.sum(1)
+    roams = 2 * np.maximum(by_room.max(1), by_hour.max(1)) < size  # two raids may meet once by chance
+    follows = roams[one] & (twice >= np.maximum(size[one], 2 * FEWEST_MEETINGS))
     return one[follows], other[follows]
 
 
 def wholes(pairs: tuple[Array, Array], may_join: Array) -> tuple[Array, int]:
     """The number of the whole that each candidate is part of, and how many there are."""
     one, other = (side[may_join[pairs[0]] & may_join[pairs[1]]] for side in pairs)
-    links = scipy.sparse.coo_array((np.ones(len(one)), (one, other)), (len(may_join), len(may_join)))
-    count, whole = connected_components(links, directed=False)
-    return whole.astype(np.int64), count
+    leaders, whole = np.unique(components(one, other, len(may_join)), return_inverse=True)
+    return whole, len(leaders)
 
 
 def _of_pairs(pairs: Array, values: Array, team: Team) -> tuple[Array, Array, Array]:

@@ -44,11 +44,16 @@ class KeyKind(IntEnum):
     WORD = 5
 
 
+LINKED = 1 << KeyKind.LINK | 1 << KeyKind.SITE
+SCRIPTED = LINKED | 1 << KeyKind.PHRASE
+"""Sets of kinds, with a bit for each."""
+
+
 def kind_of(keys: Array) -> Array:
     return np.asarray((keys >> np.uint64(SPARE_BITS)).astype(np.uint8) & 7)
 
 
-class Vocabulary(NamedTuple):
+class _Vocabulary(NamedTuple):
     """A table's distinct words, in order of their hashes. `word` and `line` say which each use is, and in which row."""
 
     hashes: Array
@@ -59,7 +64,7 @@ class Vocabulary(NamedTuple):
     line: Array
 
     @classmethod
-    def of(cls, table: Table, known: WordTable) -> "Vocabulary":
+    def of(cls, table: Table, known: WordTable) -> "_Vocabulary":
         order, ordered = in_order(table.words)
         is_first, word = firsts(ordered), np.empty(len(order), np.int64)
         word[order] = np.cumsum(is_first) - 1
@@ -76,12 +81,13 @@ class Vocabulary(NamedTuple):
         return ranked >> 38, ranked & LOW_HALF
 
 
-def offered(table: Table, said: Vocabulary) -> list[Array]:
+def offered(table: Table, known: WordTable) -> list[Array]:
     """The row, key and level of what each message offers. Only a single word has a level."""
+    said = _Vocabulary.of(table, known)
     is_link = said.hashes & np.uint64(ADDRESS) > 0
     single = _single(said.hashes, said.is_everyday)
     links = said.rarest(is_link & ~said.is_everyday, MOST_LINKS)
-    words = said.rarest(~is_link & ~said.is_common, MOST_WORDS)
+    words = said.rarest(~is_link & ~(said.is_common & said.is_everyday), MOST_WORDS)  # a raid makes its name common
     line, word = said.rarest(~is_link & ~said.is_common & ((said.level > 0) | said.is_everyday), MOST_PAIRED)
     others = [_sites(table, distinct(links[0])), _sampled_phrases(table.words, said.line)]
     for step in range(1, MOST_PAIRED):
@@ -101,28 +107,28 @@ def spelt_keys(text: str) -> dict[int, list[str]]:
         _single(hashes, is_everyday(word_of(hashes))),
         _as_keys(_phrases(hashes), KeyKind.PHRASE),
         _pairs(hashes[one], hashes[other]),
-        _as_keys(stable_hashes(site for site, _ in sites), KeyKind.SITE),
+        _site_keys([site for site, _ in sites]),
     ]
     spellings = [
         *([word] for word in words),
         *(words[at : at + PHRASE_WORDS] for at in range(len(keys[1]))),
         *([words[a], words[b]] for a, b in zip(one.tolist(), other.tolist(), strict=True)),
-        *([link] if "/" in site else [host_in(link) or link, link] for site, link in sites),
+        *([link] for _, link in sites),
     ]
     return dict(zip(np.concatenate(keys).tolist(), spellings, strict=True))
 
 
 def sites_of(link: str) -> list[str]:
-    """Its host, its first folder, and its domain without digits. A host on which anybody has a page is left out."""
+    """Its host, its first folder, and its domain without digits."""
     if (host := host_in(link)) is None:
         return []
     labels, path = host.split("."), link.split("/", 2)
     domain = ".".join(labels[-3:] if labels[-2:-1] and labels[-2] in _SECOND_LEVELS else labels[-2:])
     sites = ["/".join(path[:2])] * (len(path) > 2)
-    if domain not in HOSTS:
-        stem = re.sub(r"(?<=[^\W\d]{3})\d+", "", domain)
-        sites += [host] if stem == host or host[-1] in "0123456789]" else [host, stem]
-    return sites
+    if domain in HOSTS:
+        return [*sites, domain]
+    stem = re.sub(r"(?<=[^\W\d]{3})\d+", "", domain)
+    return [*sites, host] if stem == host or host[-1] in "0123456789]" else [*sites, host, stem]
 
 
 def _as_keys(hashes: Array, kind: Array | int) -> Array:
@@ -132,6 +138,11 @@ def _as_keys(hashes: Array, kind: Array | int) -> Array:
 def _single(hashes: Array, everyday: Array) -> Array:
     kind = np.select([hashes & np.uint64(ADDRESS) > 0, everyday], [KeyKind.LINK, KeyKind.WORD], KeyKind.NAME)
     return _as_keys(hashes, kind)
+
+
+def _site_keys(sites: list[str]) -> Array:
+    """A host on which anybody has a page says no more than an everyday word."""
+    return _as_keys(stable_hashes(sites), np.array([KeyKind.WORD if site in HOSTS else KeyKind.SITE for site in sites]))
 
 
 def _pairs(one: Array, other: Array) -> Array:
@@ -167,4 +178,4 @@ def _sites(table: Table, lines: Array) -> tuple[Array, Array]:
         own = {site for link in links[:MOST_LINKS] for site in known(link)}
         rows += [line] * len(own)
         sites += own
-    return np.array(rows, np.int64), _as_keys(stable_hashes(sites), KeyKind.SITE)
+    return np.array(rows, np.int64), _site_keys(sites)

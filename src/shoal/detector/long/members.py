@@ -8,11 +8,24 @@ from shoal.arrays import Array
 from shoal.detector.judge.features import Sign
 from shoal.detector.long.columns import WHOLE
 from shoal.detector.long.features import LONG_NAMES
-from shoal.detector.long.keys import KeyKind
-from shoal.detector.long.survey import LINKED, LongSurvey
+from shoal.detector.long.keys import LINKED, KeyKind
+from shoal.detector.long.survey import LongSurvey
 
 _OF_GROUP = ["repeats", "repeaters", "outsiders", "strange", "lone", "purity", "script", "linked", "at_one_time"]
-_OWN = ["acts", "faint_acts", "pace", "weight", "reach", "rooms", "strange", "passing", "lone", "devotion", "bunched"]
+_OWN = [
+    "acts",
+    "faint_acts",
+    "pace",
+    "weight",
+    "reach",
+    "rooms",
+    "strange",
+    "passing",
+    "lone",
+    "devotion",
+    "bunched",
+    "tied",
+]
 ACTOR_SIGNS = (
     dict.fromkeys(_OWN, Sign.CAMPAIGN)
     | dict.fromkeys(["other_talk", "answers", "odd_length"], Sign.CROWD)
@@ -54,6 +67,7 @@ def actors_of(survey: LongSurvey, group_features: Array) -> Actors:
         "lone": mean(acts.is_lone) - group["lone"],
         "devotion": full / lives.visits[user] / np.maximum(group["devotion"], 0.001),
         "bunched": mean(rows.times) / np.maximum(group["bunched"], 1),
+        "tied": mean(survey.is_tied) - survey.per("tied", "acts")[candidate],
         "other_talk": (2 + np.maximum(lives.said[user] - total(rows.times), 0)) / (2 + group["other_talk"]),
         "answers": mean(survey.in_company) - group["in_company"],
         "odd_length": np.abs(np.log((2 + mean(acts.history.visits.length[rows.visit])) / (2 + length))),
@@ -63,11 +77,11 @@ def actors_of(survey: LongSurvey, group_features: Array) -> Actors:
 
 
 def _sixths_of_evidence(survey: LongSurvey) -> Array:
-    """One act is enough if it has the group's link or several of its keys, or if a stranger came to say its name.
+    """Everyday words take three acts, and so do any acts that lack a distinctive key where the group's have one.
 
-    Otherwise it takes two with a name or a phrase, and three with an everyday word.
+    Otherwise two acts do, or one that has a link, has several keys, or is from somebody who came only to say it.
     """
     rows = survey.acts.rows
-    is_rare = rows.kinds != 1 << KeyKind.WORD
-    is_enough = (rows.kinds & LINKED > 0) | (rows.keys > 1) | is_rare & survey.acts.is_passing
-    return np.select([is_enough, is_rare], [6, 3], 2)
+    is_loose = ~survey.is_tied & (survey.per("tied", "acts") >= 0.8)[rows.candidate]
+    is_enough = (rows.kinds & LINKED > 0) | (rows.keys > 1) | survey.acts.is_passing
+    return np.select([is_loose | (rows.kinds == 1 << KeyKind.WORD), is_enough], [2, 6], 3)

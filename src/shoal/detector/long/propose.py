@@ -11,6 +11,7 @@ from shoal.collectives.team import Team
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import paired, totals_by
 from shoal.detector.long.history import LongHistory
+from shoal.detector.long.keys import KeyKind, kind_of
 from shoal.detector.long.screen import Watched
 from shoal.records.record import mixed, stable_hashes
 from shoal.tucker.decompose import decompose
@@ -34,7 +35,8 @@ def seeds(history: LongHistory, watched: Watched, team: Team) -> tuple[LongActs,
     user = history.visits.user[history.keys.visit[entry]]
     starts, repeats = runs(paired(number, user))
     tensor, stands_for = _tensor(history, user[starts], number[starts], repeats, len(watched.keys), team)
-    model = decompose(tensor, LEAST_ENERGY, team, lambda block: _anchors(block, watched.users), stands_for)
+    reach = watched.users * (kind_of(watched.keys) <= KeyKind.NAME)
+    model = decompose(tensor, LEAST_ENERGY, team, lambda block: _anchors(block, reach), stands_for)
     found = (distinct(np.concatenate([number[:0], *model.blocks])), model.fit) if model else None
     anchors, fit = team.broadcast(found)
     at, seed = matches(number, anchors)
@@ -53,9 +55,9 @@ def _tensor(
     return tensor, np.where(draw[user] * stands_for < 1, stands_for, 0)
 
 
-def _anchors(block: Block, users: Array) -> Array:
-    """Each component's strongest key, and its most widely said, which may be the link that several scripts share."""
+def _anchors(block: Block, reach: Array) -> Array:
+    """Each component's strongest key, and its link or name with the widest `reach`, which other scripts may share."""
     loadings, ties = block.loadings()[:, :, 0].clip(0), tie_breaks(block.variables)
     loads = loadings > LEAST_LOADING * loadings.max(1, keepdims=True)
-    strongest, widest = (loadings * ties).argmax(1), (loads * users[block.variables] * ties).argmax(1)
+    strongest, widest = (loadings * ties).argmax(1), (loads * (reach[block.variables] + loadings) * ties).argmax(1)
     return np.asarray(block.variables[np.concatenate([strongest, widest])])

@@ -12,14 +12,14 @@ from shoal.arrays.runs import firsts
 from shoal.collectives.team import Team
 from shoal.detector.long.columns import LOW_HALF, end_to_end, paired, places, surprise
 from shoal.detector.long.history import LongHistory
-from shoal.detector.long.keys import KeyKind, kind_of
+from shoal.detector.long.keys import SCRIPTED, KeyKind, kind_of
 from shoal.detector.long.sums import FEWEST_VOICES, Manners, OwnedKeys
 
 MOST_WATCHED = 1 << 16
 WATCHED, STRONG = 4, 9
 """In nats of surprise. A key that is watched but not strong is proposed only if it keeps company with another."""
 LEAST_ROOMS = 2.5
-MOST_USERS_OF_A_SMALL_KEY = 200
+MANY = 300
 MOST_OFFERED = 24
 """The keys of one user that are tried for company."""
 _STRENGTHS, _LOT_BITS = 128, 6
@@ -55,6 +55,12 @@ def screened(history: LongHistory, owned: OwnedKeys, team: Team) -> Watched:
     return watched._replace(is_strong=is_strong | _in_company(history, watched, team))
 
 
+def is_talk(core: Array, users: Array, uses: Array, passing: Array, lone: Array, scripted: Array) -> Array:
+    """Whether very many people say something in the way that they say anything. It would grow to take in everybody."""
+    is_pushed = (uses >= 2 * users) & ((lone >= 0.8 * uses) | (scripted >= 0.5 * uses)) | (lone >= 0.9 * uses)
+    return np.asarray((core > MANY) & (passing < 0.6 * uses) & ~is_pushed)
+
+
 def _strengths(owned: OwnedKeys) -> Array:
     """Each test asks for a large share as well as a surprising one, or any common word would pass in time."""
     of, kind, is_spread = owned.totals, kind_of(owned.keys), owned.rooms >= LEAST_ROOMS
@@ -64,14 +70,14 @@ def _strengths(owned: OwnedKeys) -> Array:
         surprise(of.strange, of.stays, strange) * (of.strange >= 0.4 * of.stays),
         surprise(of.passing, of.stays, passing) * (of.passing >= 0.7 * of.stays),
         surprise(of.lone, of.uses, lone) * (of.lone >= 0.7 * of.uses) * is_spread,
-        of.roamers * (1 + reach) * (of.roamers >= np.maximum(FEWEST_VOICES, 0.05 * of.users)),
         of.repeaters * (1 + reach) * (of.repeaters > FEWEST_VOICES) * (of.repeated >= 0.5 * of.uses) * is_spread,
-        (WATCHED + (kind == KeyKind.LINK))
-        * (kind <= KeyKind.NAME)
-        * (of.users <= MOST_USERS_OF_A_SMALL_KEY)
-        * is_spread,
+        (WATCHED + (kind == KeyKind.LINK)) * (kind <= KeyKind.NAME) * (of.users <= MANY) * is_spread,
     ]
-    return np.asarray(np.minimum(np.maximum.reduce(tests), _STRENGTHS - 1).round(3).astype(np.int64))
+    roaming = of.roamers * (1 + reach) * (of.roamers >= np.maximum(FEWEST_VOICES, 0.1 * of.passing))
+    scripted = of.uses * (1 << kind & SCRIPTED > 0)
+    talk = is_talk(of.users, of.users, of.uses, of.uses * (of.passing / of.stays), of.lone, scripted)
+    strength = np.maximum(np.maximum.reduce(tests) * ~talk, roaming * (~talk | (of.roamers <= MANY)))
+    return np.asarray(np.minimum(strength, _STRENGTHS - 1).round(3).astype(np.int64))
 
 
 def _in_company(history: LongHistory, watched: Watched, team: Team) -> Array:

@@ -14,7 +14,7 @@ from shoal.detector.long.describe import Portrait, Reader, described
 from shoal.detector.long.features import LONG_NAMES, features_of
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.history import LongHistory
-from shoal.detector.long.joining import following, same_people, wholes
+from shoal.detector.long.joining import following, same_people, same_site, wholes
 from shoal.detector.long.judge import LongJudge, long_judge
 from shoal.detector.long.members import actors_of
 from shoal.detector.long.parting import parted
@@ -87,27 +87,32 @@ def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | No
 def ruled(found: LongCandidates, judge: LongJudge) -> LongVerdicts:
     """Makes one group of each campaign, and settles its members."""
     grower, team, threshold = found.grower, found.grower.team, judge.groups.threshold
-    probability = _likely(found.survey, judge)
+    acts, probability = _crews(found, judge)
+    versions = same_people(acts, team)
+    probability[_lesser_versions(versions, probability) & (probability < threshold)] = 0
+    acts, probability = _joined(acts, probability, versions, probability >= threshold)
+    is_campaign = probability >= threshold
+    is_shown = is_campaign | _likeliest(probability, ~is_campaign & (probability >= PLAUSIBLE), MOST_REJECTED)
+    acts, probability, is_campaign = acts.only(is_shown), probability[is_shown], is_campaign[is_shown]
+    cores = acts.core.take(is_campaign[acts.core.rows.candidate])
+    one, other = map(np.append, same_site(cores, grower.own_keys(cores), team), following(cores, team))
+    acts, probability = _joined(acts, probability, (one, other), is_campaign)
+    return _with_members(LongSurvey.of(acts, grower), probability, judge, team)
+
+
+def _crews(found: LongCandidates, judge: LongJudge) -> tuple[LongActs, Array]:
+    """The plausible candidates and their probabilities, with a campaign's versions joined and blends parted."""
+    grower, team, probability = found.grower, found.grower.team, _likely(found.survey, judge)
     is_plausible = _likeliest(probability, probability >= PLAUSIBLE, MOST_PLAUSIBLE)
     acts, probability = found.survey.acts.only(is_plausible), probability[is_plausible]
-    acts, probability = _joined(acts, probability, same_people(acts, team), probability >= threshold)
+    acts, probability = _joined(acts, probability, same_people(acts, team), probability >= judge.groups.threshold)
     for _ in range(PARTINGS):
-        acts, halved = parted(acts, grower)
+        acts, halved = parted(acts, grower.own_keys(acts.core), team)
         if not len(halved):
             break
         probability = np.pad(probability, (0, len(halved)))
-        probability[halved] = 0
-    survey = LongSurvey.of(acts, grower)
-    probability = np.maximum(probability, _likely(survey, judge))
-    is_campaign, versions = probability >= threshold, same_people(acts, team)
-    value = dict(zip(LONG_NAMES, features_of(survey).T, strict=True))
-    roams = is_campaign & (value["rooms"] >= 3) & (value["hours"] >= 3)
-    one, other = map(np.append, versions, following(acts.core.take(roams[acts.core.rows.candidate]), team))
-    probability[_lesser_versions(versions, probability) & ~is_campaign] = 0
-    acts, probability = _joined(acts, probability, (one, other), is_campaign)
-    is_campaign = probability >= threshold
-    is_shown = is_campaign | _likeliest(probability, ~is_campaign & (probability >= PLAUSIBLE), MOST_REJECTED)
-    return _with_members(LongSurvey.of(acts.only(is_shown), grower), probability[is_shown], judge, team)
+        probability[halved] = 0  # each half is judged by itself
+    return acts, np.maximum(probability, _likely(LongSurvey.of(acts, grower), judge))
 
 
 def _likely(survey: LongSurvey, judge: LongJudge) -> Array:

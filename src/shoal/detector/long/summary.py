@@ -4,7 +4,6 @@ A visit is one user's messages in one room in one hour. A user's visits share th
 outside any talk take more turns. So a line dropped in a room is kept nearly whole, and a conversation leaves little.
 """
 
-import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import compress, pairwise
@@ -16,11 +15,9 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import distinct, firsts, runs
 from shoal.collectives import codec
-from shoal.detector.everyday import GRAMMAR, IN_ENGLISH
-from shoal.detector.long.columns import end_to_end, paired, places, totals_by
-from shoal.detector.long.keys import KeyKind, Vocabulary, kind_of, offered
+from shoal.detector.long.columns import end_to_end, paired, places
+from shoal.detector.long.keys import KeyKind, kind_of, offered
 from shoal.detector.long.words import WordTable
-from shoal.records.keywords import keyword_hash
 from shoal.records.table import Table
 
 HOUR_S = 3600
@@ -35,17 +32,13 @@ MESSAGES_AT_ONCE = 1 << 14
 
 
 class VisitRows(NamedTuple):
-    """`said` counts a visit's messages, and `length` is their mean in words.
-
-    It `is_familiar` if it is in a language that the network speaks, so that a word's rarity in it means something.
-    """
+    """`said` counts a visit's messages, and `length` is their mean in words."""
 
     user: Array
     room: Array
     hour: Array
     said: Array
     length: Array
-    is_familiar: Array
 
 
 class KeyRows(NamedTuple):
@@ -58,7 +51,7 @@ class KeyRows(NamedTuple):
     is_apart: Array
 
 
-NO_VISITS = VisitRows(*(np.zeros(0, kind) for kind in ("i4", "u4", "i4", "i4", "u1", "?")))
+NO_VISITS = VisitRows(*(np.zeros(0, kind) for kind in ("i4", "u4", "i4", "i4", "u1")))
 NO_KEYS = KeyRows(*(np.zeros(0, kind) for kind in ("i4", "u8", "u2", "u2", "?")))
 
 
@@ -111,7 +104,7 @@ def summarize(table: Table, words: WordTable) -> HourSummary:
 
 def _summarized(table: Table, user: Array, words: WordTable) -> HourSummary:
     """Of rows in order of user, room and time. It has no names."""
-    room, said = table.room.astype(np.uint32), Vocabulary.of(table, words)
+    room = table.room.astype(np.uint32)
     hour, second = np.divmod(np.floor(table.ts).astype(np.int64), HOUR_S)
     is_new = firsts(paired(user, room)) | firsts(hour)
     visit = np.cumsum(is_new) - 1
@@ -124,27 +117,12 @@ def _summarized(table: Table, user: Array, words: WordTable) -> HourSummary:
         hour[starts].astype(np.int32),
         sizes.astype(np.int32),
         np.minimum(length // sizes, 255).astype(np.uint8),
-        _is_familiar(said, visit[said.line], length),
     )
-    keys = _chosen(offered(table, said), visits, visit, second, after_pause[:-1] & after_pause[1:])
+    keys = _chosen(offered(table, words), visits, visit, second, after_pause[:-1] & after_pause[1:])
     order = np.lexsort((-sizes, np.bincount(keys.visit, minlength=len(sizes)) == 0, visits.user))
     kept = np.zeros(len(sizes), bool)
     kept[order[places(visits.user) < MOST_ROOMS]] = True
     return HourSummary([], visits, keys).of_visits(kept)
-
-
-def _is_familiar(said: Vocabulary, visit: Array, length: Array) -> Array:
-    """Whether a quarter of each visit's words are common in the hour, or it is in English."""
-    common, everyday, grammar = (
-        totals_by(visit, some[said.word], len(length))
-        for some in (said.is_common, said.is_everyday, np.isin(said.hashes, _grammar()))
-    )
-    return np.asarray((4 * common >= length) | (grammar > 0) & (everyday >= IN_ENGLISH * length))
-
-
-@functools.cache
-def _grammar() -> Array:
-    return np.fromiter(map(keyword_hash, GRAMMAR), np.uint64)
 
 
 def _chosen(offers: list[Array], visits: VisitRows, visit_of: Array, second: Array, is_apart: Array) -> KeyRows:

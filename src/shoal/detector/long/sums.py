@@ -17,7 +17,7 @@ from shoal.collectives.keyed_sum import merge_runs, narrowed
 from shoal.collectives.team import Team
 from shoal.detector.long.columns import at_owners, end_to_end, run_totals, totals_by
 from shoal.detector.long.history import LongHistory
-from shoal.detector.long.keys import SPARE, SPARE_BITS, KeyKind, kind_of
+from shoal.detector.long.keys import SCRIPTED, SPARE, SPARE_BITS, KeyKind, kind_of
 
 FEWEST_VOICES = 3
 """A key of fewer users links nobody."""
@@ -47,7 +47,7 @@ class Manners(NamedTuple):
         is_strange = history.is_stranger(stay, in_stay)
         is_passing = is_strange | history.is_passing(stay, in_stay, run_totals(new_stay, ones))
         is_lone = history.keys.is_apart[entries] | (times >= history.visits.said[visit])
-        is_marked = np.isin(kind_of(key), (KeyKind.LINK, KeyKind.SITE, KeyKind.PHRASE))
+        is_marked = 1 << kind_of(key) & SCRIPTED > 0
         is_marked |= (HABIT_IN_MESSAGES * uses >= history.lives.said[user]) | (2 * run_totals(new_user, is_lone) > uses)
         return cls(is_strange, is_passing, is_lone, is_marked & (uses + run_totals(new_user, new_stay) >= 4))
 

@@ -8,28 +8,30 @@ from shoal.arrays import Array
 from shoal.collectives.keyed_sum import Ask
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import WHOLE, paired, totals_by
-from shoal.detector.long.grow import Grower, OwnKeys
+from shoal.detector.long.grow import Grower
 from shoal.detector.long.history import WARM_UP
-from shoal.detector.long.keys import KeyKind
+from shoal.detector.long.keys import LINKED, KeyKind
+from shoal.detector.long.own_keys import HeldKeys, OwnKeys
 from shoal.detector.long.summary import HOUR_S
 from shoal.detector.long.sums import Chances
 from shoal.records.record import mixed
 
 MOMENT_S = 600
-LINKED = 1 << KeyKind.LINK | 1 << KeyKind.SITE
 
 
 @dataclass(frozen=True)
 class LongSurvey:
     """`sums` have an item for each candidate. Those named `all_...` are of its full acts, and the rest of its core.
 
-    `in_company` says of each of this seat's acts whether another actor has a core act in that room and hour.
+    `in_company` says of each of this seat's acts whether another actor has a core act in that room and hour, and
+    `is_tied` whether it has a distinctive key.
     """
 
     acts: LongActs
     own: OwnKeys
     sums: dict[str, Array]
     in_company: Array
+    is_tied: Array
     chances: Chances
     visits: int
 
@@ -37,11 +39,13 @@ class LongSurvey:
     def of(cls, acts: LongActs, grower: Grower) -> "LongSurvey":
         """A collective operation."""
         places, in_company = _places(acts, grower)
-        of_core, full = _manners(acts.core) | _lives(acts.core) | places, acts.take(acts.is_full)
+        held, full = HeldKeys.of(acts, grower.own_keys(acts.core)), acts.take(acts.is_full)
+        is_tied = held.in_acts(held.own.is_distinctive) > 0
+        of_core = _manners(acts.core) | _lives(acts.core) | places | {"tied": is_tied[acts.rows.is_core]}
         of_all = {f"all_{name}": values for name, values in _manners(full).items()}
         sums = grower.team.sum(np.vstack([acts.core.totals([*of_core.values()]), full.totals([*of_all.values()])]))
         named = dict(zip([*of_core, *of_all], sums, strict=True))
-        return cls(acts, grower.own_keys(acts.core), named, in_company, grower.owned.chances, grower.visits)
+        return cls(acts, held.own, named, in_company, is_tied, grower.owned.chances, grower.visits)
 
     def per(self, part: str, whole: str) -> Array:
         return np.asarray(self.sums[part] / np.maximum(self.sums[whole], 1))

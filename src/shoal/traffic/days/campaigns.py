@@ -59,7 +59,7 @@ def _duets(town: Town, conduct: str) -> None:
 def _onlookers(town: Town, sayings: list[Saying], subject: str) -> None:
     """Regulars ask about its subject in their own rooms, or quote it where they saw it."""
     in_talk, quoting = town.rng.random(), town.rng.choice([0, 0.3, 1]) if subject else 1
-    for person in town.some_regulars(2, max(3, min(40, len(sayings) // 4))):
+    for person in town.some_regulars(2, max(3, min(40, len({(each.user, each.room) for each in sayings}) // 4))):
         for _ in range(1 + town.chance(0.12)):
             if not town.chance(quoting):
                 at, room = town.at_home(person, in_talk)

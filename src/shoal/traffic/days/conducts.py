@@ -78,17 +78,19 @@ def waves(town: Town, fewest: int) -> Turns:
 
 
 def hijacked(town: Town, fewest: int) -> Turns:
-    """Stolen accounts post in each of their owners' rooms, while the owners go on as before."""
+    """Stolen accounts post in their owners' rooms, while the owners go on as before."""
     rounds, length = _posts(town, max(1, fewest / 2), 3), town.scale(MINUTE, 10 * HOUR)
+    most = town.rng.choice([9, 9, 2, 1]) if fewest == 1 else 9
     for person in town.some_regulars(10, 70):
         for at in (town.any_time() for _ in rounds()):
-            yield from (Saying(at + town.rng.uniform(0, length), person.name, room, "") for room in person.homes)
+            rooms = town.rng.sample(person.homes, min(most, len(person.homes)))
+            yield from (Saying(at + town.rng.uniform(0, length), person.name, room, "") for room in rooms)
 
 
 def shills(town: Town, fewest: int) -> Turns:
     """Accounts that have settled in unrelated rooms keep bringing the same thing up there."""
-    posts, in_talk = _posts(town, max(5, fewest), 25), town.rng.choice([0, 0.5, 1])
-    for person in [town.person(town.plan.pace * town.scale(0.2, 1.5)) for _ in range(town.count(8, 40))]:
+    posts, in_talk = _posts(town, max(5, fewest), 25), town.rng.choice([0, 0, 0.5, 1])
+    for person in [town.person(town.plan.pace * town.scale(0.3, 2.5)) for _ in range(town.count(8, 40))]:
         for at, room in (town.at_home(person, in_talk) for _ in posts()):
             yield Saying(at, person.name, room, "")
 
@@ -103,8 +105,11 @@ def squatters(town: Town, fewest: int) -> Turns:
 
 def brigade(town: Town, fewest: int) -> Turns:
     """Outsiders keep coming to one community's rooms."""
-    posts, rooms = _posts(town, max(3, fewest), 12), town.rng.choices(town.rooms[2:25], k=town.rng.randint(1, 3))
-    for person in _accounts(town, 8, 45):
+    posts, rooms = (
+        _posts(town, max(3, fewest), 12),
+        town.rng.choices(town.rooms[4:30] or town.rooms, k=town.rng.randint(1, 3)),
+    )
+    for person in [town.person(town.plan.pace * town.scale(0.1, 1)) for _ in range(town.count(8, 45))]:
         yield from (Saying(town.waking_time(person), person.name, town.rng.choice(rooms), "") for _ in posts())
 
 
@@ -149,5 +154,5 @@ CONDUCTS = {
     "squatters": CrewConduct(squatters, True, 0.7),
     "brigade": CrewConduct(brigade, True),
     "repliers": CrewConduct(repliers, True),
-    "raid": CrewConduct(raid, False),
+    "raid": CrewConduct(raid, False, 1.5),
 }

@@ -97,7 +97,7 @@ def chain_letter(town: Town) -> Sayings:
 def news(town: Town) -> Sayings:
     terms = [new_link(town), town.coined(), script(town, 2, 8)]
     terms, people = town.rng.sample(terms, town.rng.randint(1, 3)), town.some_regulars(15, 300)
-    more, in_talk, hours = town.scale(0.02, 0.5), town.rng.choice([0, 0.5, 0.9, 1, 1]), town.scale(1, 30)
+    more, in_talk, hours = town.scale(0.02, 0.5), town.rng.choice([0.2, 0.5, 0.9, 1, 1]), town.scale(1, 30)
     return _at_home(town, people, more, in_talk, lambda: town.tongue.line(town.rng.choice(terms)), hours)
 
 
@@ -120,7 +120,7 @@ def puzzle_scores(town: Town) -> Sayings:
 def client_notices(town: Town) -> Sayings:
     """A chat program announces that its user is away, or what they are listening to."""
     form, free, share = script(town, 3, 9), town.rng.choice([0, 0, 3]), town.scale(0.2, 0.9)
-    delay = town.rng.choice([1, 1, 10, 30]) * MINUTE
+    delay = town.rng.choice([1, 1, 5, 15]) * MINUTE
     for person in town.some_regulars(8, 70):
         for at, room, lines in (each for each in person.sittings[:30] if town.chance(share)):
             yield Saying(at + 60 * lines + delay, person.name, room, " ".join([form, *town.tongue.terms(free)]))
@@ -145,6 +145,26 @@ def canned_answers(town: Town) -> Sayings:
         room, person, (form, link) = town.rng.choice(rooms), town.rng.choice(staff), town.rng.choice(answers)
         person.sittings += [Sitting(at, room, town.count(1, 8))] * town.chance(in_talk)
         yield Saying(at + town.scale(10, 400), person.name, room, f"@{town.newcomer(at, room).name} {form()} {link}")
+
+
+def project_links(town: Town) -> Sayings:
+    """Colleagues keep posting their project's pages in its rooms."""
+    rooms, host, form = _own_rooms(town, 6), town.new_host(), template(town, 2, 6)
+    pages, in_talk, free = town.count(1, 300), town.rng.choice([0, 0, 0.5]), town.chance(0.5)
+    team = town.some_regulars(5, 25, rooms)
+    for person in town.rng.choices(team, k=len(team) * town.count(3, 20)):
+        at, room = town.waking_time(person), town.rng.choice(rooms)
+        person.sittings += [Sitting(at - 60, room, town.count(1, 8))] * town.chance(in_talk)
+        opening = town.tongue.line() if free else form()
+        yield Saying(at, person.name, room, f"{opening} https://{host}/p{town.count(1, pages)}")
+
+
+def room_game(town: Town) -> Sayings:
+    """Regulars look in on their rooms all day to make a move, or to claim a point."""
+    rooms, move = _own_rooms(town, 3), f"{town.coined()} {script(town, 1, 6)}"
+    players = town.some_regulars(6, 40, rooms)
+    for person in town.rng.choices(players, k=len(players) * town.count(3, 15)):
+        yield Saying(town.waking_time(person), person.name, town.rng.choice(rooms), f"{move} {town.count(1, 999)}")
 
 
 def room_bots(town: Town) -> Sayings:
@@ -278,6 +298,7 @@ HABITS = {
     for kind in (
         *(check_ins, room_ritual, lessons, live_show, catchphrase, chain_letter, news, season_greetings, puzzle_scores),
         *(client_notices, signatures, canned_answers, room_bots, bridges, circle, other_language, hobby, market),
+        *(project_links, room_game),
         *(bot_games, front_desk, same_fault, stock_question, congratulations, conference, outing, chapters),
     )
 }

@@ -129,8 +129,8 @@ def playbook(town: Town) -> Pitch:
 
 
 def roles(town: Town) -> Pitch:
-    """Each account keeps to one of a few scripts about the same thing."""
-    subject, parts = town.rng.choice([town.coined(), new_link(town)]), [template(town) for _ in range(town.count(2, 5))]
+    """Each account keeps to one of a few scripts about the same link."""
+    subject, parts = new_link(town), [template(town) for _ in range(town.count(2, 5))]
     part = functools.cache(lambda _: town.rng.choice(parts))
     return Pitch(lambda user, at: f"{part(user)()} {subject}", subject)
 

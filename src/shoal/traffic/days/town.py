@@ -10,6 +10,8 @@ from typing import NamedTuple
 from shoal.traffic.days.language import Tongue, coined
 
 MINUTE, HOUR, DAY = 60, 3600, 86_400
+MOST_MESSAGES = 20_000_000
+"""They are all made in memory, where each takes about 400 bytes."""
 
 
 class Saying(NamedTuple):
@@ -65,6 +67,12 @@ class TownPlan:
     sitting: float = 8
     mentions: float = 0.25
     links: float = 0.03
+
+    def __post_init__(self) -> None:
+        if not 0 < (messages := self.users * self.days * self.pace) <= MOST_MESSAGES:
+            raise ValueError(
+                f"days of chat may hold from 1 to {MOST_MESSAGES:,} messages, and these would be {messages:,.0f}"
+            )
 
 
 class Town:
