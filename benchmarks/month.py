@@ -14,6 +14,7 @@ import statistics
 import sys
 import time
 import urllib.request
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -118,6 +119,17 @@ class Month:
         healthy_s = serves_s + seconds_until(lambda: self.client.status().healthy, 0.25)
         print(f"{'emptied' if emptied else 'restarted'}: serves after {serves_s:.1f} s, healthy after {healthy_s:.1f}")
 
+    def search(self):
+        """All that is retained, for a crew from the middle of it and for a word that many renamed people say."""
+        name = crew_at((self.now - self.cluster.settings.retain_s // 2) // HOUR_S * HOUR_S)[0]
+        for kind, search in {
+            "a rare word": partial(self.client.search, f"pitch{name}a"),
+            "a rare person": partial(self.client.search, user=name),
+            "a scattered word": partial(self.client.search, "word2999"),
+        }.items():
+            (found, first_s), (_, again_s) = timed(search), timed(search)
+            print(f"search for {kind}: {first_s:.2f} s, then {again_s:.2f}, for {found.total} messages")
+
     def look_up_and_erase(self):
         """A member of a crew from the middle of the retention."""
         when = (self.now - self.cluster.settings.retain_s // 2) // HOUR_S * HOUR_S
@@ -144,7 +156,7 @@ class Month:
 def main():
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.stdout.reconfigure(line_buffering=True)
-    steps = "refresh", "idle", "restart", "erase", "repair"
+    steps = "refresh", "idle", "restart", "search", "erase", "repair"
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--days", type=float, default=30)
@@ -162,6 +174,7 @@ def main():
             "refresh": lambda: month.refresh(arguments.messages, arguments.refreshes),
             "idle": lambda: month.idle(arguments.idle),
             "restart": month.restart,
+            "search": month.search,
             "erase": month.look_up_and_erase,
             "repair": lambda: month.restart(emptied=True),
         }

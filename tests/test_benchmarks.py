@@ -47,6 +47,7 @@ TINY = {
     "reading": "chat.jsonl",
     "refresh": "--nodes 3 --users 2000 --relays 20 --window 10 --horizon 60 --refreshes 1 --feeders 1",
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
+    "search": "lane --hours 1 --users 100 --lag 1",
     "segments": "--users 60000",
     "sightings": "--users 100",
     "starting": "--nodes 4 --seconds 4 --window 5",

@@ -61,7 +61,7 @@ export async function conversationPage(parameters) {
   // A page that has been seen before goes back to where it was.
   if (row) setTimeout(() => scrollY || row.scrollIntoView({ block: "center" }));
   return [
-    el("div.title", el("h1", "Conversation in ", named(room)), searchLink({ room }, "Search this room")),
+    el("div.title.at-top", el("h1", "Conversation in ", named(room)), searchLink({ room }, "Search this room")),
     covered(found),
     !row && parameters.has("id") && el("p.callout.warn", "That message is not here. It may have been erased."),
     messages.length

@@ -1,0 +1,169 @@
+"""Search, conversations and accounts, as their users meet them."""
+
+import json
+import random
+from urllib.parse import urlencode
+
+import pytest
+
+import shoal as library
+from shoal.traffic.network import Network
+from shoal.traffic.scenario import Scenario
+from tests.search.test_equals_scan import Chat, ask, check, check_search, wait_for_review
+from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
+from tests.support.crews import posting, publish
+from tests.support.scripted import END, START, sighting
+from tests.support.traces import files_with
+
+ESCAPING = "look \x1b[2J\u202e here"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    quiet = [sighting(str(n), START + 20 * (n // 3), f"u{n % 7}", f"line{n}", "#quiet") for n in range(120)]
+    names = [{"user": "Guest", "same_as": "crew00", "ts": START + 1}, {"user": "guest", "same_as": "u1", "ts": END - 9}]
+    odd = [
+        sighting("g1", START + 2, "guest", ESCAPING, ESCAPING) | {"nick": ESCAPING},
+        sighting("g2", END - 1, "guest"),
+    ]
+    with rig(3, clock=float(START)) as cluster:
+        cluster.group = publish(cluster, 0, posting(0, "crew"), quiet, names, odd)["crew"]
+        yield cluster
+
+
+def test_a_conversation_reaches_as_far_as_it_must_and_keeps_the_order_of_ids(cluster):
+    client = library.Client(cluster.directory)
+    for number, around in (60, 2), (10, 40), (119, 5):
+        found = client.conversation("#quiet", START + 20 * (number // 3), str(number), around=around)
+        assert [int(each.id) for each in found.messages] == list(range(120))[
+            max(number - around, 0) : number + around + 1
+        ]
+        assert found.messages[found.anchor].id == str(number)
+    assert client.conversation("#nowhere", START + 5).messages == []
+
+
+def test_an_account_has_all_of_a_persons_names_and_their_groups(cluster):
+    client, theirs = (
+        library.Client(cluster.directory),
+        [e for e in cluster.messages(START, END) if e["user"] == "crew00"],
+    )
+    client.verdict(cluster.group, "watch", "odd")
+    found = shoal_json("account", "CREW00", "--cluster", cluster.directory)
+    assert (found["names"], found["nicks"], found["messages"]) == (["crew00", "guest"], [ESCAPING], len(theirs))
+    assert (found["first_seen"], found["last_seen"]) == (START + 2, max(each["ts"] for each in theirs))
+    assert set(found["rooms"]) == {each["room"] for each in theirs}
+    assert [(each["id"], each["verdict"]) for each in found["groups"]] == [(cluster.group, "watch")]
+
+    last_holder = client.account("guest")
+    assert (last_holder.name, last_holder.others, last_holder.groups) == ("u1", ["crew00"], [])
+    assert client.search("look", user="guest").users == client.search(user=ESCAPING).users == ["crew00"]
+    assert (client.account("nobody").messages, client.account("nobody").first_seen) == (0, None)
+
+
+def test_the_commands_turn_pages_and_keep_users_text_from_the_terminal(cluster):
+    at = "--cluster", cluster.directory
+    for command in ("search", "look"), ("account", "crew00"), ("conversation", ESCAPING, START, "--id", "g1"):
+        shown = shoal(*command, *at).stdout
+        assert "look \\x1b[2J\\u202e here" in shown and shown.replace("\n", "").isprintable()
+    first = shoal("search", "--room", "#quiet", "--limit", 110, *at).stdout
+    rest = shoal_json("search", "--room", "#quiet", *first.split()[-2:], *at)
+    assert (rest["total"], len(rest["messages"]), rest["next"]) == (120, 10, None)
+    assert shoal_json("search", "here look", *at)["total"] == 0 < shoal_json("search", "here", "look", *at)["total"]
+
+
+def test_its_coverage_is_a_querys(cluster):
+    for start in START - 1000, START + 200:
+        ours = ask(cluster, "search", q="absent", **{"from": start, "to": END - 200})["coverage"]
+        assert ours["short"]["runs"] == cluster.query(start, END - 200, coverage="short")["coverage"]["short"]["runs"]
+
+
+@pytest.mark.parametrize(
+    ("asked", "status", "reason"),
+    [
+        (f"search?to={END + 1}", 409, "not sealed"),
+        (f"search?from={END}", 409, "not sealed"),
+        (f"conversation?room=a&ts={END}", 409, "not sealed"),
+        ("search?from=1000", 410, "no longer retained"),
+        ("search?to=1000", 410, "no longer retained"),
+        ("conversation?room=a&ts=1000", 410, "no longer retained"),
+        (f"search?from={END}&to={START}", 400, "backward"),
+        ("search?q=!?", 400, "punctuation"),
+        ("search?before=7", 400, "earlier page"),
+        ("search?user=", 400, "user"),
+        ("search?word=a", 400, "word"),
+    ],
+)
+def test_what_cannot_be_answered_in_full_is_refused(cluster, asked, status, reason):
+    answer = cluster.call("GET", f"/v1/{asked}")
+    assert answer.status == status and reason in answer.json()["error"]
+
+
+def test_every_call_is_audited_and_an_erasure_reaches_both_the_answers_and_the_log():
+    with rig(1, clock=float(START)) as cluster:
+        assert ask(cluster, "search")["total"] == 0
+        publish(cluster, 0, [sighting("1", START + 1, "zebedee", "xyzzy plugh")])
+        token = shoal_json("token", "add", "ivy", "--role", "investigator", "--cluster", cluster.directory)["token"]
+        paths = "search?q=zebedee&user=zebedee", f"conversation?room=a&ts={START}", "account?name=zebedee"
+        assert {call(cluster.url("n0"), "GET", f"/v1/{path}", token=token).status for path in paths} == {200}
+        assert [each["call"] for each in ask(cluster, "audit", name="ivy")] == [f"GET /v1/{path}" for path in paths]
+        library.Client(cluster.directory).erase("zebedee")
+        assert ask(cluster, "search", q="xyzzy")["total"] == 0
+        assert not files_with(cluster.directory, "zebedee")
+
+
+def test_windows_that_no_node_has_are_refused_or_else_listed():
+    with rig(7, clock=float(START), lanes=7) as cluster:
+        windows = cluster.latest(lambda _: True) if publish(cluster, 0, posting(0, "crew")) else None
+        total, lost = ask(cluster, "search")["total"], windows["coverage"]["windows"][0]["holders"]
+        for name in lost:
+            cluster.kill(name)
+        node = min(set(cluster.names).difference(lost))
+        refusal = wait_for(
+            lambda: (it := cluster.call("GET", "/v1/search", node=node)).status != 503 and it, "an answer"
+        )
+        assert refusal.status == 409 and "missing" in refusal.json()["error"]
+        span = {"from": START, "to": END, "allow_missing": "true"}
+        found = ask(cluster, "search", node, **span)
+        listed = cluster.when_sealed("GET", f"/v1/messages?{urlencode(span)}", node=node).body.splitlines()
+        assert 0 < found["total"] == len(listed) < total
+        missing = [each for each in found["coverage"]["windows"] if START <= each["start"] < END]
+        assert missing and found["coverage"]["short"]["runs"][0]["sealed"] == 7 * 6 - len(missing)
+
+
+def test_copies_on_both_sides_of_a_growth_count_once():
+    chat = Chat(3)
+    with rig(3, clock=float(START), lanes=3) as cluster:
+        cluster.save(first := chat.period(START))
+        cluster.close_through(END)
+        cluster.join("n3", "n4")
+        for start in END, END + 900:
+            cluster.save([*chat.period(start), *first[::3]])
+            cluster.close_through(start + 900)
+            wait_for_review(cluster, start + 900)
+        assert [run["lanes"] for run in ask(cluster, "search")["coverage"]["short"]["runs"]] == [3, 5]
+        check(cluster, random.Random(3), cluster.names)
+
+
+def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_shares(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 2000\n"
+        "import shoal.search.searchers as s; s.SHARE_KEYS = 3000"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    network, end = Network(Scenario(users=400, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
+    with rig(3, clock=float(START), lanes=3) as cluster:
+        for start in range(START, end, 900):
+            parcels = network.parcels(start, start + 900, range(20), 10**5)
+            records = [json.loads(line) for each in parcels for line in each.body.splitlines()]
+            misnamed = {each["user"] for each in records[:40]}
+            for each in records[: len(records) // 20]:
+                each["user"] += "_" * (each["user"] in misnamed and "text" in each)
+            cluster.save({"user": f"{name}_", "same_as": name, "ts": start} for name in misnamed)
+            for half in records[::2], records[1::2]:
+                cluster.save(half)
+            cluster.close_through(start + 900)
+            wait_for_review(cluster, start + 900)
+        listed, span = cluster.messages(START, end), {"from": START, "to": end, "limit": 1000}
+        assert ask(cluster, "search", **span)["total"] == len(listed)
+        for given in {"q": "you"}, {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
+            assert check_search(cluster, "n1", listed, span | given)
