@@ -85,7 +85,7 @@ def duckdb_search(cluster, end):
         for by in '"user"', "room", "ts // 900":
             database.sql(f"SELECT {by}, count(*) n FROM found GROUP BY 1 ORDER BY n DESC LIMIT 100").fetchall()
         database.sql("FROM found ORDER BY ts DESC LIMIT 100").fetchall()
-        return database.sql("SELECT count(*), min(ts) FROM found").fetchone()[0]
+        return database.sql("SELECT count(*), min(ts) FROM found").fetchall()[0][0]
 
     return search
 

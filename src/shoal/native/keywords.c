@@ -197,8 +197,21 @@ static inline const int64_t *read_entries(Pieces *all, size_t count) {
     return reader.codes.has_failed ? NULL : entries;
 }
 
+enum { LETTERS, STARTS, SYMBOLS, BITS, COUNTS, COLUMN_BUFFERS };
+
+/* False unless the starts are sound. Its `pieces` are NULL for want of memory. */
+static bool open_pieces(Pieces *all, const Py_buffer *given) {
+    const int64_t *starts = given[STARTS].buf;
+    size_t edges = ITEMS(given[STARTS], int64_t);
+    bool is_whole = edges && !*starts && starts[edges - 1] <= given[LETTERS].len;
+    for (size_t entry = 1; entry < edges; entry++) is_whole &= starts[entry - 1] <= starts[entry];
+    NumberReader codes = {{given[SYMBOLS].buf, given[SYMBOLS].len}, {given[BITS].buf, given[BITS].len}};
+    *all = (Pieces){given[LETTERS].buf, starts, calloc(edges + 1, sizeof(Piece)), {codes, edges - 1}};
+    return is_whole;
+}
+
 static PyObject *of_pieces(PyObject *module, PyObject *args) {
-    enum { LETTERS, STARTS, SYMBOLS, BITS, COUNTS, ROWS, WORD_ENDS, TEXTS, BUFFERS };
+    enum { ROWS = COLUMN_BUFFERS, WORD_ENDS, TEXTS, BUFFERS };
     Py_buffer given[BUFFERS];
     PyObject *addresses;
     if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*w*w*O", given + LETTERS, given + STARTS, given + SYMBOLS, given + BITS,
@@ -206,14 +219,9 @@ static PyObject *of_pieces(PyObject *module, PyObject *args) {
         return NULL;
     Hashing *hashing = start_hashing(addresses);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
-    const int64_t *starts = given[STARTS].buf, *counts = given[COUNTS].buf, *rows = given[ROWS].buf;
-    size_t edges = ITEMS(given[STARTS], int64_t);
-    bool is_whole = edges && !*starts && starts[edges - 1] <= given[LETTERS].len;
-    for (size_t entry = 1; entry < edges; entry++) is_whole &= starts[entry - 1] <= starts[entry];
-    is_whole &= given[WORD_ENDS].len == given[ROWS].len && given[TEXTS].len == given[ROWS].len;
-
-    NumberReader codes = {{given[SYMBOLS].buf, given[SYMBOLS].len}, {given[BITS].buf, given[BITS].len}};
-    Pieces all = {given[LETTERS].buf, starts, calloc(edges + 1, sizeof(Piece)), {codes, edges - 1}};
+    const int64_t *counts = given[COUNTS].buf, *rows = given[ROWS].buf;
+    Pieces all;
+    bool is_whole = open_pieces(&all, given) && given[WORD_ENDS].len == given[ROWS].len && given[TEXTS].len == given[ROWS].len;
     bool fits = all.pieces;
     Py_BEGIN_ALLOW_THREADS
     for (size_t place = 0, next = 0; is_whole && fits && place < ITEMS(given[ROWS], int64_t); place++) {
@@ -231,6 +239,65 @@ static PyObject *of_pieces(PyObject *module, PyObject *args) {
     Py_END_ALLOW_THREADS
     free(all.pieces), free(all.entries.at), free(all.scratch.at);
     return released(given, BUFFERS, end_hashing(hashing, fits, is_whole), NOT_COLUMNS);
+}
+
+/* ---- Sifting such texts for one keyword, which takes two bytes of each piece ---- */
+
+enum { LACKS_IT, HAS_IT, MAY_HAVE_IT, HAS_WORD = 16, STARTS_ALONE = 32 };
+
+typedef struct {
+    uint8_t reach, symbols;
+} Glance;
+
+/* A link may have the word as its host, which is not decided here. */
+static inline Glance glance_at(Hashing *hashing, Span spelling, Bytes *words, uint64_t word) {
+    hashing->addresses.size = words->size = 0;
+    if (spelling.size > UINT8_MAX || !hash_keywords(hashing, spelling, words)) return (Glance){NEEDS_ITS_TEXT};
+    const Scanner *scanner = &hashing->scanner;
+    if (scanner->count > PIECE_WORDS || scanner->text.size > UINT8_MAX || hashing->addresses.size) return (Glance){NEEDS_ITS_TEXT};
+    Glance glance = {reach_of_piece(scanner), scanner->symbols};
+    if (is(scanner->text.shape[0], LATIN) && !is(scanner->text.shape[1], SPACED)) glance.reach |= STARTS_ALONE;
+    for (size_t i = 0; i < scanner->count; i++) glance.reach |= ((uint64_t *)words->at)[i] == word ? HAS_WORD : 0;
+    return glance;
+}
+
+static HOT bool sift_rows(EntryReader reader, const Glance *glances, const int64_t *counts, uint8_t *out, size_t rows) {
+    for (size_t row = 0; row < rows && has_numbers(&reader.codes, counts[row]); row++) {
+        size_t reach = 0, last = 0, is_pair = 0, is_spaced = 0, symbols = 0;
+        for (int64_t i = 0; i < counts[row]; i++) {
+            Glance glance = glances[read_entry(&reader)];
+            is_spaced |= is_pair & !!(glance.reach & STARTS_ALONE); /* it takes three letters */
+            is_pair = (last & ENDS_ALONE) & !!(glance.reach & IS_ALONE);
+            reach |= last = glance.reach, symbols += glance.symbols;
+        }
+        bool is_long = (size_t)counts[row] * PIECE_WORDS >= rules.most_keywords;
+        out[row] = is_spaced || is_long || reach & NEEDS_ITS_TEXT || is_art(0, symbols) ? MAY_HAVE_IT : reach & HAS_WORD ? HAS_IT : LACKS_IT;
+    }
+    return !reader.codes.has_failed;
+}
+
+static PyObject *sift(PyObject *module, PyObject *args) {
+    enum { OUT = COLUMN_BUFFERS, BUFFERS };
+    Py_buffer given[BUFFERS];
+    unsigned long long word;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*w*K", given + LETTERS, given + STARTS, given + SYMBOLS, given + BITS, given + COUNTS,
+                          given + OUT, &word))
+        return NULL;
+    Hashing *hashing = start_hashing(Py_None);
+    if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
+    hashing->address_list = Py_None; /* they are noted, but never listed */
+    Pieces all;
+    bool is_whole = open_pieces(&all, given) && (size_t)given[OUT].len == ITEMS(given[COUNTS], int64_t);
+    Glance *glances = (Glance *)all.pieces;
+    Py_BEGIN_ALLOW_THREADS
+    for (size_t entry = 0; is_whole && glances && entry < all.reader.count; entry++)
+        glances[entry] = glance_at(hashing, spelling_of(&all, entry), &all.scratch, word);
+    is_whole = is_whole && glances && sift_rows(all.reader, glances, given[COUNTS].buf, given[OUT].buf, given[OUT].len);
+    Py_END_ALLOW_THREADS
+    hashing->addresses.size = 0;
+    PyObject *nothing = end_hashing(hashing, glances, is_whole);
+    free(glances), free(all.scratch.at);
+    return released(given, BUFFERS, nothing, NOT_COLUMNS);
 }
 
 static PyObject *of_text(PyObject *module, PyObject *text) {
@@ -285,4 +352,4 @@ static PyObject *load(PyObject *module, PyObject *args) {
 }
 
 MODULE(keywords, start_reading, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(of_pieces),
-       FUNCTION(likeness))
+       FUNCTION(sift), FUNCTION(likeness))

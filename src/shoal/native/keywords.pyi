@@ -37,3 +37,15 @@ def of_pieces(
 
     Piece e is `letters[starts[e] : starts[e + 1]]`, and row r has the next `counts[r]` of the codes.
     """
+
+def sift(
+    letters: bytes,
+    starts: NDArray[np.int64],
+    symbols: bytes,
+    bits: bytes,
+    counts: NDArray[np.int64],
+    out: NDArray[np.uint8],
+    word: int,
+    /,
+) -> object:
+    """For each row: 0 if it lacks the keyword, 1 if it has it, and 2 if only its whole text or its links can tell."""

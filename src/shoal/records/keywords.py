@@ -92,9 +92,18 @@ def keyword_hashes(blob: bytes, starts: NDArray[np.int64], addresses: list[str] 
 def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
     """The same, of ascending rows, with each distinct piece scanned once. A negative row is an empty text."""
     word_starts, texts = np.zeros(len(rows) + 1, np.int64), np.zeros(len(rows), np.uint64)
-    pieces = columns.piece.letters, columns.piece.starts, *columns.piece.codes, columns.piece_counts
-    words = scanner.of_pieces(*pieces, rows, word_starts[1:], texts, addresses)
+    words = scanner.of_pieces(*_pieces(columns), rows, word_starts[1:], texts, addresses)
     return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
+
+
+def sifted(columns: Columnar, keyword: str) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Which rows surely have the keyword, and which others may have it, or a link that it encloses."""
+    scanner.sift(*_pieces(columns), found := np.empty(len(columns), np.uint8), keyword_hash(keyword))
+    return found == 1, found == 2
+
+
+def _pieces(columns: Columnar) -> tuple[bytes, NDArray[np.int64], bytes, bytes, NDArray[np.int64]]:
+    return columns.piece.letters, columns.piece.starts, *columns.piece.codes, columns.piece_counts
 
 
 def usual_spelling(spellings: Iterable[str]) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.arrays.runs import counts_of
 from shoal.collectives.team import Team
@@ -24,7 +25,6 @@ from shoal.records.table import Columns, Table, blob_at
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.search.scanning import having, keys_of
 from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, PageSide
-from shoal.windows.segments.terms import Numbers
 from shoal.windows.settings import Settings
 
 
@@ -63,19 +63,15 @@ class RangeNames:
     def life(self) -> Lifetime:
         return self.settings.alias_life
 
-    def _history(self) -> NameHistory:
+    def history(self) -> NameHistory:
         return NameHistory(self.table, KnownClocks(self._clocks), self.whole.bounds(self.life), Team.solo())
 
-    def aliases(self) -> Aliases:
-        return Aliases(self._history(), self.life, self.whole.end, self.whole.spoken or Spoken())
-
-    def aliased(self, names: Numbers) -> Rows:
-        """The places of those names that have an alias."""
-        return among(names, self._history().events(names).name)
+    def aliases(self, history: NameHistory) -> Aliases:
+        return Aliases(history, self.life, self.whole.end, self.whole.spoken or Spoken())
 
     def people(self, speakers: Sequence[NameInUse]) -> list[str]:
         """It needs the aliases of their names, and of all that those lead to."""
-        aliases, times = self.aliases(), np.array([each.at for each in speakers])
+        aliases, times = self.aliases(self.history()), np.array([each.at for each in speakers])
         links, places = aliases.applying([each.name for each in speakers], np.arange(len(times), dtype=np.int32), times)
         shown = aliases.shown(aliases.people(links, Team.solo()))
         return [each.name if at == NONE else shown[at] for each, at in zip(speakers, places.tolist(), strict=True)]
@@ -138,27 +134,38 @@ class _CountedMatches:
         A lane has only its own names' aliases, so it cannot say who anybody is. But it can say which messages under a
         name are surely one person's, and when one of those was said.
         """
-        table, aliases = self.table, self._names.aliases()
-        spoken = _as_saved(table, np.arange(len(table)))
-        links, link = aliases.applying(spoken.names, spoken.user, table.ts)
-        alike = mixed(mixed(spoken.user.astype(np.uint64)) + table.user.astype(np.uint64)) + link.astype(np.uint64)
+        table, names, spoken = self.table, self._saved.names, self._spoken()
+        aliases, hashes = self._names.aliases(history := self._names.history()), stable_hashes(names)
+        is_aliased, link = np.isin(hashes, history.events(hashes).name), np.zeros(len(table), np.intp)
+        some = is_aliased[spoken]
+        _, link[some] = aliases.applying(names, spoken[some], table.ts[some])
+        alike = mixed(mixed(spoken.astype(np.uint64)) + table.user.astype(np.uint64)) + link.astype(np.uint64)
         _, examples, speaker_of = np.unique(alike, return_index=True, return_inverse=True)
-        user, said = spoken.user[examples], self._said(examples, spoken)
-        links, link = aliases.applying(spoken.names, user, said)
+        user, said = spoken[examples], table.ts[examples]
+        said[is_aliased[user]] = self._said(examples[is_aliased[user]])
+        links, link = aliases.applying(names, user, said)
         speakers = [
             NameInUse(name) if at == NONE else NameInUse(name, f"{links[at].ts} {links[at].frees}", ts)
-            for name, at, ts in zip(map(spoken.names.__getitem__, user), link.tolist(), said.tolist(), strict=True)
+            for name, at, ts in zip(map(names.__getitem__, user.tolist()), link.tolist(), said.tolist(), strict=True)
         ]
         return speakers, speaker_of
 
-    def _said(self, rows: Rows, spoken: Columns) -> np.typing.NDArray[np.float64]:
+    def _spoken(self) -> NDArray[np.int32]:
+        """The number of the saved name that each message is under. Counting may have brought a few in from outside."""
+        table, saved = self.table, self._saved
+        spoken = saved.user.take(saved.places.searchsorted(table.places), mode="clip")
+        if len(added := np.flatnonzero(table.places > saved.places[-1])):
+            numbers = {name: number for number, name in enumerate(saved.names)}
+            spoken[added] = [numbers[decode_message(record).user] for record in table.records(added)]
+        return spoken
+
+    def _said(self, rows: Rows) -> list[float]:
         """The times at which these messages' names are resolved, which a wrong clock may part from their own."""
-        said, saved = self.table.ts[rows], self._saved
-        if len(some := self._names.aliased(stable_hashes(spoken.names)[spoken.user[rows]])):
-            records = saved.records(among(self._saved_keys, self._keys[rows[some]]))
-            times = times_said(records, self._names.table, self._names.life, self._nearby)
-            said[some] = list(map(dict(zip(records, times, strict=True)).__getitem__, self.table.records(rows[some])))
-        return said
+        if not len(rows):
+            return []
+        records = self._saved.records(among(self._saved_keys, self._keys[rows]))
+        times = times_said(records, self._names.table, self._names.life, self._nearby)
+        return list(map(dict(zip(records, times, strict=True)).__getitem__, self.table.records(rows)))
 
     def _unsure(self, speakers: list[NameInUse], speaker_of: Rows) -> list[int]:
         """The keys that count for two holders of one name, who may be one person."""

@@ -6,10 +6,10 @@ keys are then read, also from the objects around, and are counted a stretch of t
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -39,6 +39,8 @@ from shoal.windows.seal.sources import Source, StoredObject
 from shoal.windows.segments.searching import SegmentSearch
 from shoal.windows.segments.terms import Numbers
 from shoal.windows.settings import Window
+
+T = TypeVar("T")
 
 STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour of a full lane
 USUAL_RECORD_BYTES = 256
@@ -96,13 +98,12 @@ class LaneSearch:
         else:
             sources = await windows.sources(windows.stretches)
 
-        async def scan(some: list[Source], objects: list[bytes]) -> None:
-            found = await self._steps.run(partial(hits_in, sought, objects), _records(some))
+        def keep(some: list[Source], found: list[ObjectHits]) -> None:
             take_room(sum(len(each.keys) for each in found))
             self._hits += (each for each in map(SourceHits, some, found) if len(each.found.keys))
 
         self._open += self._open_sources(late)
-        await self._read(_within([*sources, *self._open], windows.stretches), scan)
+        await self._read(_within([*sources, *self._open], windows.stretches), partial(hits_in, sought), keep)
         if not self._hits:
             return np.empty(0, np.uint64)
         if self._plan.aliases is None:
@@ -172,11 +173,7 @@ class LaneSearch:
         sources = [each.source for each in hits]
         if self._plan.sought.phrases:
             sources += _within([*await self._windows.sources(self._around(sources)), *self._open], sought)
-
-        async def take(some: list[Source], objects: list[bytes]) -> None:
-            parts.append(await self._steps.run(partial(_written, file, keys, objects), _records(some)))
-
-        await self._read(sources, take)
+        await self._read(sources, partial(_written, file, keys), lambda _, part: parts.append(part))
         return parts
 
     def _around(self, sources: list[Source]) -> list[range]:
@@ -190,7 +187,9 @@ class LaneSearch:
             spans += far_spans(start, end, plan.links, plan.scope.clocks, horizon_s)
         return [settings.slots(*span) for span in spans]
 
-    async def _read(self, sources: list[Source], use: Callable[[list[Source], list[bytes]], Awaitable[None]]) -> None:
+    async def _read(
+        self, sources: list[Source], scan: Callable[[Iterable[bytes]], T], keep: Callable[[list[Source], T], None]
+    ) -> None:
         """Each object once, a step's worth at a time. The window of one that no node can give is missing."""
 
         async def read(some: list[Source]) -> None:
@@ -201,7 +200,8 @@ class LaneSearch:
                     found |= more
                 self._windows.missing.update(each.slot for each in some if each.objects[0].digest not in found)
                 some = [each for each in some if each.objects[0].digest in found]
-                await use(some, [found[each.objects[0].digest] for each in some])
+                objects = [found[each.objects[0].digest] for each in some]
+                keep(some, await self._steps.run(partial(scan, objects), _records(some)))
 
         await few_at_a_time(read, _in_steps(sources), self._steps.cores)
 
@@ -233,7 +233,7 @@ def _in_steps(sources: list[Source]) -> Iterator[list[Source]]:
         yield step
 
 
-def _written(file: MemoryFile, keys: Numbers, objects: list[bytes]) -> Mapped[bytes]:
+def _written(file: MemoryFile, keys: Numbers, objects: Iterable[bytes]) -> Mapped[bytes]:
     return file.add(records_under(keys, objects))
 
 

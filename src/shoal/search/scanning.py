@@ -4,25 +4,26 @@ Copies share an id and a room, so a hash of those two is a record's key. Countin
 one that does not match: a relay may have cut the text short before the word, or in the middle of a longer one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.identity.copies import among
 from shoal.native import blobs
 from shoal.records.columnar import Columnar
 from shoal.records.hosts import host_and_path
-from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in
+from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in, sifted
 from shoal.records.phrases import Phrase, rows_having
-from shoal.records.record import STAMP_PREFIX, mixed, stable_hashes
+from shoal.records.record import STAMP_PREFIX, stable_hashes
 from shoal.records.table import Columns, blob_at
 from shoal.windows.seal.contents import Only, Opened
 from shoal.windows.segments.terms import Numbers, Terms
 
 SPARE_BITS = np.uint64(16)  # at the top of a key, which are 0
+SIFTED_FROM = 0.25  # of an object's rows. Fewer are read sooner than all can be sifted
+_ODD = np.uint64(0x9E3779B97F4A7C15)
 
 
 class Sought(msgspec.Struct, frozen=True, array_like=True):
@@ -49,7 +50,7 @@ class ObjectHits(NamedTuple):
 
 
 def keys_of(id_: Numbers, room: Numbers) -> Numbers:
-    return mixed(mixed(id_) + room) >> SPARE_BITS
+    return (id_ + _ODD * room) >> SPARE_BITS
 
 
 def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
@@ -59,7 +60,7 @@ def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
     return rows_having(phrases, texts, addresses)
 
 
-def hits_in(sought: Sought, objects: Sequence[bytes]) -> list[ObjectHits]:
+def hits_in(sought: Sought, objects: Iterable[bytes]) -> list[ObjectHits]:
     only = Only(sought.names, None if sought.room is None else frozenset([sought.room]))
     return [_hits(sought.phrases, Opened.of(stored, only)) for stored in objects]
 
@@ -70,29 +71,44 @@ def _hits(phrases: Sequence[Phrase], opened: Opened) -> ObjectHits:
     nbytes = int(np.diff(plain.store.starts)[plain.places[rows]].sum())
     if (columns := opened.columns) is None:
         return ObjectHits(keys, names, nbytes)
-    rows, addresses = np.flatnonzero(opened.wanted), list[str]()
-    if phrases:
-        rows = rows[rows_having(phrases, keyword_hashes_in(columns, rows, addresses), addresses)]
+    rows = _having_in(phrases, columns, opened.wanted) if phrases else np.flatnonzero(opened.wanted)
     return ObjectHits(
-        np.append(keys, _keys_in(columns)[rows]),
+        np.append(keys, _keys_in(columns, rows)),
         np.append(names, columns.user.hashes[columns.user.entries[rows]]),
         nbytes + columns.size * len(rows) // len(columns),
     )
 
 
-def _keys_in(columns: Columnar) -> Numbers:
-    return keys_of(columns.id_hashes(), columns.room.hashes[columns.room.entries])
+def _having_in(phrases: Sequence[Phrase], columns: Columnar, wanted: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """Many rows are first sifted for the longest word, which is likely to be the rarest."""
+    found, words, addresses = np.zeros_like(wanted), [word for phrase in phrases for word in phrase], list[str]()
+    if np.count_nonzero(wanted) > SIFTED_FROM * len(wanted):
+        has, may_have = sifted(columns, max(words, key=len))
+        found, wanted = (found, wanted & (has | may_have)) if words[1:] else (wanted & has, wanted & may_have)
+    rows = np.flatnonzero(wanted)
+    found[rows[rows_having(phrases, keyword_hashes_in(columns, rows, addresses), addresses)]] = True
+    return np.flatnonzero(found)
 
 
-def records_under(keys: Numbers, objects: Sequence[bytes]) -> bytes:
+def _keys_in(columns: Columnar, rows: NDArray[np.intp] | slice = slice(None)) -> Numbers:
+    return keys_of(columns.id_hashes()[rows], columns.room.hashes[columns.room.entries[rows]])
+
+
+def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
     """As one blob, with the stamps of the objects that have any such record."""
-    found = list[bytes]()
-    for blob, columns, wanted in map(Opened.of, objects):
+    keys, found = np.sort(keys), list[bytes]()
+    is_likely = np.zeros(low_bits := 1 << min((64 * len(keys)).bit_length(), 22), np.bool_)
+    is_likely[keys.view(np.int64) & low_bits - 1] = True
+
+    def are_wanted(own: Numbers) -> NDArray[np.bool_]:
+        wanted = is_likely[own.view(np.int64) & low_bits - 1]
+        wanted[wanted] = keys.take(keys.searchsorted(likely := own[wanted]), mode="clip") == likely
+        return wanted
+
+    for blob, columns, _ in map(Opened.of, objects):
         plain = Columns.of(blob)
-        if len(plain.id) and len(rows := among(keys_of(plain.id, plain.room), keys)):
-            found += blobs.starting_with(blob, STAMP_PREFIX), blob_at([plain.store], plain.places[rows])
+        if len(plain.id) and len(places := plain.places[are_wanted(keys_of(plain.id, plain.room))]):
+            found += blobs.starting_with(blob, STAMP_PREFIX), blob_at([plain.store], places)
         if columns is not None:
-            wanted[:] = False
-            wanted[among(_keys_in(columns), keys)] = True
-            found.append(columns.records(wanted))
+            found.append(columns.records(are_wanted(_keys_in(columns))))
     return b"".join(found)

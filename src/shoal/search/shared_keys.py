@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from shoal.arrays.runs import distinct, runs
+from shoal.identity.copies import among
 from shoal.search.counting import RangeNames
 from shoal.search.scanning import SPARE_BITS, ObjectHits
 from shoal.windows.segments.terms import Numbers
@@ -23,7 +24,7 @@ def named_keys(hits: Sequence[ObjectHits], aliases: RangeNames | None) -> Number
     """
     keys, names = np.concatenate([each.keys for each in hits]), np.concatenate([each.names for each in hits])
     named = keys << SPARE_BITS | names >> np.uint64(64) - SPARE_BITS & ~_ALIASED
-    named[aliases.aliased(names) if aliases else slice(None)] |= _ALIASED
+    named[among(names, aliases.history().events(names).name) if aliases else slice(None)] |= _ALIASED
     return distinct(named)
 
 
