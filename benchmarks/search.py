@@ -154,7 +154,8 @@ def main():
         Scenario(users=flags.users, seen_by=1, groups=min(12, flags.users // 100)),
         START + flags.hours * 3600,
     )
-    running = partial(local.running, flags.folder, 1, {"lanes": 1, "clock": float(START), "retain_s": 2 * 86_400})
+    settings = {"lanes": 1, "clock": float(START), "retain_s": 2 * 86_400, "long_every_s": 0}
+    running = partial(local.running, flags.folder, 1, settings)
     if not flags.folder.exists():
         with running() as cluster:
             for start in range(START, end, PERIOD_S):

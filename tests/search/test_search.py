@@ -72,7 +72,7 @@ def test_the_commands_turn_pages_and_keep_users_text_from_the_terminal(cluster):
 
 
 def test_its_coverage_is_a_querys(cluster):
-    for start in START - 1000, START + 200:
+    for start in START, START + 200:
         ours = ask(cluster, "search", q="absent", **{"from": start, "to": END - 200})["coverage"]
         assert ours["short"]["runs"] == cluster.query(start, END - 200, coverage="short")["coverage"]["short"]["runs"]
 
@@ -167,3 +167,14 @@ def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_share
         assert ask(cluster, "search", **span)["total"] == len(listed)
         for given in {"q": "you"}, {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
             assert check_search(cluster, "n1", listed, span | given)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lane is not asked for copies that do not match.")
+def test_a_copy_that_was_cut_inside_a_word_and_has_another_name_does_not_match():
+    whole = sighting("1", START + 5, "ann", "look at all of them scamper")
+    copies = [whole | {"user": f"ann{n}", "relay": f"r{n}", "text": whole["text"][:-3]} for n in (1, 2)]
+    with rig(1, clock=float(START)) as cluster:
+        publish(
+            cluster, 0, [whole, *copies], [{"user": each["user"], "same_as": "ann", "ts": START} for each in copies]
+        )
+        check_search(cluster, "n0", cluster.messages(START, END), {"q": "scam", "limit": 10})

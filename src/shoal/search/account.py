@@ -1,6 +1,6 @@
 """What is known of one person: a search of all their retained messages, and a look-up in the retained versions."""
 
-from shoal.casework.history import Match
+from shoal.casework.history import AFTER_EVERY_LONG, Match
 from shoal.casework.names import Person
 from shoal.casework.search import Term
 from shoal.casework.service import Casework
@@ -51,15 +51,14 @@ async def _groups_of(casework: Casework, person: str, allow_missing: bool) -> tu
         if not allow_missing:
             raise
         who = Person(person, person)
-    seen, unreadable, before = dict[str, list[Match]](), list[int](), None
-    while True:
-        page = await casework.history.look_up(Term("user", person), before, people={who})
+    seen, unreadable, pages = dict[str, list[Match]](), list[int](), [None, AFTER_EVERY_LONG]
+    while pages:
+        page = await casework.history.look_up(Term("user", person), pages.pop(), people={who})
         for match in page.matches:
             if who.is_member(match.member, match.result.end):
                 seen.setdefault(match.current_id, []).append(match)
         unreadable += page.unreadable
-        if (before := page.next) is None:
-            break
+        pages += filter(None, [page.next])
     verdicts = {each.group: each.standing for each in await casework.decisions.verdicts_of(sorted(seen))}
 
     def group(id_: str, matches: list[Match]) -> AccountGroup:

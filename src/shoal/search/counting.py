@@ -31,14 +31,14 @@ from shoal.windows.settings import Settings
 class TallyAsked(msgspec.Struct, frozen=True, array_like=True):
     """The messages from `start` to `end` with these `phrases`, and maybe only those of some `people`.
 
-    A tally has up to a `page` of those `before` one place, and as many `since` another.
+    A tally lists some of those `before` one place, and some `since` another. `pages` says how many of each.
     """
 
     start: float
     end: float
     phrases: tuple[Phrase, ...]
     bin_s: int
-    page: int
+    pages: tuple[int, int]
     before: PagePlace = PagePlace(math.inf)
     since: PagePlace = PagePlace(-math.inf)
     people: frozenset[str] | None = None
@@ -108,23 +108,23 @@ class _CountedMatches:
         rooms = (decode_message(record).room for record in table.records(examples))
         theirs = table.records(np.arange(len(table) if asked.people else 0))
 
-        def side(place: PagePlace, is_back: bool) -> PageSide:
+        def side(place: PagePlace, most: int, is_back: bool) -> PageSide:
             distance = -table.ts if is_back else table.ts
             rows = np.flatnonzero(table.ts < place.ts if is_back else table.ts > place.ts)
-            if len(rows) > asked.page:
-                rows = rows[distance[rows] <= np.partition(distance[rows], asked.page)[asked.page]]
+            if len(rows) > most:
+                rows = rows[distance[rows] <= np.partition(distance[rows], most)[most]]
             near = [*rows.tolist(), *np.flatnonzero(table.ts == place.ts).tolist()]
             entries = (PageEntry(table.message(row), self._keys.item(row), speakers[speaker_of[row]]) for row in near)
             whole = PageSide([each for each in entries if (each.place < place) == is_back])
-            return PageSide.merged([whole], asked.page, is_back=is_back)
+            return PageSide.merged([whole], most, is_back=is_back)
 
         return MatchTally(
             dict(zip(starts.tolist(), in_bins.tolist(), strict=True)),
             list(zip(speakers, np.bincount(speaker_of).tolist(), strict=True)),
             dict(zip(rooms, in_rooms.tolist(), strict=True)),
             dict(Counter(nick for record in theirs if (nick := decode_message(record).nick))),
-            side(asked.before, is_back=True),
-            side(asked.since, is_back=False),
+            side(asked.before, asked.pages[0], is_back=True),
+            side(asked.since, asked.pages[1], is_back=False),
             self._unsure(speakers, speaker_of),
         )
 

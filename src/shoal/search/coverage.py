@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import Iterable, Sequence
-from functools import lru_cache, partial, reduce
-from itertools import groupby, pairwise
+from functools import reduce
+from itertools import pairwise
 from operator import xor
 from typing import NamedTuple
 
@@ -15,7 +15,6 @@ from shoal.runtime.tasks import few_at_a_time, or_none
 from shoal.search.answers import SearchCoverage, SearchedRuns
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.contents import digest_of, stored
 from shoal.windows.seal.manifests import Manifest
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.sources import Source, sources_in
@@ -23,7 +22,6 @@ from shoal.windows.settings import Window
 from shoal.windows.store.lost import LOST
 
 SEALED_AT_ONCE = 16
-BLOCK_SLOTS = 256  # of those that never opened, whose digests are remembered together
 
 
 class SlotRun(NamedTuple):
@@ -57,8 +55,8 @@ class RunSum(NamedTuple):
     low: int = 0
 
     @classmethod
-    def of(cls, seals: Sequence[Seal], digest: int = 0) -> "RunSum":
-        digest = reduce(xor, (int(each.digest, 16) for each in seals), digest)
+    def of(cls, seals: Sequence[Seal]) -> "RunSum":
+        digest = reduce(xor, (int(each.digest, 16) for each in seals), 0)
         return cls(sum(each.records for each in seals), sum(each.records > 0 for each in seals), *divmod(digest, 2**64))
 
     def plus(self, other: "RunSum") -> "RunSum":
@@ -156,10 +154,7 @@ class LaneWindows:
         return Covered(sums, holders, [Window(self._lane, slot) for slot in self.missing])
 
     async def _sum(self, slots: range) -> RunSum:
-        page, lane = self._keeper.calendar.page, self._lane
-        if lane not in page.settings.lanes_in(slots.start).all:
-            return RunSum()
-        history = await self._keeper.seals.history(lane, slots)
+        history = await self._keeper.seals.history(self._lane, slots)
         whole, seals = RunSum(), history.seals
         for each in history.manifests:
             is_whole = each.first in slots and each.stop <= slots.stop and not self.missing
@@ -167,16 +162,8 @@ class LaneWindows:
                 whole = whole.plus(self._known[each.digest])
             else:
                 seals += await self._unfolded(each)
-        unopened = sorted(set(slots).difference(page.opened_in(slots.start, slots.stop)))
-        blocks = [tuple(some) for _, some in groupby(unopened, lambda slot: slot // BLOCK_SLOTS)]
-        digest = await asyncio.to_thread(reduce, xor, map(partial(_empty_digest, lane), blocks)) if blocks else 0
-        return whole.plus(RunSum.of([e for e in seals if e.slot in slots and e.slot not in self.missing], digest))
+        return whole.plus(RunSum.of([e for e in seals if e.slot in slots and e.slot not in self.missing]))
 
 
 def _has_lost(seal: Seal) -> bool:
     return LOST in (seal.digest, seal.aliases) or any(part.digest == LOST for part in seal.parts)
-
-
-@lru_cache(maxsize=1024)
-def _empty_digest(lane: int, slots: tuple[int, ...]) -> int:
-    return reduce(xor, (int(digest_of(stored(Window(lane, slot), b"")), 16) for slot in slots))

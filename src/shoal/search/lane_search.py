@@ -244,4 +244,4 @@ def _joined(parts: list[Mapped[bytes]]) -> bytes:
 def _added(
     so_far: MatchTally, parts: list[Mapped[bytes]], asked: TallyAsked, stretch: Scope, names: RangeNames
 ) -> MatchTally:
-    return MatchTally.merged([so_far, tally_of(_joined(parts), asked, stretch, names)], asked.page)
+    return MatchTally.merged([so_far, tally_of(_joined(parts), asked, stretch, names)], asked.pages)

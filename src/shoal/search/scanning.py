@@ -103,7 +103,7 @@ def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
     def are_wanted(own: Numbers) -> NDArray[np.bool_]:
         wanted = is_likely[own.view(np.int64) & low_bits - 1]
         wanted[wanted] = keys.take(keys.searchsorted(likely := own[wanted]), mode="clip") == likely
-        return wanted
+        return np.asarray(wanted)
 
     for blob, columns, _ in map(Opened.of, objects):
         plain = Columns.of(blob)

@@ -50,7 +50,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
     def merged(cls, parts: Sequence["LanesSearched"], plan: SearchPlan) -> "LanesSearched":
         return cls(
             {lane: count for part in parts for lane, count in part.keys.items()},
-            MatchTally.merged([part.tally for part in parts], plan.asked.page).capped(MOST_BUSIEST),
+            MatchTally.merged([part.tally for part in parts], plan.asked.pages).capped(MOST_BUSIEST),
             Covered.merged([part.covered for part in parts], len(plan.runs)),
             any(part.has_aliased for part in parts),
             any(part.has_too_many for part in parts),

@@ -18,6 +18,7 @@ from shoal.identity.names import as_shown
 from shoal.records.phrases import Phrase
 from shoal.records.reported import reported
 from shoal.records.table import Columns
+from shoal.refresh.lead import schedule
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import RetryLater
@@ -35,6 +36,8 @@ from shoal.windows.segments.terms import Numbers
 
 SEARCH_LEVEL = 5  # a node of release 0.4.0 does not know the calls
 USUAL_PAGE, LONGEST_PAGE = 100, 1000
+SPARE = 8  # lanes give twice a page and so many more, since some may turn out to be copies of others
+REFRESH_WAIT_S = 3.0
 SHOWN_BUSIEST, MOST_RESOLVED = 20, 500
 BINS_S = 1, 5, 15, 30, 60, 300, 900, 3600, 21_600, 86_400  # each divides the next
 MOST_BINS, SHOWN_BINS = 3000, 150
@@ -81,6 +84,7 @@ class MessageSearch:
     def __init__(self, keeper: Keeper, refresher: Refresher, casework: Casework) -> None:
         self._calendar, self._refresher, self._casework = keeper.calendar, refresher, casework
         self._searchers = Searchers(keeper, refresher)
+        self._awaited = -1, 0.0  # the last closed slot, and until when searches wait for its refresh
         self.handlers = self._searchers.handlers
         casework.also_forget.append(self._searchers.forget)
 
@@ -133,28 +137,24 @@ class MessageSearch:
 
     async def _find(self, asked: SearchAsked, start: float, end: float) -> SearchOutcome:
         queries, calendar = self._refresher.queries, self._calendar
+        await self._await_clocks(end)
         scope, links = await queries.scope_with_links(math.floor(start), math.ceil(end))
-        survey = Survey(calendar, self._casework.excerpts, self._refresher.archive.head, both_ways=bool(asked.people))
-        people, names = SearchedPeople(survey, scope, calendar.settings, asked.allow_missing), set[str]()
-        page = 2 * max(asked.older, asked.newer) + 8  # some may turn out to be copies of others
+        pages = 2 * asked.older + SPARE, 2 * asked.newer + SPARE
         wanted = TallyAsked(
-            start, end, asked.phrases, _bin_for(end - start, MOST_BINS), page, asked.before, asked.since
+            start, end, asked.phrases, _bin_for(end - start, MOST_BINS), pages, asked.before, asked.since
         )
         known = scope, links, runs_of(scope, calendar.page), calendar.page.erasure_step
-        plan = SearchPlan(0, *known, Sought(asked.phrases, asked.room), wanted)
+        plan, names = SearchPlan(0, *known, Sought(asked.phrases, asked.room), wanted), set[str]()
+        survey = Survey(calendar, self._casework.excerpts, self._refresher.archive.head, both_ways=bool(asked.people))
+        people = SearchedPeople(survey, scope, calendar.settings, asked.allow_missing)
         if asked.people:
-            names, wider = await people.names_of(asked.people)
-            aliases = list(map(reported, (await people.including(wider)).table.aliases))
-            sought, wanted = (
-                replace(plan.sought, names=frozenset(wider)),
-                replace(wanted, people=frozenset(asked.people)),
-            )
-            plan = SearchPlan(0, *known, sought, wanted, aliases, people.speeches)
+            plan, names = await _for_people(plan, frozenset(asked.people), people)
         while True:
             found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
             if not (found.tally.before.lacks(asked.older + 1) or found.tally.after.lacks(asked.newer)):
                 break
-            plan = replace(plan, asked=replace(wanted, page=4 * plan.asked.page))
+            pages = 4 * pages[0], 4 * pages[1]
+            plan = replace(plan, asked=replace(plan.asked, pages=pages))
 
         tally = _with_few_to_resolve(found.tally)
         sides = tally.before.entries[: asked.older], tally.after.entries[: asked.newer]
@@ -169,6 +169,15 @@ class MessageSearch:
         older, newer = ([_shown(each, who[each.speaker]) for each in side] for side in sides)
         summary = tally, _timeline(tally.bins, wanted.bin_s, scope.start), counts
         return SearchOutcome(start, end, coverage, *summary, older, newer, sorted(asked.people), sorted(names))
+
+    async def _await_clocks(self, end: float) -> None:
+        """A refresh that is due is about to measure the clocks of the newest messages, so it gets a moment for that."""
+        page, archive, now = self._calendar.page, self._refresher.archive, asyncio.get_running_loop().time
+        if self._awaited[0] != page.closed:
+            self._awaited = page.closed, now() + REFRESH_WAIT_S
+        until = self._awaited[1]
+        while now() < until and archive.head.done < end and schedule.due(archive.head.done, page):
+            await archive.changed.after(archive.changed.count, until - now())
 
     async def _counted(self, plan: SearchPlan, people: SearchedPeople, allow_missing: bool) -> LanesSearched:
         """The lanes' sum, with the messages that they may share taken out and counted again here."""
@@ -189,13 +198,21 @@ class MessageSearch:
             spawn(searchers.end(plan))
 
 
+async def _for_people(plan: SearchPlan, wanted: frozenset[str], people: SearchedPeople) -> tuple[SearchPlan, set[str]]:
+    """The plan for just their messages, and their names."""
+    names, wider = await people.names_of(wanted)
+    aliases = list(map(reported, (await people.including(wider)).table.aliases))
+    sought, asked = replace(plan.sought, names=frozenset(wider)), replace(plan.asked, people=wanted)
+    return replace(plan, sought=sought, asked=asked, aliases=aliases, speeches=people.speeches), names
+
+
 def _recounted(
     whole: MatchTally, wrong: list[MatchTally], keys: Numbers, blob: bytes, plan: SearchPlan, names: RangeNames
 ) -> MatchTally:
     gone = set(keys.tolist())
     rest = replace(whole, before=whole.before.without(gone), after=whole.after.without(gone))
     right = tally_of(blob, plan.asked, plan.scope, names)
-    return MatchTally.merged([rest, *(each.negated() for each in wrong), right], plan.asked.page)
+    return MatchTally.merged([rest, *(each.negated() for each in wrong), right], plan.asked.pages)
 
 
 def _with_few_to_resolve(tally: MatchTally) -> MatchTally:

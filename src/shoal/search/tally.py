@@ -90,7 +90,7 @@ class MatchTally(msgspec.Struct, array_like=True):
     is_capped: bool = False
 
     @classmethod
-    def merged(cls, parts: Sequence["MatchTally"], page: int) -> "MatchTally":
+    def merged(cls, parts: Sequence["MatchTally"], pages: tuple[int, int]) -> "MatchTally":
         speakers, times = Counter[tuple[str, str]](), dict[tuple[str, str], NameInUse]()
         for speaker, count in (each for part in parts for each in part.speakers):
             times[spell := speaker[:2]] = speaker
@@ -100,8 +100,8 @@ class MatchTally(msgspec.Struct, array_like=True):
             [(times[spell], count) for spell, count in speakers.items() if count > 0],
             _added(part.rooms for part in parts),
             _added(part.nicks for part in parts),
-            PageSide.merged([part.before for part in parts], page, is_back=True),
-            PageSide.merged([part.after for part in parts], page, is_back=False),
+            PageSide.merged([part.before for part in parts], pages[0], is_back=True),
+            PageSide.merged([part.after for part in parts], pages[1], is_back=False),
             [key for part in parts for key in part.unsure],
             any(part.is_capped for part in parts),
         )
