@@ -63,15 +63,25 @@ async def test_batches_keep_their_order_over_files_pages_and_restarts(start, res
 @pytest.mark.parametrize(
     "tear",
     [
-        lambda path: os.truncate(path, 3 * FRAME_BYTES + 5),
-        lambda path: os.truncate(path, 3 * FRAME_BYTES + 5000),
-        overwrite(3 * FRAME_BYTES, bytes(FRAME_BYTES)),
-        overwrite(4 * FRAME_BYTES - 4096, bytes(4096)),
+        lambda frame: frame[:5],
+        lambda frame: frame[:5000],
+        lambda frame: bytes(len(frame)),
+        lambda frame: frame[:-4096] + bytes(4096),
     ],
 )
 async def test_a_batch_that_a_power_cut_tore_is_no_damage(start, tear):
-    await start(tear).append(WINDOW, b"next")
-    assert await read(start(), WINDOW) == ([*BATCHES[:-1], b"next"], True)
+    store = start(lambda path: overwrite(4 * FRAME_BYTES, tear(path.read_bytes()[:FRAME_BYTES]))(path))
+    await store.append(WINDOW, b"next")
+    assert await read(start(), WINDOW) == ([*BATCHES, b"next"], True)
+
+
+async def test_after_a_kill_only_the_last_megabyte_can_be_lost_unnoticed(start, monkeypatch):
+    monkeypatch.setattr(batch_logs, "FILE_BYTES", 16 << 20)
+    monkeypatch.setattr(batch_logs.BatchLogs, "note_all", lambda _: None)
+    store = start()
+    for batch in BATCHES * 2:
+        await store.append(WINDOW, batch)
+    assert await read(start(lambda path: os.truncate(path, 9 * FRAME_BYTES)), WINDOW) == (BATCHES + BATCHES[:9], False)
 
 
 @pytest.mark.parametrize(
@@ -81,6 +91,9 @@ async def test_a_batch_that_a_power_cut_tore_is_no_damage(start, tear):
         (overwrite(FRAME_BYTES + 2, b"\xff"), BATCHES[:7]),
         (overwrite(0, bytes(4096)), BATCHES[:6]),
         (os.unlink, BATCHES[:6]),
+        (lambda path: os.truncate(path, 3 * FRAME_BYTES), BATCHES[:-1]),
+        (overwrite(3 * FRAME_BYTES, bytes(FRAME_BYTES)), BATCHES[:-1]),
+        (overwrite(4 * FRAME_BYTES - 9, b"rot"), BATCHES[:-1]),
         (lambda path: os.truncate(path.with_name("1"), FRAME_BYTES), [*BATCHES[:3], *BATCHES[6:]]),
     ],
 )

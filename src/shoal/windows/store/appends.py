@@ -328,6 +328,8 @@ class Appends:
             if request is None:
                 break
         if self._db is not None:
+            with contextlib.suppress(sqlite3.Error), self._db:
+                self._logs.note_all()
             self._db.close()
 
     def _answer(self, group: list[_Request], outcomes: list[Any]) -> None:

@@ -1,8 +1,8 @@
 """The batches of a large window, in files that are only appended to. SQLite would write each byte four times.
 
-The database lists the files, so one that has gone is noticed. A frame that is cut short or wrong at the end of a
-window's last file was being written when the node stopped, and was never confirmed. Any other wrong one is damage, and
-reads as an empty batch. Only the appends' thread uses this.
+The database lists the files. It notes how many batches each has after every megabyte, and when the node stops. Beyond
+that count, a wrong frame at a file's end is taken to have been torn by a power cut, as one at the end of SQLite's own
+log is. Any other loss is damage, and reads as an empty batch. Only the appends' thread uses this.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 
 import xxhash
@@ -24,7 +24,8 @@ from shoal.windows.settings import Window
 FOLDER_NAME = "appends-logs-1"  # the number is the format's version
 LOGGED_LEVEL = 5
 FILE_BYTES = 16 << 20  # appends wait while an erasure writes one again
-_TABLE = "CREATE TABLE IF NOT EXISTS logs (number INTEGER PRIMARY KEY AUTOINCREMENT, lane, slot, earlier)"
+MOST_UNNOTED_BYTES = 1 << 20
+_TABLE = "CREATE TABLE IF NOT EXISTS logs (number INTEGER PRIMARY KEY AUTOINCREMENT, lane, slot, batches)"
 _SIZE = struct.Struct("<I")
 _HEAD = struct.Struct("<II8s")  # a batch's size, the size's hash, and the batch's checksum
 
@@ -45,6 +46,7 @@ class _Log:
     path: Path
     bounds: list[int] = field(default_factory=lambda: [0])
     takes_more: bool = False
+    noted_bytes: int = 0
 
     def scan(self) -> None:
         """Finds the frames by their heads. If damage hides some, one empty frame stands for them."""
@@ -94,12 +96,11 @@ class BatchLogs:
         """At the start. Gives each window, with its number of batches and their bytes."""
         db, found = self._connection(), []
         if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'logs'").fetchall():
-            for number, lane, slot, before in db.execute("SELECT * FROM logs ORDER BY number").fetchall():
-                if self._count(window := Window(int(lane), int(slot))) < before:
-                    self._list(window, -number).bounds.append(0)  # stands for the batches that have gone
-                self._list(window, number).scan()
+            for number, lane, slot, batches in db.execute("SELECT * FROM logs ORDER BY number").fetchall():
+                (log := self._list(Window(int(lane), int(slot)), number)).scan()
+                log.bounds += log.bounds[-1:] * (len(log.bounds) <= batches)
         for window, logs in self._of_window.items():
-            count = self._count(window)
+            count = sum(len(log.bounds) - 1 for log in logs)
             found.append((window, count, max(sum(log.bounds[-1] for log in logs) - count * _HEAD.size, 0)))
         self._count_bytes()
         return found
@@ -124,7 +125,21 @@ class BatchLogs:
             else:
                 os.fsync(descriptor)
         while self._unsynced:
-            os.close(self._unsynced.popitem()[1][0])
+            log, (descriptor, _) = self._unsynced.popitem()
+            os.close(descriptor)
+            if log.bounds[-1] >= min(log.noted_bytes + MOST_UNNOTED_BYTES, FILE_BYTES):
+                self._note(log)
+
+    def note_all(self) -> None:
+        """Between commits, and before the database's."""
+        for log in chain.from_iterable(self._of_window.values()):
+            if log.bounds[-1] != log.noted_bytes:
+                self._note(log)
+
+    def _note(self, log: _Log) -> None:
+        values = len(log.bounds) - 1, int(log.path.name)
+        self._connection().execute("UPDATE logs SET batches = ? WHERE number = ?", values)
+        log.noted_bytes = log.bounds[-1]
 
     def roll_back(self) -> None:
         while self._unsynced:
@@ -181,14 +196,11 @@ class BatchLogs:
             path.unlink(missing_ok=True)
 
     def _create(self, window: Window) -> _Log:
-        """The file is there before it is listed, and so are the window's `earlier` batches."""
-        self.commit()
+        """The file is there before it is listed."""
         make_folder(self._folder)
         with (db := self._connection()):
             db.execute(_TABLE)
-            number = (
-                db.execute("INSERT INTO logs VALUES (NULL, ?, ?, ?)", (*window, self._count(window))).lastrowid or 0
-            )
+            number = db.execute("INSERT INTO logs VALUES (NULL, ?, ?, 0)", window).lastrowid or 0
             (self._folder / str(number)).write_bytes(b"")
             sync(self._folder)
         (log := self._list(window, number)).takes_more = True
@@ -197,9 +209,6 @@ class BatchLogs:
     def _list(self, window: Window, number: int) -> _Log:
         self._of_window[window].append(log := _Log(window, self._folder / str(number)))
         return log
-
-    def _count(self, window: Window) -> int:
-        return sum(len(log.bounds) - 1 for log in self._of_window.get(window, ()))
 
     def _count_bytes(self) -> None:
         self.nbytes = sum(log.bounds[-1] for logs in self._of_window.values() for log in logs)
