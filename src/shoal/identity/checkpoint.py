@@ -126,13 +126,13 @@ def _pages_of(names: Hashes, pages: int) -> list[int]:
     return list((mixed(names) % np.uint64(pages)).tolist())
 
 
-def _widest_gap(clocks: Iterable[Clocks]) -> float:
+def widest_gap(clocks: Iterable[Clocks]) -> float:
     """Whose a gap between two relays is depends on the other's entries, up to this far away."""
     return max((abs(each.middle) + 1 for some in clocks for each in some if each.against), default=0)
 
 
 def _bearing_on(clocks: Clocks, since: float, until: float) -> Clocks:
-    gap, of_relays = _widest_gap([clocks]), (each for each in clocks if each.relay != ANY_RELAY)
+    gap, of_relays = widest_gap([clocks]), (each for each in clocks if each.relay != ANY_RELAY)
     return tuple(each for each in of_relays if each.since <= until + gap and since - gap < each.holds_until)
 
 
@@ -196,7 +196,7 @@ class Checkpoint:
     def remeasured(self, clocks: Clocks) -> Places:
         """The events that these clocks may change."""
         then, now = self.header.clocks, _bearing_on(clocks, self.header.since, self.header.until)
-        gap = _widest_gap([then, now])
+        gap = widest_gap([then, now])
         times = {(each.since - gap, each.until + gap) for each in changes(then, now)}
         return distinct(np.concatenate([np.empty(0, np.intp), *(self.during(*each) for each in times)]))
 

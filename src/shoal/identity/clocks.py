@@ -136,6 +136,12 @@ class KnownClocks:
     def relays(self) -> int:
         return len(self._by_mark)
 
+    def marks_since(self, ts: float) -> NDArray[np.uint32]:
+        """Of the relays that may be wrong at that time or later."""
+        return np.array(
+            [mark for mark, own in self._by_mark.items() if any(ts < e.holds_until for e in own)], np.uint32
+        )
+
     def of(self, mark: int, ts: float) -> list[WrongClock]:
         """The errors that this sighting may have, less mere gaps at times. There are none if its relay was right."""
         return [each for each in self._possible(mark, ts) if not (each.against and each.at_times)]

@@ -15,11 +15,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, runs
 from shoal.identity import older, texts, twins
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.edits import Altered, Sighting, Sorted
 from shoal.identity.votes import Votes
+from shoal.native import counting
 from shoal.records.marks import NO_RELAY
 from shoal.records.record import Message, decode_message
 from shoal.records.sightings import Sightings, is_old
@@ -305,9 +307,20 @@ def in_turns(rows: Rows, keys: NDArray[np.uint64]) -> Iterator[Rows]:
     return (rows[turn_of == turn] for turn in range(turns if len(rows) else 0))
 
 
-def repeated(keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    ordered = np.sort(keys)
-    return np.asarray(ordered[1:][ordered[1:] == ordered[:-1]])
+def sharing(keys: NDArray[np.uint64]) -> tuple[Rows, NDArray[np.bool_]]:
+    """The places of the keys that occur twice, with equal ones together, and whether each is the first of those."""
+    places = np.empty(len(keys), np.intp)
+    places = places[: counting.maybe_repeated(keys, places)]
+    order, ordered = in_order(keys[places])
+    is_first = firsts(ordered)
+    is_shared = ~(is_first & np.append(is_first[1:], True))
+    return places[order[is_shared]], is_first[is_shared]
+
+
+def are_touched(numbers: Rows, size: int) -> NDArray[np.bool_]:
+    """For each number below `size`, whether it is one of these."""
+    (is_touched := np.zeros(size, np.bool_))[numbers] = True
+    return is_touched
 
 
 def among(keys: NDArray[np.uint64], wanted: NDArray[np.uint64]) -> Rows:

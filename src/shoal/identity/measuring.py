@@ -16,15 +16,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, firsts
+from shoal.arrays.runs import distinct, firsts, runs
 from shoal.collectives.team import Team
 from shoal.identity.clock_table import added, updated
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock, blaming, by_mark, is_named, nameless
 from shoal.identity.older import EarlySighting
 from shoal.identity.verdicts import verdict_on
-from shoal.identity.votes import MOST_SLOT, VoteKind, Votes, VoteTally, outcome_of
+from shoal.identity.votes import MOST_SLOT, VoteKind, VoteOutcome, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
-from shoal.records.sightings import Sightings, names_by_mark
+from shoal.records.sightings import Sightings, names_by_mark, summed_by_mark
 
 RECOUNTS = 2
 MOST_PARTNERS = 8  # a relay that has agreed with so many is as well supported as any
@@ -45,7 +45,7 @@ class Measuring(NamedTuple):
 
     def slots(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
         """Numbered from 1, with 0 for the times outside."""
-        slots = np.minimum(ts // self.window_s - self.start // self.window_s + 1, MOST_SLOT)
+        slots = np.minimum(ts.astype(np.int64) // self.window_s - self.start // self.window_s + 1, MOST_SLOT)
         return np.where((ts >= self.start) & (ts < self.end), slots, 0).astype(np.int64)
 
     def start_of(self, slot: int) -> int:
@@ -88,8 +88,9 @@ class ClockReadings:
         self._leads = set[EarlySighting]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
-        """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree."""
-        mark, count = mark[mark != NO_RELAY], count[mark != NO_RELAY]
+        """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree. Its counts add up."""
+        mark, count = summed_by_mark(mark, count * (mark != NO_RELAY))
+        mark, count = mark[count > 0], count[count > 0]
         self._add(VoteTally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
 
     def add_few(self, sightings: Sightings) -> None:
@@ -102,12 +103,14 @@ class ClockReadings:
             partners = np.repeat(np.bitwise_or.reduceat(bits, starts[:-1]), lengths)[kept]
             self._add(VoteTally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
 
-    def add(self, votes: Votes) -> None:
+    def add(self, votes: Votes, outcome: VoteOutcome | None = None) -> None:
         if not len(votes.ts):
             return
-        outcome = outcome_of(votes, np.ones(len(votes.ts), np.int64))
+        outcome = outcome or outcome_of(votes, np.ones(len(votes.ts), np.int64))
         tally = VoteTally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear, outcome)
-        partners = np.bitwise_or.reduceat(_bits(votes.mark), np.flatnonzero(firsts(outcome.side)))[outcome.side - 1]
+        starts, lengths = runs(outcome.side)
+        partners = np.where(lengths > MOST_PARTNERS, _EVERYONE, np.bitwise_or.reduceat(_bits(votes.mark), starts))
+        partners = np.repeat(partners, lengths)
         self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
         self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
 

@@ -17,12 +17,13 @@ import numpy as np
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team
 from shoal.identity.chains import by_seat
-from shoal.identity.checkpoint import Checkpoint, Spans
-from shoal.identity.clocks import KnownClocks
+from shoal.identity.checkpoint import Checkpoint, Spans, widest_gap
+from shoal.identity.clock_table import changes
+from shoal.identity.clocks import Clocks, KnownClocks
 from shoal.identity.copies import among
-from shoal.identity.events import NO_EVENTS, Hashes, NameEvents, Places, events_of
-from shoal.identity.repeats import episodes, reach_of, standing
-from shoal.identity.unnamed import Keepers, possible_errors
+from shoal.identity.events import NO_EVENTS, Hashes, NameEvent, NameEvents, Places, events_of
+from shoal.identity.repeats import episodes, reach_of
+from shoal.identity.unnamed import Keepers, possible_errors, without_repeats
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.records.reported import packed_relays
 
@@ -130,18 +131,50 @@ class _Bounded:
         return checkpoint.events.take(rows) if len(rows) else NO_EVENTS
 
 
+class _Resolved(NamedTuple):
+    """One name's reports, the aliases that stand, those of them that were `within` the bounds, and their events."""
+
+    reports: list[Alias]
+    standing: list[Alias]
+    within: list[Alias]
+    events: list[NameEvent]
+
+
+class ResolvedNames:
+    """Turns reports into events. It works a name out again only if its reports, or their clocks, change."""
+
+    def __init__(self) -> None:
+        self._by_name, self._clocks = dict[str, _Resolved](), Clocks()
+
+    def events(self, reports: Iterable[Alias], known: KnownClocks, bounds: Bounds) -> NameEvents:
+        by_name, before = defaultdict[str, list[Alias]](list), self._by_name
+        for each in reports:
+            by_name[each.user].append(each)
+        changed = changes(self._clocks, known.table)
+        since = min((each.since for each in changed), default=math.inf) - widest_gap([self._clocks, known.table])
+        self._by_name, self._clocks = {}, known.table
+        for name, own in by_name.items():
+            old = before.get(name)
+            if old is None or old.reports != own or (changed and max(each.ts for each in own) >= since):
+                old = _Resolved(own, [alias for each in episodes(own, known) for alias in each.standing(known)], [], [])
+            within = [each for each in old.standing if each.ts < (bounds.end if name == each.same_as else bounds.until)]
+            if within != old.within:
+                old = _Resolved(own, old.standing, within, events_of(within) if within else [])
+            self._by_name[name] = old
+        return NameEvents.of([event for each in self._by_name.values() for event in each.events])
+
+
 class NameHistory:
     """The events of one seat's names, within bounds and by one table of clocks. Making it is a collective operation."""
 
-    def __init__(self, table: NameTable, known: KnownClocks, bounds: Bounds, team: Team) -> None:
+    def __init__(
+        self, table: NameTable, known: KnownClocks, bounds: Bounds, team: Team, resolved: ResolvedNames | None = None
+    ) -> None:
         self._team, self._keepers_of = team, table.keepers_of or team.seats_of
         self._parts = [_Bounded(each, bounds) for each in table.checkpoints if each.header.events]
         self._known, self._bounds, self._others = known, bounds, NO_EVENTS
-        by_name = defaultdict[str, list[Alias]](list)
-        for each in standing(self._to_work_out(table.aliases), known, bounds.until, team, table.keepers_of):
-            if each.ts < (bounds.end if each.user == each.same_as else bounds.until):
-                by_name[each.user].append(each)
-        self._fresh = NameEvents.of([event for own in by_name.values() for event in events_of(own)])
+        reports = without_repeats(self._to_work_out(table.aliases), known, bounds.until, team, self._keepers_of)
+        self._fresh = (resolved or ResolvedNames()).events(reports, known, bounds)
         self.contested = self._contested()
         self.contested_names = len(distinct(self.contested.name))
         self.size = len(self._fresh.name) + sum(each.checkpoint.header.events for each in self._parts)

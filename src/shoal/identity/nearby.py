@@ -1,6 +1,6 @@
 """The records before and after a range. They may be copies of those in it, and so move a message in or out."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain, pairwise
 from typing import NamedTuple
 
@@ -13,8 +13,9 @@ from shoal.identity.timeline import Spoken
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Stamp
+from shoal.records.sightings import RowSummary
 from shoal.records.stubs import Stubs
-from shoal.records.table import Stack
+from shoal.records.table import Located, Stack, Table
 
 
 def reaches(ts: NDArray[np.float64], last: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
@@ -80,28 +81,50 @@ class Nearby(NamedTuple):
 
 
 class Outside:
-    """The nearby rows of several stubs, end to end. `user` is numbered as in the stack."""
+    """The nearby rows of several stubs or tables, end to end.
 
-    def __init__(self, parts: Sequence[Stubs], stack: Stack, nearby: Nearby, question: Question) -> None:
+    `user` is numbered as in the stack. A row `is_moved` if that may not be the name which spoke.
+    """
+
+    def __init__(self, parts: Sequence[Stubs | Table], stack: Stack, nearby: Nearby, question: Question) -> None:
         self._stack, self._nearby, self._question = stack, nearby, question
-        self._parts: list[tuple[Stubs, NDArray[np.intp]]] = []
-        self.user, self.id, self.ts = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0)
-        self.last, self.count = np.empty(0), np.empty(0, np.int32)
-        self.extend(parts)
+        self._parts: list[tuple[Stubs | Table, NDArray[np.intp] | None]] = [(Stubs.of([]), None)]
+        self._bounds = [0, 0]
+        self.user, self.id, self.is_moved = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0, np.bool_)
+        self.extend(parts, is_moved=False)
 
-    def extend(self, parts: Sequence[Stubs]) -> None:
-        summed = ((part, part.summary()) for part in parts)
-        new = [(p, own, np.flatnonzero(self._nearby.holds(p.ts, own.last, self._question))) for p, own in summed]
-        new = [each for each in new if len(each[2])]
-        self._parts += [(part, rows) for part, _, rows in new]
-        self.user = np.concatenate([self.user, *(self._stack.numbered(p.names)[p.user[rows]] for p, _, rows in new)])
-        self.id = np.concatenate([self.id, *(part.id[rows] for part, _, rows in new)])
-        self.ts = np.concatenate([self.ts, *(part.ts[rows] for part, _, rows in new)])
-        self.last = np.concatenate([self.last, *(own.last[rows] for _, own, rows in new)])
-        self.count = np.concatenate([self.count, *(own.count[rows] for _, own, rows in new)])
+    def extend(self, parts: Sequence[Stubs | Table], is_moved: bool) -> None:
+        user, ids = [self.user], [self.id]
+        for part in parts:
+            if (rows := self._held(part)) is None or len(rows):
+                taken = slice(None) if rows is None else rows
+                user.append(self._stack.numbering.of_rows(part.names, part.user)[taken])
+                ids.append(part.id[taken])
+                self._parts.append((part, rows))
+                self._bounds.append(self._bounds[-1] + len(ids[-1]))
+        if ids[1:]:
+            self.user, self.id = np.concatenate(user), np.concatenate(ids)
+            self.is_moved = np.append(self.is_moved, np.full(len(self.id) - len(self.is_moved), is_moved))
 
-    def records(self, rows: NDArray[np.intp]) -> list[bytes]:
-        """Of these rows, which must ascend."""
-        bounds = np.cumsum([0, *(len(own) for _, own in self._parts)])
-        cuts = zip(self._parts, bounds.tolist(), pairwise(np.searchsorted(rows, bounds).tolist()), strict=False)
-        return list(chain.from_iterable(part.records(own[rows[a:b] - first]) for (part, own), first, (a, b) in cuts))
+    def _held(self, part: Stubs | Table) -> NDArray[np.intp] | None:
+        """Its rows that take part, or None for all."""
+        question = self._question
+        if not len(part.ts) or (question.start <= part.ts.min() and part.ts.max() < question.end):
+            return np.empty(0, np.intp)
+        holds = self._nearby.holds(part.ts, part.summary().last, question)
+        return None if holds.all() else np.flatnonzero(holds)
+
+    def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Stubs | Table, NDArray[np.intp]]]:
+        cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
+        for (part, held), first, (begin, end) in zip(self._parts, self._bounds, cuts, strict=False):
+            yield part, rows[begin:end] - first if held is None else held[rows[begin:end] - first]
+
+    def ts(self, rows: NDArray[np.intp]) -> NDArray[np.float64]:
+        """Here and below, the rows must ascend."""
+        return np.concatenate([part.ts[own] for part, own in self._split(rows)])
+
+    def summary(self, rows: NDArray[np.intp]) -> RowSummary:
+        return RowSummary.joined(part.summary(own) for part, own in self._split(rows))
+
+    def located(self, rows: NDArray[np.intp]) -> Located:
+        return Located.joined(Located(part.stores, part.places[own]) for part, own in self._split(rows))

@@ -9,26 +9,29 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.arrays.runs import distinct
+from shoal.arrays.runs import counts_of, distinct, firsts
 from shoal.collectives.team import Team
 from shoal.identity import borderline, older
 from shoal.identity.borderline import Claim
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
-from shoal.identity.copies import Rows, among, message_keys, repeated
+from shoal.identity.copies import Rows, among, are_touched, message_keys, sharing
 from shoal.identity.doubts import Doubts
+from shoal.identity.majority import Ballots, Majorities
 from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord
+from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
 from shoal.identity.seat_rows import SeatRows
 from shoal.identity.twinned import row_keys, united, unpacked
+from shoal.native import counting
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
-from shoal.records.record import Alias, decode_stub, mixed, stable_hashes
+from shoal.records.record import Alias, decode_stub, stable_hashes
 from shoal.records.reported import packed_relays
 from shoal.records.table import Table
 
-_BLOCK = 8192  # rows hashed at once: few enough that the temporaries reuse their memory
+_NO_ROWS = np.empty(0, np.intp)
 
 _Word = tuple[FirstWord, list[Claim]]
 Agree = Callable[[Any, Callable[[list[Any]], Any]], Any]
@@ -68,13 +71,14 @@ def counted(
     nearby: Nearby | None = None,
     readings: ClockReadings | None = None,
     agree: Agree | None = None,
+    memo: CountingMemo | None = None,
 ) -> Counted:
     """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation.
 
     With `readings`, it first measures the clocks, and counts by the table of `nearby` with that added.
     """
     nearby = nearby or Nearby(question.start, question.end)
-    seated = partial(SeatRows, tables, aliases, question, alias_life, team)
+    seated = partial(SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo())
     with team.phase("people", "aliases"):
         doubtful = _Doubtful(seat := seated(nearby))
         if readings:
@@ -119,10 +123,10 @@ def _joined(parts: list[_Word]) -> _Word:
 
 
 class _Settled(NamedTuple):
-    """The rows of the stack that count for doubtful messages, with each one's time and its three flags of `Doubts`."""
+    """The time of each row of the stack. The `rows` count for doubtful messages, each with three flags of `Doubts`."""
 
-    rows: Rows
     ts: NDArray[np.float64]
+    rows: Rows
     flags: NDArray[np.bool_]
     counted_earlier: int
     taken_over: int
@@ -133,66 +137,85 @@ class _Doubtful:
     """The rows that share their person and id with another, or whose sightings disagree. The rest count as they are."""
 
     def __init__(self, seat: SeatRows) -> None:
-        stack, outside, inside = seat.stack, seat.outside, np.flatnonzero(seat.inside)
-        known = (
-            among(stack.each(row_keys)[inside], unpacked(seat.nearby.twinned)) if seat.nearby.twinned else inside[:0]
+        stack, outside, is_inside = seat.stack, seat.outside, seat.inside.copy()
+        self._seat, self._ts = seat, stack.each(lambda part: part.ts)
+        known = among(stack.each(row_keys), unpacked(seat.nearby.twinned)) if seat.nearby.twinned else _NO_ROWS
+        self._twinned = known[is_inside[known]]
+        is_inside[known] = False
+        ids = np.append(stack.each(lambda part: part.id), outside.id)
+        shared, is_first = sharing(message_keys(np.append(stack.user, outside.user), ids))
+        key, is_around = np.cumsum(is_first), shared >= len(is_inside)
+        is_now = ~is_around & np.append(is_inside, False).take(shared, mode="clip")
+        is_met = are_touched(key[is_now], len(key) + 1) & (
+            np.bincount(key[is_now | is_around], minlength=len(key) + 1) > 1
         )
-        self._twinned, inside = inside[known], np.delete(inside, known) if len(known) else inside
-        self._seat, self._ts, self._summary = seat, stack.each(lambda part: part.ts), stack.summary()
-        ours = message_keys(stack.user, stack.each(lambda part: part.id))[inside]
-        theirs, ts = message_keys(outside.user, outside.id), self._ts[inside]
-        self._around = among(theirs, ours)
-        is_disputed = (self._summary.last[inside] - ts > AGREE_S) | (ts < seat.question.start)
-        self._now = inside[among(ours, np.concatenate([repeated(ours), theirs[self._around], ours[is_disputed]]))]
-        self._user = np.append(stack.user[self._now], outside.user[self._around])
-        self._turns = list(seat.copies(self._now, self._around, self._user))
+        last, start = stack.each(lambda part: part.summary().last), seat.question.start
+        is_doubtful = is_inside & ((last - self._ts > AGREE_S) | (self._ts < start))
+        is_doubtful[shared[is_now & is_met[key]]] = True
+        self._rows = seat.some(np.flatnonzero(is_doubtful), np.sort(shared[is_around & is_met[key]]) - len(is_inside))
+        self._turns = list(seat.copies(self._rows))
 
     def show(self, readings: ClockReadings) -> None:
-        seat, measuring = self._seat, readings.measuring
-        count = self._summary.count * seat.inside
-        count[self._now] = 0
-        slots = measuring.slots(self._ts[many := np.flatnonzero(count > MOST_PARTNERS)])
-        for slot in distinct(slots).tolist():
-            marks, counts = seat.stack.relay_counts(many[slots == slot])
-            readings.add_many(marks, slot, counts)
+        seat, rows = self._seat, self._rows
+        count = seat.stack.each(lambda part: part.summary().count) * seat.inside
+        count[rows.now] = 0
         readings.add_few(seat.stack.sightings(np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))))
         readings.add_few(older.in_time(seat.stamps))
-        for _, copies in self._turns:
-            readings.add(copies.votes())
-            readings.add_leads(copies.leads())
+        for places, copies in self._turns:
+            if isinstance(copies, Majorities):
+                self._show_many(count > MOST_PARTNERS, places, copies.votes(MOST_PARTNERS), readings)
+            else:
+                readings.add(copies.votes())
+                readings.add_leads(copies.leads())
+
+    def _show_many(self, is_many: NDArray[np.bool_], places: Rows, ballots: Ballots, readings: ClockReadings) -> None:
+        """Where many relays agree, whole rows are tallied as in time, and then their few strays are taken off again."""
+        seat, (now, around, _, ts, *_), slots_of = self._seat, self._rows, readings.measuring.slots
+        some = places[ballots.overwhelming]
+        is_many[now[some[some < len(now)]]] = True
+        many, others = np.flatnonzero(is_many), np.sort(some[some >= len(now)])
+        slots, other_slots, stray_slots = map(slots_of, (self._ts[many], ts[others], ts[places[ballots.stray_rows]]))
+        for slot in distinct(np.append(slots[firsts(slots)], other_slots)).tolist():
+            marks, counts = counts_of(ballots.strays.mark[stray_slots == slot])
+            beyond = seat.outside.located(around[others[other_slots == slot] - len(now)]).relay_counts()
+            parts = seat.stack.relay_counts(many[slots == slot]), beyond, (marks, -counts)
+            marks, counts = map(np.concatenate, zip(*parts, strict=True))
+            readings.add_many(marks, slot, counts)
+        readings.add(ballots.strays, ballots.outcome)
+        readings.add(ballots.others)
 
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""
         seat, (start, end) = self._seat, (self._seat.question.start, self._seat.question.end)
-        now, around, names, whole = self._now, self._around, list(seat.stack.numbers), seat.whole
-        first = np.append(self._ts[now], seat.outside.ts[around])
+        (now, around, user, first, *_), names, whole = self._rows, list(seat.stack.numbers), seat.whole
         chosen, times, flags, helping = [now[:0]], [first[:0]], [np.empty((3, 0), np.bool_)], [now[:0]]
         twinned, counted_earlier, taken_over = [self._twinned], len(self._twinned), 0
         for places, copies in self._turns:
-            messages, is_now, is_early = copies.messages(seat.known), places < len(now), first[places] < whole.start
+            messages, is_now, is_early = copies.messages(seat.known), places < len(now), (first < whole.start)[places]
             (message, row), is_in = messages.copies, (messages.ts >= start) & (messages.ts < end)
-            is_touched = np.bincount(message, is_now[row], len(is_in)) > 0
+            is_touched = are_touched(message[is_now[row]], len(is_in))
             is_in &= is_touched
-            was_touched = np.bincount(message, ((first[places] < start) & ~is_early)[row], len(is_in)) > 0
+            was_touched = are_touched(message[((first < start)[places] & ~is_early)[row]], len(is_in))
             counted_earlier += int(np.count_nonzero(is_touched & ~was_touched & (messages.ts < whole.start)))
-            taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[messages.row[is_in]]))
+            taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[counting_rows := messages.row[is_in]]))
             twinned.append(now[places[row[is_now[row] & (messages.ts < seat.nearby.since)[message]]]])
-            chosen.append(places[messages.row[is_in]])
+            chosen.append(places[counting_rows])
             times.append(messages.ts[is_in])
-            flags.append(np.array([messages.is_joined, messages.is_repeated, messages.is_disputed])[:, is_in])
+            flags.append(np.array([e[is_in] for e in (messages.is_joined, messages.is_repeated, messages.is_disputed)]))
             helping.append(places[distinct(row[is_touched[message] & ~is_now[row]])])
         # A recount of one person has to find the copies from outside the range that had a say.
-        places = np.sort(np.concatenate(helping))
-        for person, record in zip(self._user[places].tolist(), seat.records(now, around, places), strict=True):
+        places = np.concatenate(helping)
+        places = places[seat.outside.is_moved[around[places - len(now)]]]
+        for person, record in zip(user[places].tolist(), self._rows.records.take(places).records(), strict=True):
             seat.other_names[names[person]].add(decode_stub(record).user)
 
-        order = np.argsort(places := np.concatenate(chosen))
-        own, others = np.split(places[order], [np.count_nonzero(places < len(now))])
-        seat.inside[self._twinned], seat.inside[now], seat.inside[now[own]] = False, False, True
+        is_own = (places := np.concatenate(chosen)) < len(now)
+        rows, others = np.append(now, 0).take(places, mode="clip"), places[~is_own]
+        seat.inside[self._twinned], seat.inside[now], seat.inside[rows[is_own]] = False, False, True
         keys = seat.stack.each(row_keys)[np.concatenate(twinned)].tobytes() if any(map(len, twinned)) else b""
-        rows = np.append(now[own], seat.add(seat.records(now, around, others), self._user[others]))
-        counts = counted_earlier, taken_over, united([keys])
-        return _Settled(rows, np.concatenate(times)[order], np.concatenate(flags, axis=1)[:, order], *counts)
+        rows[~is_own] = seat.add(self._rows.records.take(others).records(), user[others])
+        (ts := np.append(self._ts, first[others]))[rows] = np.concatenate(times)
+        return _Settled(ts, rows, np.concatenate(flags, axis=1), counted_earlier, taken_over, united([keys]))
 
 
 def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks: Clocks, word: FirstWord) -> Counted:
@@ -200,22 +223,22 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
     if question.rooms is not None:
         rooms = stable_hashes(question.rooms)
         seat.inside &= stack.each(lambda part: np.isin(part.room, rooms))
-    table, is_kept = stack.take(seat.inside), seat.inside[settled.rows]
-    ts = table.ts.copy()
-    ts[np.searchsorted(np.flatnonzero(seat.inside), settled.rows[is_kept])] = settled.ts[is_kept]
-    table = replace(table, ts=ts).within_rate()
+    table, is_kept = replace(stack.take(seat.inside), ts=settled.ts[seat.inside]), seat.inside[settled.rows]
+    table = table.within_rate(stack.each(lambda part: part.sizes)[seat.inside])
 
     held_since = {person: seat.aliases.held_since[person] for person in seat.aliases.held_since.keys() & table.names}
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     others = {person: names for person, names in others.items() if names}
-    fingerprint, summary = (_hash(table) + names_hash(held_since, others)) % 2**64, table.summary()
-    joined, again, disputed = settled.flags[:, is_kept].sum(axis=1).tolist()
+    fingerprint = (_hash(table) + names_hash(held_since, others)) % 2**64
+    joined, again, disputed = (int(np.count_nonzero(flag & is_kept)) for flag in settled.flags)
+    is_unnamed = stack.each(lambda part: part.summary().is_unnamed) & seat.inside
+    is_old = stack.each(lambda part: part.summary().is_old) & seat.inside
     doubts = Doubts(
         joined=joined,
         repeated=again,
         disputed=disputed,
-        without_relay=int(np.count_nonzero(summary.is_unnamed)),
-        with_one_relay=int(np.count_nonzero(summary.is_old & ~summary.is_unnamed)),
+        without_relay=int(np.count_nonzero(is_unnamed)),
+        with_one_relay=int(np.count_nonzero(is_old & ~is_unnamed)),
         aliases_without_relay=unnamed_aliases(aliases, question.start, question.end),
         contested_names=seat.contested_names,
     )
@@ -236,11 +259,4 @@ def unnamed_aliases(aliases: Iterable[Alias], start: int, end: int) -> int:
 
 def _hash(table: Table) -> int:
     """The sum, modulo 2**64, of a hash of each row's person, id, time, room and keywords."""
-    names, total = stable_hashes(table.names), 0
-    for first in range(0, len(table), _BLOCK):
-        rows = slice(first, first + _BLOCK)
-        hashes = names[table.user[rows]]
-        for column in (table.id, table.ts.view(np.uint64), table.room, table.text):
-            hashes = mixed(hashes) + column[rows]
-        total += int(mixed(hashes).sum(dtype=np.uint64))
-    return total % 2**64
+    return counting.fingerprint(stable_hashes(table.names), table.user, table.id, table.ts, table.room, table.text)

@@ -19,8 +19,10 @@ from shoal.identity.aliases import Aliases
 from shoal.identity.borderline import Claim
 from shoal.identity.chains import Holder
 from shoal.identity.clocks import AGREE_S, KnownClocks
-from shoal.identity.copies import Copies, Rows, among, in_turns, message_keys, repeated
+from shoal.identity.copies import Copies, Rows, among, are_touched, in_turns, message_keys, sharing
 from shoal.identity.events import NameLink
+from shoal.identity.majority import Majorities
+from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameHistory, NameTable, Saved
 from shoal.identity.nearby import Nearby, Outside, WholeRange, reaches
 from shoal.identity.timeline import Spoken
@@ -28,10 +30,10 @@ from shoal.records.lifetime import Lifetime
 from shoal.records.marks import NO_RELAY
 from shoal.records.question import Question
 from shoal.records.record import Stamp, decode_stub, stable_hash, stable_hashes
-from shoal.records.sightings import Sightings
+from shoal.records.sightings import RowSummary, Sightings
 from shoal.records.stamps import Witnesses
 from shoal.records.stubs import Stubs
-from shoal.records.table import Stack, Table
+from shoal.records.table import Located, Stack, Table
 
 
 class _Arrival(msgspec.Struct, array_like=True):
@@ -57,6 +59,18 @@ class _Aliased(NamedTuple):
     said: NDArray[np.float64]
 
 
+class SomeRows(NamedTuple):
+    """Rows of the stack and then from outside, with each one's number, first time, message key and record."""
+
+    now: Rows
+    around: Rows
+    user: NDArray[np.int32]
+    ts: NDArray[np.float64]
+    keys: NDArray[np.uint64]
+    is_far: NDArray[np.bool_]
+    records: Located
+
+
 class SeatRows:
     """`inside` marks the rows of the stack that reach into the range, and are still this seat's.
 
@@ -71,16 +85,18 @@ class SeatRows:
         life: Lifetime | int,
         team: Team,
         nearby: Nearby,
+        memo: CountingMemo | None = None,
     ) -> None:
+        memo = memo or CountingMemo()
         self.question, self.nearby, self.known = question, nearby, KnownClocks(nearby.clocks)
-        self.stack, self.stamps = Stack(tables), nearby.all_stamps()
+        self.stack, self.stamps = Stack(tables, memo.numbering), nearby.all_stamps()
         self.inside = self.stack.each(lambda part: reaches(part.ts, part.summary().last, question))
-        self.outside = Outside([*map(Stubs.of_table, tables), *nearby.stubs], self.stack, nearby, question)
+        self.outside = Outside([*tables, *nearby.stubs], self.stack, nearby, question)
         self.other_names, self.claims = defaultdict[str, set[str]](set), list[Claim]()
 
         whole = self.whole = WholeRange.of(question, nearby)
         history, names = (
-            NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team),
+            NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team, memo.names),
             list(self.stack.numbers),
         )
         events = history.events(hashes := stable_hashes(names if history.size else ()))
@@ -93,41 +109,56 @@ class SeatRows:
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)
 
-    def copies(self, now: Rows, around: Rows, user: NDArray[np.int32]) -> Iterator[tuple[Rows, Copies]]:
-        """Some of these rows at a time, with their places among them. `user` has the number of each."""
-        stack, outside, witnesses = self.stack, self.outside, self.witnesses()
-        keys = message_keys(user, np.append(stack.at("id", now), outside.id[around]))
-        is_far = np.append(np.zeros(len(now), np.bool_), self.nearby.is_far(outside.ts[around], outside.last[around]))
-        for places in in_turns(np.arange(len(keys)), keys):
-            flags = is_far[places], (places >= len(now)) & (not self.nearby.is_measured)
-            yield places, Copies(user[places].tolist(), self.records(now, around, places), witnesses, *flags)
+    def some(self, now: Rows, around: Rows) -> SomeRows:
+        """These rows of the stack, and then these from outside. Both must ascend."""
+        stack, outside = self.stack, self.outside
+        user, ts = np.append(stack.user[now], outside.user[around]), np.append(stack.at("ts", now), outside.ts(around))
+        keys, is_far = (
+            message_keys(user, np.append(stack.at("id", now), outside.id[around])),
+            np.zeros(len(ts), np.bool_),
+        )
+        is_far[len(now) :] = self.nearby.is_far(ts[len(now) :], outside.summary(around).last)
+        records = Located.joined([stack.located(now), outside.located(around)])
+        return SomeRows(now, around, user, ts, keys, is_far, records)
+
+    def copies(self, rows: SomeRows) -> Iterator[tuple[Rows, Majorities | Copies]]:
+        """Some of the rows at a time, with their places among them."""
+        shared, is_first = sharing(rows.keys)
+        order = np.append(np.flatnonzero(~are_touched(shared, len(rows.keys))), shared)
+        is_first = np.append(np.ones(len(order) - len(shared), np.bool_), is_first)
+        if (is_beyond := rows.is_far | (rows.ts < self.nearby.since)).any():
+            is_near = ~np.isin(rows.keys[order], rows.keys[is_beyond])
+            order, is_first = order[is_near], is_first[is_near]
+        majorities = Majorities(rows.records.take(order), is_first, self.known.marks_since(self.nearby.since))
+        yield (taken := order[majorities.taken]), majorities
+        witnesses = self.witnesses()
+        for places in in_turns(np.flatnonzero(~are_touched(taken, len(rows.keys))), rows.keys):
+            flags = rows.is_far[places], (places >= len(rows.now)) & (not self.nearby.is_measured)
+            yield places, Copies(rows.user[places].tolist(), rows.records.take(places).records(), witnesses, *flags)
 
     def records(self, now: Rows, around: Rows, places: Rows) -> list[bytes]:
         """At these places among the rows, which must ascend."""
         own, others = now[places[places < len(now)]], around[places[places >= len(now)] - len(now)]
-        return [*self.stack.records(own), *self.outside.records(others)]
+        return [*self.stack.records(own), *self.outside.located(others).records()]
+
+    def _rows_of(self, numbers: Rows) -> tuple[Rows, Rows]:
+        """These users' rows: those that are inside, and those from outside."""
+        if not len(numbers):
+            return numbers, numbers
+        is_theirs = are_touched(numbers, len(self.stack.numbers))
+        now = np.flatnonzero(is_theirs.take(self.stack.user) & self.inside)
+        return now, np.flatnonzero(is_theirs.take(self.outside.user))
 
     def _said(self, numbers: Rows) -> _Aliased:
         """Copies may lie on both sides of a rename, so all that surely repeat a message go by its time."""
-        stack, outside = self.stack, self.outside
-        has_alias = np.zeros(len(stack.numbers), np.bool_)
-        has_alias[numbers] = True
-        now, around = np.flatnonzero(has_alias[stack.user] & self.inside), np.flatnonzero(has_alias[outside.user])
-        user, said = (
-            np.append(stack.user[now], outside.user[around]),
-            np.append(stack.at("ts", now), outside.ts[around]),
-        )
+        now, around, user, said, keys, *_ = self.some(*self._rows_of(numbers))
         if not len(user):
             return _Aliased(now, around, user, said)
-        summary, keys = stack.summary(), message_keys(user, np.append(stack.at("id", now), outside.id[around]))
-        last, count = (
-            np.append(summary.last[now], outside.last[around]),
-            np.append(summary.count[now], outside.count[around]),
-        )
+        last, count, *_ = RowSummary.joined([self.stack.summary(now), self.outside.summary(around)])
         is_doubtful = (last - said > AGREE_S) | (count <= 2 * self.known.relays)  # or else a right relay saw it
-        some = among(keys, np.append(repeated(keys), keys[is_doubtful]))
+        some = np.flatnonzero(is_doubtful | are_touched(sharing(keys)[0], len(keys)))
         own, others = now[some[some < len(now)]], around[some[some >= len(now)] - len(now)]
-        for places, copies in self.copies(own, others, user[some]):
+        for places, copies in self.copies(self.some(own, others)):
             messages = copies.messages(self.known)
             said[some[places[messages.is_sure]]] = messages.said[messages.of_row[messages.is_sure]]
         return _Aliased(now, around, user, said)
@@ -150,7 +181,8 @@ class SeatRows:
         numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
         is_now = places < len(now)
         stack.user[now[places[is_now]]] = numbers[which[is_now]]
-        outside.user[around[places[~is_now] - len(now)]] = numbers[which[~is_now]]
+        outside.user[moved := around[places[~is_now] - len(now)]] = numbers[which[~is_now]]
+        outside.is_moved[moved] = True
         for number in np.unique(which[is_now & stays[which]]).tolist():
             self.other_names[people[number]].add(in_force[number].user)
 
@@ -214,7 +246,7 @@ class SeatRows:
         self.add([r for each in arrived for r in each.inside], np.repeat(numbers, [len(e.inside) for e in arrived]))
         stubs = Stubs.of([record for each in arrived for record in each.outside])
         user = np.repeat(np.arange(len(people), dtype=np.int32), [len(each.outside) for each in arrived])
-        self.outside.extend([stubs._replace(names=people, user=user)])
+        self.outside.extend([stubs._replace(names=people, user=user)], is_moved=True)
         self._claim([(people[n], numbers[n], *one) for n, each in enumerate(arrived) for one in each.borderline])
 
     def add(self, records: list[bytes], people: NDArray[np.int32]) -> Rows:
@@ -227,16 +259,18 @@ class SeatRows:
     def _claim(self, close: list[tuple[str, int, bytes, float]]) -> None:
         if not close:
             return
-        stack, outside, stubs = self.stack, self.outside, [decode_stub(record) for _, _, record, _ in close]
-        wanted = message_keys(np.array([each[1] for each in close], np.int32), stable_hashes(each.id for each in stubs))
-        ours, theirs = (
-            message_keys(stack.user, stack.each(lambda part: part.id)),
-            message_keys(outside.user, outside.id),
+        stubs, people = (
+            [decode_stub(record) for _, _, record, _ in close],
+            np.array([each[1] for each in close], np.intp),
         )
-        now, around, own = among(ours, wanted), among(theirs, wanted), defaultdict[int, list[bytes]](list)
-        now, witnesses = now[self.inside[now]], self.witnesses()
-        records = [*stack.records(now), *outside.records(around)]
-        for key, record in zip(np.append(ours[now], theirs[around]).tolist(), records, strict=True):
+        wanted = message_keys(people.astype(np.int32), stable_hashes(each.id for each in stubs))
+        theirs, own, witnesses = (
+            self.some(*self._rows_of(people)),
+            defaultdict[int, list[bytes]](list),
+            self.witnesses(),
+        )
+        places = among(theirs.keys, wanted)
+        for key, record in zip(theirs.keys[places].tolist(), theirs.records.take(places).records(), strict=True):
             own[key].append(record)
         for key, stub, (person, _, record, said) in zip(wanted.tolist(), stubs, close, strict=True):
             if key in own and (claim := borderline.claim_to(record, said, own[key], witnesses, self.known)):
@@ -254,6 +288,6 @@ class SeatRows:
             return rows[np.array([borderline.hash_of(each) in claimed for each in records], np.bool_)]
 
         now, around = among(stack.each(lambda part: part.id), ids), among(outside.id, ids)
-        now, around = dropped(now, stack.records(now)), dropped(around, outside.records(around))
+        now, around = dropped(now, stack.records(now)), dropped(around, outside.located(around).records())
         self.inside[now], outside.user[around] = False, stack.numbers[""]
         return bool(len(now) or len(around))

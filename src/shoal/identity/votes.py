@@ -66,6 +66,10 @@ class VoteOutcome(NamedTuple):
     is_clear: NDArray[np.bool_]
 
 
+def are_clear(in_time: Array, off: Array) -> NDArray[np.bool_]:
+    return np.asarray((off == 0) | (in_time >= np.maximum(CLEAR_RELAYS, CLEAR_RATIO * off)))
+
+
 def outcome_of(votes: Votes, weight: Array) -> VoteOutcome:
     starts, lengths = runs(votes.message)
     message, ts = np.repeat(np.arange(len(starts)), lengths), votes.ts
@@ -106,7 +110,7 @@ def outcome_of(votes: Votes, weight: Array) -> VoteOutcome:
         | is_tied[message] * VoteKind.TIED
     )
     other = np.minimum.reduceat(np.where(is_off, NO_RELAY, votes.mark), starts)[message]
-    is_clear = (off == 0) | (lengths - off >= np.maximum(CLEAR_RELAYS, CLEAR_RATIO * off))
+    is_clear = are_clear(lengths - off, off)
     return VoteOutcome(
         kind, np.round(gaps * is_off), other * is_off, np.cumsum(steps > _AGREE_MS), centre, is_clear[message]
     )
@@ -144,7 +148,7 @@ class VoteTally(NamedTuple):
     def joined(cls, parts: Sequence["VoteTally"]) -> "VoteTally":
         if not len(rows := np.concatenate([np.empty((0, 5), np.int64), *(each.rows for each in parts)])):
             return cls(rows)
-        rows = rows[np.argsort(rows[:, _KEY])]
+        rows = rows.take(np.argsort(rows[:, _KEY]), axis=0)
         starts, ways = np.flatnonzero(firsts(rows[:, _KEY])), (np.minimum, np.add, np.minimum, np.maximum, np.minimum)
         return cls(np.column_stack([way.reduceat(column, starts) for way, column in zip(ways, rows.T, strict=True)]))
 

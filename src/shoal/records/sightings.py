@@ -35,6 +35,10 @@ class RowSummary(NamedTuple):
     def of(cls, digests: NDArray[np.void]) -> "RowSummary":
         return cls(*(digests[name] for name in cls._fields))
 
+    @classmethod
+    def joined(cls, parts: Iterable["RowSummary"]) -> "RowSummary":
+        return cls(*map(np.concatenate, zip(*parts, strict=True)))
+
 
 class Sightings(NamedTuple):
     """Message i has those from `starts[i]` to before `starts[i + 1]`, distinct and in order of mark and then time."""
@@ -67,6 +71,12 @@ def is_old(record: bytes) -> bool:
 def relay_counts(parts: Iterable[bytes]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
     """The marks in these blobs, ascending, and how many sightings have each."""
     marks, counts = np.frombuffer(b"".join(map(sightings.tallied, parts)), np.int64).reshape(-1, 2).T
+    return summed_by_mark(marks, counts)
+
+
+def summed_by_mark(
+    marks: NDArray[np.integer], counts: NDArray[np.int64]
+) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
     distinct, places = np.unique(marks, return_inverse=True)
     return distinct.astype(np.uint32), np.bincount(places, counts, len(distinct)).astype(np.int64)
 

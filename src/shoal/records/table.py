@@ -1,7 +1,7 @@
 """Messages as columns, which is how the analysis reads them."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, compress, count, pairwise
@@ -16,12 +16,16 @@ from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.columnar import Columnar
 from shoal.records.keywords import Hashes, keyword_hashes, keyword_hashes_in
 from shoal.records.record import Message, decode_message
-from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts
+from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts, summed_by_mark
 
 UNREAD = np.uint64(1)
 _NAME_BYTES = 72  # a short string and its place in a list
+_ROWS_IN_CACHE = 4096
 _WHOLE = 2**64 - 1
 _STORE = 1 << 32  # a row's place is its store's number times this, plus its record's number in that store
+
+
+RelayCounts = tuple[NDArray[np.uint32], NDArray[np.int64]]
 
 
 class RecordStore(NamedTuple):
@@ -54,6 +58,37 @@ class Columns(NamedTuple):
         store = RecordStore(blob, starts, np.zeros(size, DIGEST))
         rows, names = columns.of_blob(blob, starts, places, user, id_, ts, room, store.digests)
         return cls(names, user[:rows], id_[:rows], ts[:rows], room[:rows], places[:rows], store)
+
+
+class Located(NamedTuple):
+    """Some records, by their places in these stores."""
+
+    stores: list[RecordStore]
+    places: NDArray[np.int64]
+
+    @classmethod
+    def joined(cls, parts: Iterable["Located"]) -> "Located":
+        stores, places = list[RecordStore](), [np.empty(0, np.int64)]
+        for part in parts:
+            places.append(part.places + len(stores) * _STORE)
+            stores += part.stores
+        return cls(stores, np.concatenate(places))
+
+    def take(self, rows: NDArray[np.intp]) -> "Located":
+        return Located(self.stores, self.places[rows])
+
+    def buffers(self) -> tuple[object, ...]:
+        """Each store's records and starts, for a native module. Records that are mapped have a view."""
+        return tuple(each for data, starts, _ in self.stores for each in (getattr(data, "view", data), starts))
+
+    def records(self) -> list[bytes]:
+        return records_at(*self)
+
+    def sightings(self) -> Sightings:
+        return Sightings.of_blob(blob_at(*self))
+
+    def relay_counts(self) -> RelayCounts:
+        return relay_counts([blob_at(*self)])
 
 
 def records_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> list[bytes]:
@@ -150,10 +185,15 @@ class Table:
         stack = Stack(tables)
         return stack.take(np.ones(len(stack.user), np.bool_)).within_rate()
 
-    def within_rate(self) -> "Table":
+    @cached_property
+    def sizes(self) -> NDArray[np.int32]:
+        """The bytes of each row's record."""
+        sizes = [np.diff(store.starts).astype(np.int32) for store in self.stores]
+        return np.concatenate(sizes).take(_offsets(list(map(len, sizes)))[self.places // _STORE] + self.places % _STORE)
+
+    def within_rate(self, sizes: NDArray[np.int32] | None = None) -> "Table":
         """With keywords for just the rows within their user's rate here, whatever tables the rows came from."""
-        sizes = [np.diff(store.starts) for store in self.stores]
-        size = np.concatenate(sizes)[_offsets(list(map(len, sizes)))[self.places // _STORE] + self.places % _STORE]
+        size = self.sizes if sizes is None else sizes
         beyond, was_beyond = np.zeros(len(self), np.bool_), self.text == UNREAD
         beyond[beyond_rate(self.user, self.ts, self.id, size, self.record)] = True
         if np.array_equal(beyond, was_beyond):
@@ -218,14 +258,30 @@ class Table:
 
     def summary(self, rows: NDArray[np.intp] | None = None) -> RowSummary:
         """Of these rows' sightings, or of every row's. It reads no record."""
-        return RowSummary.of(digests_at(self.stores, self.places if rows is None else self.places[rows]))
+        return self._summary if rows is None else RowSummary.of(digests_at(self.stores, self.places[rows]))
+
+    @cached_property
+    def _summary(self) -> RowSummary:
+        return RowSummary.joined([RowSummary.of(digests_at(self.stores, self.places))])
 
     def sightings(self, rows: NDArray[np.intp]) -> Sightings:
         return Sightings.of_blob(blob_at(self.stores, self.places[rows]))
 
-    def relay_counts(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
-        """The marks of these rows' relays, and how many sightings each has in them."""
-        return relay_counts([blob_at(self.stores, self.places[rows])])
+    def relay_counts(self, rows: NDArray[np.intp]) -> RelayCounts:
+        """The marks of these distinct rows' relays, and how many sightings each has in them."""
+        if 2 * len(rows) <= len(self):
+            return Located(self.stores, self.places[rows]).relay_counts()
+        (marks, counts), (others, less) = (
+            self._relay_counts,
+            Located(self.stores, np.delete(self.places, rows)).relay_counts(),
+        )
+        (counts := counts.copy())[np.searchsorted(marks, others)] -= less
+        return marks[counts > 0], counts[counts > 0]
+
+    @cached_property
+    def _relay_counts(self) -> RelayCounts:
+        blocks = np.split(self.places, range(_ROWS_IN_CACHE, len(self), _ROWS_IN_CACHE))
+        return relay_counts(blob_at(self.stores, places) for places in blocks)
 
     def message(self, row: int) -> Message:
         """The saved record, under the name that spoke, at the row's time."""
@@ -243,27 +299,52 @@ class Table:
         return sum(array.nbytes for array in [*arrays, self.places]) + stored + _NAME_BYTES * len(self.names)
 
 
+class Numbering:
+    """A number for each name. It remembers those of each table's rows, for a process that stacks them again."""
+
+    def __init__(self) -> None:
+        self.numbers: dict[str, int] = defaultdict(count().__next__)
+        self._rows: dict[int, tuple[NDArray[np.int32], NDArray[np.int32]]] = {}
+        self._used = set[int]()
+
+    def of_names(self, names: list[str]) -> NDArray[np.int32]:
+        """A new name gets the next one."""
+        return np.fromiter(map(self.numbers.__getitem__, names), np.int32, len(names))
+
+    def of_rows(self, names: list[str], user: NDArray[np.int32]) -> NDArray[np.int32]:
+        if id(user) not in self._rows:
+            self._rows[id(user)] = user, self.of_names(names)[user]
+        self._used.add(id(user))
+        return self._rows[id(user)][1]
+
+    def sweep(self) -> None:
+        """Forgets the tables that have not been used since the last sweep, and everything once most names have gone."""
+        self._rows, self._used = {key: self._rows[key] for key in self._used}, set()
+        in_use = np.zeros(len(self.numbers), np.bool_)
+        for _, numbers in self._rows.values():
+            in_use[numbers] = True
+        if 2 * np.count_nonzero(in_use) < len(in_use):
+            self.numbers, self._rows = defaultdict(count().__next__), {}
+
+
 class Stack:
     """Tables end to end, with their names numbered as one. No other column is copied until it is asked for."""
 
-    def __init__(self, tables: Sequence[Table]) -> None:
+    def __init__(self, tables: Sequence[Table], numbering: Numbering | None = None) -> None:
         self._tables: list[Table] = []
         self._bounds = [0]
-        self.numbers: dict[str, int] = defaultdict(count().__next__)
+        self.numbering = numbering or Numbering()
+        self.numbers, self.numbered = self.numbering.numbers, self.numbering.of_names
         self.user = np.empty(0, np.int32)
         self.extend([table for table in tables if len(table)] or [Table.of([])])
 
     def extend(self, tables: Sequence[Table], people: NDArray[np.int32] | None = None) -> None:
         """`people` are the new rows' numbers, if not those of the names that spoke."""
-        new = [self.numbered(table.names)[table.user] for table in tables] if people is None else [people]
+        new = [self.numbering.of_rows(table.names, table.user) for table in tables] if people is None else [people]
         self.user = np.concatenate([self.user, *new])
         for table in tables:
             self._tables.append(table)
             self._bounds.append(self._bounds[-1] + len(table))
-
-    def numbered(self, names: list[str]) -> NDArray[np.int32]:
-        """Each name's number, as `user` holds it. A new name gets the next one."""
-        return np.fromiter(map(self.numbers.__getitem__, names), np.int32, len(names))
 
     def each(self, value: Callable[[Table], NDArray[Any]]) -> NDArray[Any]:
         """Joins a value for each row."""
@@ -281,16 +362,25 @@ class Stack:
         """The same, but only one is in memory at a time."""
         return chain.from_iterable(_each_record(table.stores, table.places[own]) for table, own in self._split(rows))
 
-    def summary(self) -> RowSummary:
-        return RowSummary.of(self.each(lambda table: digests_at(table.stores, table.places)))
+    def located(self, rows: NDArray[np.intp]) -> Located:
+        """These rows must ascend."""
+        return Located.joined(Located(table.stores, table.places[own]) for table, own in self._split(rows))
+
+    def summary(self, rows: NDArray[np.intp] | None = None) -> RowSummary:
+        """Of these rows, which must ascend, or of all."""
+        parts = (
+            [t.summary() for t in self._tables] if rows is None else [t.summary(own) for t, own in self._split(rows)]
+        )
+        return RowSummary.joined(parts)
 
     def sightings(self, rows: NDArray[np.intp]) -> Sightings:
         """Of these rows, which must ascend."""
         return Sightings.of(list(self._blobs(rows)))
 
-    def relay_counts(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+    def relay_counts(self, rows: NDArray[np.intp]) -> RelayCounts:
         """As a table's, for rows that ascend."""
-        return relay_counts(self._blobs(rows))
+        parts = [table.relay_counts(own) for table, own in self._split(rows) if len(own)]
+        return summed_by_mark(*map(np.concatenate, zip(relay_counts([]), *parts, strict=True)))
 
     def _blobs(self, rows: NDArray[np.intp]) -> Iterator[bytes]:
         return (blob_at(table.stores, table.places[own]) for table, own in self._split(rows))
@@ -301,24 +391,28 @@ class Stack:
             yield table, rows[begin:end] - first
 
     def take(self, keep: NDArray[np.bool_]) -> Table:
-        """The rows where the mask is true. Each column is written once, a table at a time."""
-        parts = list(zip(self._tables, np.split(keep, self._bounds[1:-1]), strict=True))
-        size = int(np.count_nonzero(keep))
+        """The rows where the mask is true. Each column is written once, a run of neighbouring rows at a time."""
+        edges = [
+            np.flatnonzero(np.diff(mask, prepend=False, append=False)) for mask in np.split(keep, self._bounds[1:-1])
+        ]
+        parts, size = list(zip(self._tables, edges, strict=True)), int(np.count_nonzero(keep))
         id_, room, text = (np.empty(size, np.uint64) for _ in range(3))
         ts, places, word_starts = np.empty(size), np.empty(size, np.int64), np.zeros(size + 1, np.int64)
-        words = np.empty(sum(int(np.diff(table.word_starts)[mask].sum()) for table, mask in parts), np.uint64)
+        words = np.empty(sum(int(np.diff(table.word_starts[own])[::2].sum()) for table, own in parts), np.uint64)
         stores: list[RecordStore] = []
         here = slice(0, 0)
-        for table, mask in parts:
-            here = slice(here.stop, here.stop + int(np.count_nonzero(mask)))
-            for column, source in (id_, table.id), (ts, table.ts), (room, table.room), (text, table.text):
-                column[here] = source[mask]
-            places[here] = table.places[mask] + len(stores) * _STORE
+        for table, own in parts:
+            starts, lengths = own[::2].copy(), np.diff(own)[::2].copy()
+            here = slice(here.stop, here.stop + int(lengths.sum()))
+            ends, first_word = word_starts[1:], word_starts[here.start]
+            sources = table.id, table.ts, table.room, table.text, table.places, table.word_starts[1:]
+            for column, source in zip((id_, ts, room, text, places, ends), sources, strict=True):
+                spans.copy(np.ascontiguousarray(source), starts, lengths, _WHOLE, b"", column[here])
+            places[here] += len(stores) * _STORE
             stores += table.stores
-            lengths, first = np.diff(table.word_starts)[mask], word_starts[here.start]
-            word_starts[1:][here] = first + np.cumsum(lengths)
-            own = words[first : word_starts[here.stop]]
-            spans.copy(table.words, table.word_starts[:-1][mask], lengths, _WHOLE, b"", own)
+            firsts, counts = table.word_starts[starts], np.diff(table.word_starts[own])[::2].copy()
+            ends[here] += np.repeat(first_word + _offsets(counts)[:-1] - firsts, lengths)
+            spans.copy(table.words, firsts, counts, _WHOLE, b"", words[first_word : word_starts[here.stop]])
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
 
