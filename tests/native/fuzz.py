@@ -24,6 +24,7 @@ from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
 from tests.native.columnar import check_columnar
 from tests.native.counting import check_counting
+from tests.native.majorities import check_fingerprint, check_majorities, check_sharing
 from tests.native.scanning import check_table, some_chat
 from tests.native.uniting import check_uniting, record_of
 
@@ -200,6 +201,9 @@ def main():
         check_columnar(rng, parsed.records, damaged)
         if rng.random() < 0.1:
             check_counting(rng.randrange(2**32))
+            check_sharing(rng)
+            check_fingerprint(rng)
+            check_majorities(rng, damaged)
         accepted, rejected = accepted + len(parsed.rows), rejected + len(parsed.rejected)
     print(f"{accepted} lines accepted and {rejected} rejected, as in plain Python")
 

@@ -48,3 +48,19 @@ def swap_with_all(number, sizes, notes):
 
 def wait_for_a_sibling(notes):
     return Inbox(notes.sockets, 0, notes.say_waiting).receive()
+
+
+REMEMBERED = []
+
+
+def remember(notes):
+    """Keeps each note until an empty one comes."""
+    while note := notes.receive():
+        REMEMBERED.append(note)
+        notes.send(b"%d" % os.getpid())
+    return REMEMBERED
+
+
+def await_a_sibling(notes):
+    notes.send(b"%d" % os.getpid())
+    Inbox(notes.sockets, 0, notes.say_waiting).receive()

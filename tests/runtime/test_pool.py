@@ -15,10 +15,12 @@ from shoal.runtime.processes import pulse
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.inboxes import PIECE_BYTES, Inbox, inboxes_for
-from shoal.runtime.processes.pool import Correspondent, Pool
+from shoal.runtime.processes.pool import Correspondent, Pool, Resident
 from tests.runtime.tasks_for_children import (
+    await_a_sibling,
     burn,
     deadlock,
+    remember,
     reverse,
     spin,
     swap_with_all,
@@ -150,3 +152,40 @@ async def test_a_child_that_waits_for_a_sibling_does_not_seem_to_hang(pool):
         await asyncio.to_thread(wait_for, lambda: sum(looks[1:]) > 2, "the task to be found waiting")
         Inbox(second, 1, print).send(0, b"at last")
         assert await waiting == b"at last"
+
+
+async def cancelled_in(pool, resident, work, note=b"kept", sockets=()):
+    """Returns the process's id."""
+    heard = asyncio.get_running_loop().create_future()
+    correspondent = Correspondent(lambda tell: tell(note), heard.set_result, sockets=sockets)
+    task = asyncio.create_task(pool.converse(work, correspondent, resident=resident))
+    pid = int(await heard)
+    task.cancel()
+    await asyncio.wait([task])
+    return pid
+
+
+async def remembered_by(pool, resident):
+    return await pool.converse(remember, Correspondent(lambda tell: tell(b""), print), resident=resident)
+
+
+async def test_a_resident_keeps_its_memory_through_cancelled_tasks_until_it_is_dismissed(pool, monkeypatch):
+    monkeypatch.setattr(pool_module, "REMADE_BYTES_A_SECOND", 1)
+    monkeypatch.setattr(pool_module, "LONGEST_STOP_S", 120)
+    pid = await cancelled_in(pool, resident := Resident(), remember)
+    assert await pool.run(os.getpid) != pid
+    with inboxes_for(2) as inboxes:
+        assert not inboxes or await cancelled_in(pool, resident, await_a_sibling, sockets=inboxes[0]) == pid
+    assert await remembered_by(pool, resident) == [b"kept"]
+    resident.dismiss()
+    await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
+
+
+async def test_a_resident_that_does_not_stop_or_has_been_killed_holds_up_no_task(pool, monkeypatch):
+    monkeypatch.setattr(pool_module, "LONGEST_STOP_S", 3600)
+    pid = await cancelled_in(pool, resident := Resident(), spin)
+    assert await remembered_by(pool, resident) == []
+    await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
+    os.kill(await cancelled_in(pool, resident, remember), signal.SIGKILL)
+    await asyncio.to_thread(wait_for, lambda: not resident.child.is_alive, "the node to notice")
+    assert await remembered_by(pool, resident) == []

@@ -174,6 +174,7 @@ class Eraser:
         await seals.reread()
         sealed = {copy.digest for seal in seals.known.values() for copy in seal.copies}
         refresher.tables.forget_all_but(sealed)
+        refresher.residences.dismiss_all()
         refresher.reader.aliases.forget_all_but(sealed)
         refresher.twins.forget_all_but(sealed)
         refresher.archive.forget()

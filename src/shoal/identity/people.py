@@ -178,8 +178,8 @@ class _Doubtful:
         for slot in distinct(np.append(slots[firsts(slots)], other_slots)).tolist():
             marks, counts = counts_of(ballots.strays.mark[stray_slots == slot])
             beyond = seat.outside.located(around[others[other_slots == slot] - len(now)]).relay_counts()
-            parts = seat.stack.relay_counts(many[slots == slot]), beyond, (marks, -counts)
-            marks, counts = map(np.concatenate, zip(*parts, strict=True))
+            own = seat.stack.relay_counts(many[slots == slot])
+            marks, counts = np.concatenate([own[0], beyond[0], marks]), np.concatenate([own[1], beyond[1], -counts])
             readings.add_many(marks, slot, counts)
         readings.add(ballots.strays, ballots.outcome)
         readings.add(ballots.others)

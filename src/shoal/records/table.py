@@ -78,8 +78,11 @@ class Located(NamedTuple):
         return Located(self.stores, self.places[rows])
 
     def buffers(self) -> tuple[object, ...]:
-        """Each store's records and starts, for a native module. Records that are mapped have a view."""
-        return tuple(each for data, starts, _ in self.stores for each in (getattr(data, "view", data), starts))
+        """Each store's records and starts, for a native module. Records that can only be sliced are left out."""
+        records = (
+            each.data if isinstance(each.data, bytes) else getattr(each.data, "view", b"") for each in self.stores
+        )
+        return tuple(chain.from_iterable(zip(records, (each.starts for each in self.stores), strict=True)))
 
     def records(self) -> list[bytes]:
         return records_at(*self)

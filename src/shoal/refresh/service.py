@@ -11,6 +11,7 @@ from shoal.refresh.churn import Churn
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.attempts import Attempts
+from shoal.refresh.lead.early import EarlyPasses
 from shoal.refresh.lead.failures import LeadErrors
 from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.publishing import Publisher
@@ -30,6 +31,7 @@ from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.releases import Releases
+from shoal.refresh.work.residences import Residences
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
 from shoal.runtime.network import Handlers
@@ -75,6 +77,7 @@ class Results:
             self.churn,
             lambda: keeper.load.is_shedding,
         )
+        self._early = EarlyPasses(name, calendar, liveness, archive, run_job, lambda: keeper.load.is_shedding)
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
         self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, with_delivery)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
@@ -85,7 +88,7 @@ class Results:
         keeper.load.is_shedding = is_shedding
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.lead.run(), self.filing.run(), self._overload.watch()]
+        return [self.archive.follow(), self.lead.run(), self._early.run(), self.filing.run(), self._overload.watch()]
 
 
 class Refresher(Results):
@@ -115,6 +118,7 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
+        self.residences = Residences(calendar, lambda: keeper.nodes_here)
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.lead.in_use_since = lambda: precedence.long_queries_since
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
@@ -137,6 +141,8 @@ class Refresher(Results):
             self.churn,
             self.queries.progress,
             hours,
+            self.residences,
+            self._last_windows,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
@@ -146,5 +152,5 @@ class Refresher(Results):
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         deriving = self.tables.keep_ready(), self._indexer.run(), self.reader.checkpoints.keep_up(self._name)
-        hastening = self._last_windows.run(), self._planner.keep_sharing_cores()
+        hastening = self._last_windows.run(), self.residences.run(), self._planner.keep_sharing_cores()
         return [*super().duties(), *hastening, *deriving, self.archive.long.follow(), self._long_lead.run()]

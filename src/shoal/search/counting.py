@@ -12,7 +12,7 @@ from shoal.arrays.runs import counts_of
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
 from shoal.identity.clocks import KnownClocks
-from shoal.identity.copies import Rows, among, repeated
+from shoal.identity.copies import Rows, among, sharing
 from shoal.identity.name_table import NameHistory, NameTable
 from shoal.identity.nearby import Nearby, WholeRange
 from shoal.identity.people import counted, times_said
@@ -95,7 +95,7 @@ class _CountedMatches:
         if asked.people is not None:
             is_match &= table.is_of(asked.people)
         if asked.phrases:  # a record that is alone under its key is the one that matched
-            others = among(keys_of(table.id, table.room), repeated(self._saved_keys))
+            others = among(keys_of(table.id, table.room), self._saved_keys[sharing(self._saved_keys)[0]])
             is_match[np.delete(others, having(asked.phrases, _as_saved(table, others)))] = False
         self.table = table.take(is_match)
         self._keys = keys_of(self.table.id, self.table.room)
@@ -169,7 +169,7 @@ class _CountedMatches:
 
     def _unsure(self, speakers: list[NameInUse], speaker_of: Rows) -> list[int]:
         """The keys that count for two holders of one name, who may be one person."""
-        rows = among(self._keys, repeated(self._keys))
+        rows = np.sort(sharing(self._keys)[0])
         holders = set(zip(self._keys[rows].tolist(), speaker_of[rows].tolist(), strict=True))
         by_name = Counter((key, speakers[speaker].name) for key, speaker in holders)
         return [key for (key, _), count in by_name.items() if count > 1]

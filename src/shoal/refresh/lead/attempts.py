@@ -63,7 +63,7 @@ class Attempts:
         """None only if the result would have the signature that the job excepts."""
         name, network, calendar = self._name, self._network, self._calendar
         present, release = dict.fromkeys(calendar.placement().names, own_release()), own_release()
-        dropped, unsteady, errors = set[str](), set[str](), 0
+        dropped, unsteady, errors, tried = set[str](), set[str](), 0, list[str]()
         began, is_swept = asyncio.get_running_loop().time(), False
         for number in range(1, MOST_ATTEMPTS + 1):
             if number > 2 or self._releases.may_differ:  # one failure is the usual case, and needs no roll call
@@ -80,12 +80,13 @@ class Attempts:
                 fit = furthest_from_their_turn(calendar.placement().names, fit, started_at)
             elif len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
                 fit -= unsteady - {name}
-            plan = self._planned(job, {node: present[node] for node in fit})
+            plan = replace(self._planned(job, {node: present[node] for node in fit}), replaces=tuple(tried))
+            tried.append(plan.attempt)
             outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
             if outcome.too_large:
                 raise TooLarge(outcome.too_large)
             if outcome.busy:
-                raise RetryLater(f"{outcome.busy} is busy with other queries")
+                raise RetryLater(f"{outcome.busy} is busy with other {'queries' if job.kind == 'query' else 'work'}")
             if outcome.dropped is None and outcome.error is None:
                 if (result := outcome.result) and result.cost:
                     result.read_through = job.read_through
@@ -93,7 +94,10 @@ class Attempts:
                 return result
             end = moment(job.question.end)
             why = outcome.error or f"{outcome.dropped} dropped out"
-            log.warning("Attempt %d at the range that ends at %s has ended, because %s.", number, end, why)
+            if job.kind == "early" and number > 1:
+                raise RetryLater(why)
+            level = logging.DEBUG if job.kind == "early" else logging.WARNING
+            log.log(level, "Attempt %d at the range that ends at %s has ended, because %s.", number, end, why)
             if outcome.error and (errors := errors + 1) == MOST_ERRORS:
                 raise CannotAnalyse(outcome.error)
             if outcome.dropped == name and not outcome.error:

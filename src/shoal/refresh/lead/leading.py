@@ -136,8 +136,7 @@ class Lead:
     async def _claim(self, duty: int) -> Head | None:
         """A first result is never taken from a lead that is at work on it, even for a newer range."""
         loop = asyncio.get_running_loop()
-        names, avoided = self._calendar.placement().names, self._calendar.page.avoided
-        candidates = [name for name in names if name not in avoided] or names
+        candidates = schedule.candidates(self._calendar.placement().names, self._calendar.page)
         refresh = duty // self._calendar.settings.at(duty).every_s
         until = loop.time() + TURN_S * schedule.turn(self._name, candidates, refresh)
         if self._calendar.page.standings.of(self._name) is Standing.SLOW:

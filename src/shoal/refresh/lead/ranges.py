@@ -22,7 +22,7 @@ from shoal.refresh.work.plan import Job, JobKind
 from shoal.refresh.work.scope import look_ahead, look_elsewhere
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
 
 RunJob = Callable[[Job], Awaitable[Result | None]]
@@ -31,6 +31,13 @@ Meanwhile = Callable[[Head, asyncio.Future[Result | None]], Awaitable[Head]]
 MOST_MEASURES = 4  # that change the table, by one range between two reviews
 
 log = logging.getLogger(__name__)
+
+
+def job_for(head: Head, page: Page, end: int, read_through: int, kind: JobKind, measures_from: int | None) -> Job:
+    start = page.settings.start_of(end)
+    elsewhere = look_elsewhere(start, end, read_through, head.links, head.clocks, page)
+    job = Job(Question(start, end), read_through, kind, elsewhere=elsewhere, clocks=head.clocks)
+    return replace(job, measures_from=measures_from)
 
 
 class Ranges:
@@ -54,7 +61,7 @@ class Ranges:
         try:
             async with self._errors.judged(end):
                 remembering = asyncio.ensure_future(self._publisher.prepare(head))
-                job = self._job(head, end, end, "refresh", head.done)
+                job = job_for(head, self._calendar.page, end, end, "refresh", head.done)
                 result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
                 after = await self._with_clocks(after, result, job)
@@ -72,14 +79,9 @@ class Ranges:
         if self._calendar.page.is_interim(end):
             return await self._archive.advance(head, head.without(end))
         last = await self._review.newest(end)
-        job = self._job(
-            head,
-            end,
-            head.done,
-            "reissue",
-            await self._measures_from(head, end),
-            unless=last.signature if last else None,
-        )
+        measures_from = await self._measures_from(head, end)
+        job = job_for(head, self._calendar.page, end, head.done, "reissue", measures_from)
+        job = replace(job, unless=last.signature if last else None)
         examining = asyncio.ensure_future(self._examine(job))
         try:
             head = await meanwhile(head, examining) if meanwhile else head
@@ -109,20 +111,6 @@ class Ranges:
             return None
         start, every_s = self._calendar.settings.start_of(end), self._calendar.settings.at(end).every_s
         return max(await self._archive.newest_of_tiles(start, end - 1) if end - start > every_s else (), default=start)
-
-    def _job(
-        self,
-        head: Head,
-        end: int,
-        read_through: int,
-        kind: JobKind,
-        measures_from: int | None,
-        unless: str | None = None,
-    ) -> Job:
-        start = self._calendar.settings.start_of(end)
-        elsewhere = look_elsewhere(start, end, read_through, head.links, head.clocks, self._calendar.page)
-        job = Job(Question(start, end), read_through, kind, unless, elsewhere=elsewhere, clocks=head.clocks)
-        return replace(job, measures_from=measures_from)
 
     async def _with_clocks(self, head: Head, result: Result, job: Job) -> Head:
         """A far error that the result has only now measured may point to slots that it did not read."""

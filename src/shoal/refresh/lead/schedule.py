@@ -72,6 +72,11 @@ def due_next(done: int, page: Page) -> int | None:
     return due(done, replace(page, closed=page.closed + 1))
 
 
+def candidates(names: Sequence[str], page: Page) -> Sequence[str]:
+    """Those of the members that take turns to lead."""
+    return [name for name in names if name not in page.avoided] or names
+
+
 def turn(name: str, candidates: Sequence[str], refresh: int) -> int:
     """0 for the refresh's own lead. The stand-ins are shuffled, since nodes that fail together are often neighbours."""
     own = candidates[refresh % len(candidates)]

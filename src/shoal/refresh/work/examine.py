@@ -9,9 +9,13 @@ import xxhash
 
 from shoal import __version__
 from shoal.collectives.team import Team
+from shoal.detector.ahead import Ahead
+from shoal.detector.detect import prepare
 from shoal.detector.findings import Findings
+from shoal.detector.judge.model import judge
 from shoal.detector.long_range import detect_in_range
 from shoal.identity.measuring import ClockReadings, Measuring
+from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import Saved
 from shoal.identity.names import LatestNicks
 from shoal.identity.nearby import Nearby
@@ -47,11 +51,26 @@ class Holdings:
     measures_from: int | None = 0
     runs_until: int = 0
     unnamed_aliases: int | None = None  # of the range, if those are in checkpoints
+    memo: CountingMemo | None = None
 
 
 def measuring(question: Question, since: int | None, settings: Settings) -> Measuring:
     start, end = max(question.start, since or 0), question.end
     return Measuring(start, end, settings.window_s, settings.at(end).horizon_s, adopts=since is not None)
+
+
+def _counted(holdings: Holdings, question: Question, settings: Settings, team: Team) -> tuple[Counted, RelayHearing]:
+    hearing = RelayHearing(holdings.heard, slot_starts(question, settings), team)
+    readings = ClockReadings(measuring(question, holdings.measures_from, settings), (e.relay for e in holdings.heard))
+    saved, nearby = (holdings.tables, holdings.aliases), holdings.nearby._replace(stamps=holdings.stamps)
+    return counted(*saved, question, settings.alias_life, team, nearby, readings, hearing.agree, holdings.memo), hearing
+
+
+def examine_early(holdings: Holdings, question: Question, settings: Settings, team: Team, ahead: Ahead) -> None:
+    """Of the records that a range has so far. The work is kept in their memo and in `ahead`."""
+    prepare(_counted(holdings, question, settings, team)[0].table, question, team, ahead)
+    judge()
+    team.collect(True, all)  # the root's end stops every seat
 
 
 def examine(
@@ -66,14 +85,8 @@ def examine(
 
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
     """
-    starts = slot_starts(question, settings)
-    nearby, hearing = holdings.nearby._replace(stamps=holdings.stamps), RelayHearing(holdings.heard, starts, team)
-    readings = ClockReadings(
-        measuring(question, holdings.measures_from, settings), (each.relay for each in holdings.heard)
-    )
-    people = counted(
-        holdings.tables, holdings.aliases, question, settings.alias_life, team, nearby, readings, hearing.agree
-    )
+    starts, nearby = slot_starts(question, settings), holdings.nearby
+    people, hearing = _counted(holdings, question, settings, team)
     with team.phase("coverage", "counts"):
         own = Census.of(
             people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or (), holdings.runs_until

@@ -4,7 +4,7 @@ That is so for a lane that the plan splits, and for a window that was saved unde
 is still read, and listed as covered or missing, by one seat. It deals the records out in one direct hop.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -18,8 +18,9 @@ from shoal.identity.name_table import NameTable
 from shoal.records.reported import ReportedAlias, reported
 from shoal.records.stubs import Stubs
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.prepared import Loaded, Prepared, draws_of
+from shoal.refresh.work.prepared import Loaded, Prepared, as_stubs, draws_of
 from shoal.refresh.work.reading import Reading
+from shoal.refresh.work.seat_memo import SeatMemo
 from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.pool import Pool
@@ -124,7 +125,7 @@ class Handover(Team):
     def seats_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
         return self._seating.members_of(name_hashes)
 
-    def hand_over(self, readings: Sequence[SeatReading]) -> Reading[Loaded, Stubs]:
+    def hand_over(self, readings: Sequence[SeatReading], memo: SeatMemo | None = None) -> Reading[Loaded, Stubs]:
         """This member's users' records, and the windows that it lists. A collective operation, if it `is_needed`."""
         listed = () if self._process else readings
         whole = Reading[Loaded, Stubs](
@@ -132,11 +133,17 @@ class Handover(Team):
             windows=[window for reading in listed for window in reading.windows],
             alias_gaps=[gap for reading in listed for gap in reading.alias_gaps],
         )
+        memo = memo or SeatMemo()
+
+        def shards_of(parts: Sequence[Prepared | Dealt]) -> Iterator[Loaded]:
+            for part in (each for each in parts if isinstance(each, Prepared)):
+                read = partial(part.tables, self._process, self._cores)
+                yield from memo.read((part.key, self._process, self._cores), read) if part.key else read()
+
         for reading in readings:
-            for part in (each for each in reading.parts if isinstance(each, Prepared)):
-                whole.parts += part.tables(self._process, self._cores)
-            for part in (each for each in reading.nearby if isinstance(each, Prepared)):
-                whole.nearby += part.stubs(self._process, self._cores)
+            whole.parts += shards_of(reading.parts)
+            whole.nearby += map(as_stubs, shards_of(reading.nearby))
+        memo.sweep()
         if self.is_needed:
             with self.phase("hand over", "aliases"):
                 deliveries = self._exchanged(readings)

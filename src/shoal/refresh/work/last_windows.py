@@ -58,10 +58,10 @@ class LastWindows:
         return await first_value(self._provisional(followed), self._sealer.drafted(window))
 
     def so_far(self, window: Window, cores: int) -> list[Prepared]:
-        """The first of the `instalments` that the window's draft will be loaded with, as far as they are ready."""
+        """The table of those instalments of an open window that are ready, if there are any."""
         parts = self._followed[window].parts if window in self._followed else []
         ready = [each.result() for each in takewhile(lambda each: each.done() and each.result(), parts)]
-        return [each.prepared for each in ready if each and each.prepared.suits(cores)]
+        return [whole] if ready and (whole := joined(list(filter(None, ready)))).suits(cores) else []
 
     async def _provisional(self, followed: _Previewed) -> Drafted:
         draft = await asyncio.shield(followed.draft)

@@ -20,7 +20,8 @@ from shoal.windows.seal.open_windows import OpenSlots
 MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
 WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
 
-JobKind = Literal["refresh", "reissue", "query", "long"]
+JobKind = Literal["refresh", "reissue", "query", "long", "early"]
+"""An early pass reads what there is so far of a range, and leaves its work with the seats. It has no result."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -50,7 +51,7 @@ class Job(msgspec.Struct, frozen=True):
 
     @property
     def is_of_a_period(self) -> bool:
-        """Other jobs may take minutes, so their seats ask for records as they go, and a node may stop in one."""
+        """Whether it makes a period's version. A node may stop in any other job."""
         return self.kind in ("refresh", "reissue")
 
     def looking_back(self, page: Page) -> "Job":
@@ -73,7 +74,8 @@ class Plan(msgspec.Struct, frozen=True):
 
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
 
-    All the hosts run the `release`. A seat that has been at work for `patience_s` gives up.
+    All the hosts run the `release`. A seat that has been at work for `patience_s` gives up. The attempts that
+    it `replaces` have ended, which a seat behind a frozen one may not have heard.
     """
 
     attempt: str
@@ -86,10 +88,19 @@ class Plan(msgspec.Struct, frozen=True):
     cores: int = 1
     release: str = ""
     patience_s: float = math.inf
+    replaces: tuple[str, ...] = ()
 
     @property
     def grid(self) -> Grid:
         return Grid.of(len(self.hosts), self.width)
+
+    def displaces(self, other: "Plan") -> bool:
+        """Whether a seat in the other must end once its node has a seat in this."""
+        return other.attempt in self.replaces or (self.job.kind, other.job.kind) == ("refresh", "early")
+
+    def whole_lanes(self, seat: int) -> list[int]:
+        """Those whose users are all this seat's."""
+        return [lane for lane, its_seat in enumerate(self.lanes) if its_seat == seat and lane not in self.split]
 
     def neighbours(self, seat: int) -> list[int]:
         return [*self.grid.corners(seat), *self.grid.column(seat)]

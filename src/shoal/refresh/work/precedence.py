@@ -5,8 +5,9 @@
 | 1     | Live records, and a period's result     |                                                             |
 | 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
 | 3     | Reissues, queries, long results, repair | Their processes have a lower priority, and wait             |
+| 4     | Early passes                            | Theirs have the lowest, and stop when a refresh begins      |
 
-The last never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
+The third never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
 Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
 """
 
@@ -20,7 +21,7 @@ from shoal.identity.clocks import FOREVER
 from shoal.refresh.work.plan import JobKind, Plan
 from shoal.runtime.tasks import Signal
 
-NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5, "long": 5}
+NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5, "long": 5, "early": 10}
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
@@ -48,9 +49,15 @@ class Precedence:
         queries = (plan.job.scope for plan in self._seated if plan.job.kind == "query")
         return min((each.since for each in queries if each.end - each.start > LONGEST_WHOLE_S), default=FOREVER)
 
-    def has_room_for(self, query: Plan) -> bool:
+    def has_room_for(self, new: Plan) -> bool:
+        if new.job.kind == "early":
+            return not (self.is_refreshing or self.is_shedding)
         others = (plan.attempt for plan in self._seated if plan.job.kind == "query")
-        return len({query.attempt, *others}) <= MOST_QUERIES
+        return new.job.kind != "query" or len({new.attempt, *others}) <= MOST_QUERIES
+
+    async def until_displaced(self, plan: Plan) -> None:
+        while not any(other.displaces(plan) for other in self._seated):
+            await self._changed.after(self._changed.count)
 
     @contextlib.contextmanager
     def seated(self, plan: Plan) -> Iterator[None]:

@@ -1,6 +1,6 @@
 """One window as tables in a mapped file, cut by user into shards, so that several processes can share its seat."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar, cast
 
@@ -57,13 +57,13 @@ class _Unmade(NamedTuple):
 class Prepared(NamedTuple):
     """Shard s of n has the users whose draw leaves s when divided by n. Without words, the shards are only stubs.
 
-    If it was made in `instalments`, those have the same sightings between them, but some of them more than once.
+    Those with the same `key`, if they have one, hold the same records.
     """
 
     files: Sequence[MemoryFile | bytes]
     shards: Sequence[Shard[Loaded | Stubs]]
     has_words: bool
-    instalments: Sequence["Prepared"] = ()
+    key: Hashable = None
 
     @property
     def nbytes(self) -> int:
@@ -77,8 +77,11 @@ class Prepared(NamedTuple):
         return [cast(Loaded, shard.read()) for shard in self.shards[process::processes]]
 
     def stubs(self, process: int = 0, processes: int = 1) -> list[Stubs]:
-        read = (shard.read() for shard in self.shards[process::processes])
-        return [Stubs.of_table(each.table, each.stamps) if isinstance(each, Loaded) else each for each in read]
+        return [as_stubs(shard.read()) for shard in self.shards[process::processes]]
+
+
+def as_stubs(shard: Loaded | Stubs) -> Stubs:
+    return Stubs.of_table(shard.table, shard.stamps) if isinstance(shard, Loaded) else shard
 
 
 async def prepare(

@@ -87,7 +87,7 @@ def joined(parts: Sequence[PreparedPart]) -> Prepared:
     """The whole window, from all its instalments. Only the last has records that are not sighted messages."""
     instalments = [part.prepared for part in parts]
     shards = [_JoinedShard(parts, shard) for shard in range(len(instalments[0].shards))]
-    return Prepared([file for each in instalments for file in each.files], shards, True, instalments)
+    return Prepared([file for each in instalments for file in each.files], shards, True)
 
 
 def has_same_records(prepared: Prepared, stored: bytes) -> bool:

@@ -1,21 +1,25 @@
 """What one process of a seat does: it takes its users' records from the windows that were read, and analyses them."""
 
 from dataclasses import replace
+from functools import partial
 from itertools import chain
 
 import msgspec
 import xxhash
 
 from shoal.collectives.team import Team
+from shoal.detector.ahead import Ahead
+from shoal.detector.long_range import detect_in_range
 from shoal.identity.nearby import Nearby
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.short_coverage import runs_until
-from shoal.refresh.work.examine import Holdings, examine
+from shoal.refresh.work.examine import Holdings, examine, examine_early
 from shoal.refresh.work.handover import Handover, SeatReading
 from shoal.refresh.work.long_query import LongQuery
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Job, Plan
 from shoal.refresh.work.scope import look_ahead
+from shoal.refresh.work.seat_memo import SeatMemo, resident_memo
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import MOST_LISTED_WINDOWS, stretches_of
 from shoal.refresh.work.tables import TooLarge
@@ -32,13 +36,15 @@ def sit(
     erased: Erased,
     readings: list[SeatReading],
     reading_s: float,
+    is_resident: bool,
     notes: Notes,
 ) -> Result | None:
     """An erasure may have taken a person's aliases and not yet their messages, which would then count for another."""
     job, post = plan.job, SeatPost(notes, plan.attempt, member)
     team = Handover(post, member, plan, settings)
     team.seconds["seal and read"] = reading_s
-    own = team.hand_over(readings)
+    memo = resident_memo() if is_resident else SeatMemo()
+    own = team.hand_over(readings, memo)
     scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
     holdings = Holdings(
         tables=[erased.from_table(part.table) for part in own.parts],
@@ -49,8 +55,12 @@ def sit(
         windows=own.windows,
         alias_gaps=own.alias_gaps,
         measures_from=job.measures_from,
+        memo=memo.counting,
     )
-    result = examine(holdings, job.question, settings, team, job.unless)
+    if job.kind == "early":
+        examine_early(holdings, job.question, settings, team, memo.ahead or Ahead())
+        return None
+    result = examine(holdings, job.question, settings, team, job.unless, partial(detect_in_range, ahead=memo.ahead))
     return _as_sealed(result, post.await_release(), team) if job.kind == "refresh" else result
 
 

@@ -124,6 +124,7 @@ class Tables:
             async with self.room(niceness):
                 stored = stored or await source.fetch(self._objects)
                 prepared = await prepare(self._pool, stored, shards, with_words, niceness, only)
+        prepared = prepared._replace(key=(source.key, with_words) if only == ALL else None)
         if only == ALL and (with_words or not self.if_ready(source)):
             self._keep(source, prepared)
         return prepared

@@ -5,11 +5,11 @@ silent therefore fails its caller, and the end of the lead's call stops every se
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection
+from contextlib import nullcontext
 from functools import partial
 from typing import TypeVar
 
@@ -24,6 +24,7 @@ from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
+from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
@@ -31,6 +32,7 @@ from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.releases import own_release
+from shoal.refresh.work.residences import Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
 from shoal.refresh.work.tables import Tables, TooLarge
@@ -38,9 +40,9 @@ from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import Sweeper
-from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.processes.child import Notes, TaskFailed
-from shoal.runtime.processes.pool import Pool
+from shoal.runtime.processes.pool import Pool, Resident
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -93,7 +95,10 @@ class Worker:
         churn: Churn,
         progress: ProgressBoard,
         hours: HourFiles,
+        residences: Residences,
+        last_windows: LastWindows,
     ) -> None:
+        self._residences, self._last_windows = residences, last_windows
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
@@ -107,12 +112,12 @@ class Worker:
             return Outcome(dropped=self._name)
         if seat == plan.root:
             plan = replace(plan, job=plan.job.looking_back(self._calendar.page))
-        if plan.job.kind == "query" and not self._precedence.has_room_for(plan):
+        if not self._precedence.has_room_for(plan):
             return Outcome(busy=self._name)
         for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
             self._network.sound(plan.hosts[neighbour])
         lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        finishing = self._churn.before_stopping() if plan.job.is_of_a_period else contextlib.nullcontext()
+        finishing = self._churn.before_stopping() if plan.job.is_of_a_period else nullcontext()
         gives_way = self._precedence.must_give_way(plan.job.kind)
         with finishing, self._mail.open(plan, seat, gives_way) as boxes, self._precedence.seated(plan):
             others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
@@ -121,10 +126,14 @@ class Worker:
             holds = [spawn(self._precedence.give_way(box.hold, period_s)) for box in giving_way]
             try:
                 own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
-                return await first_value(*own, *others)
+                return await first_value(*own, *others, self._displaced(plan))
             finally:
                 for hold in holds:
                     hold.cancel()
+
+    async def _displaced(self, plan: Plan) -> Outcome:
+        await self._precedence.until_displaced(plan)
+        return Outcome(busy=self._name)
 
     async def _overrun(self, plan: Plan, boxes: Collection[Box]) -> Outcome:
         """Waiting for other seats does not count, so the node that holds up the rest is the one that drops out."""
@@ -143,7 +152,7 @@ class Worker:
         except TooLarge as error:
             return Outcome(too_large=f"{name} {error}")
         except (*PASSING, TaskFailed) as error:
-            log.warning("Seat %d stopped: %s", seat, error)
+            log.log(logging.INFO if plan.job.kind == "early" else logging.WARNING, "Seat %d stopped: %s", seat, error)
             return Outcome(dropped=name, error=str(error) if isinstance(error, TaskFailed) else None)
         except Exception as error:
             log.exception("Seat %d failed.", seat)
@@ -162,24 +171,27 @@ class Worker:
         lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
-        if not job.is_of_a_period:
+        if job.kind in ("query", "long"):
             return await self._run_query(plan, lanes, boxes, lost)
-        closing = asyncio.ensure_future(self._await_close(lanes, job.scope, plan.cores))
+        if job.kind == "early" and not self._residences.has_room_for(self._records(lanes, job.scope)):
+            raise RetryLater("this node cannot keep the work of an early pass")
+        closing = asyncio.ensure_future(self._await_close(plan, seat, lanes))
         reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
         await together([closing, reading])
         reading_s, readings = time.perf_counter() - closing.result(), reading.result()
 
-        async def run(member: int) -> Result | None:
+        async def run(member: int, resident: Resident | None) -> Result | None:
             erased = calendar.erased.after(job.scope.start)
-            work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s)
-            return await self._in_child(work, plan, boxes[member], lost)
+            work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s, bool(resident))
+            return await self._in_child(work, plan, boxes[member], lost, resident)
 
         async def confirm() -> None:
             sealed = await self._reader.confirm(readings)
             for box in boxes.values():
                 box.release(sealed)
 
-        return (await together([*map(run, boxes), confirm()]))[0]
+        async with self._residences.taken(plan, seat, self._records(lanes, job.scope)) as residents:
+            return (await together([*map(run, boxes, residents), confirm()]))[0]
 
     async def _run_query(
         self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
@@ -198,14 +210,24 @@ class Worker:
         reading = LongReading(self._reader, self._tables, plan, lanes, self._hours, min(boxes)) if is_long else reading
         return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
 
-    async def _in_child(self, work: Callable[[Notes], T], plan: Plan, box: Box, lost: asyncio.Future[str]) -> T:
-        result = await self._pool.converse(work, self._mail.correspondent(plan, box, lost), NICENESS[plan.job.kind])
+    async def _in_child(
+        self,
+        work: Callable[[Notes], T],
+        plan: Plan,
+        box: Box,
+        lost: asyncio.Future[str],
+        resident: Resident | None = None,
+    ) -> T:
+        result = await self._pool.converse(
+            work, self._mail.correspondent(plan, box, lost), NICENESS[plan.job.kind], resident
+        )
         box.is_at_work = False
         return result
 
     async def _read(self, plan: Plan, seat: int, lanes: list[int], sizes: list[int]) -> list[SeatReading]:
+        """A refresh may come to wait for a table that an early pass has asked for, so those have its priority."""
         job, settings = plan.job, self._calendar.settings
-        seating, niceness = Seating(plan, settings), NICENESS[job.kind]
+        seating, niceness = Seating(plan, settings), NICENESS["refresh" if job.kind == "early" else job.kind]
 
         async def load_or_deal(
             load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source
@@ -222,17 +244,24 @@ class Worker:
             return loaded
 
         load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)
-        return await together(
+        readings = await together(
             self._reader.lane(lane, job.scope, load, load_nearby, job.kind == "refresh") for lane in lanes
         )
+        for lane in plan.whole_lanes(seat) if job.kind == "early" else ():
+            readings[-1].parts += self._last_windows.so_far(Window(lane, settings.slot(job.read_through)), plan.cores)
+        return readings
 
-    async def _await_close(self, lanes: list[int], scope: Scope, cores: int) -> float:
+    def _records(self, lanes: list[int], scope: Scope) -> int:
+        """In the range's windows that are known to be sealed."""
+        slots, known = self._calendar.settings.slots(scope.start, scope.end), self._seals.known
+        return sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+
+    async def _await_close(self, plan: Plan, seat: int, lanes: list[int]) -> float:
         """Returns the time of the close, from which a result's seconds count."""
-        calendar, known = self._calendar, self._seals.known
+        calendar, scope, cores = self._calendar, plan.job.scope, plan.cores
         settings = calendar.settings
-        if settings.slot(scope.read_through - 1) > calendar.page.closed:
-            slots = settings.slots(scope.start, scope.end)
-            records = sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+        if settings.slot(scope.read_through - 1) > calendar.page.closed and not self._residences.is_ready(plan, seat):
+            records = self._records(lanes, scope)
             until = time.monotonic() + scope.read_through + settings.grace_s - self._liveness.now()
             for _ in range(cores):
                 spawn(self._pool.run(partial(warm_up, records // cores, until)))

@@ -52,6 +52,8 @@ class Notes:
                 return body
             if its_kind == FrameKind.PING:
                 self.say_waiting()
+            elif its_kind == FrameKind.STOP and kind == FrameKind.NOTE:
+                raise RetryLater("its task was stopped")
 
     def _read(self, size: int) -> bytes:
         with contextlib.suppress(ConnectionError):

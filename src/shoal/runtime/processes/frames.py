@@ -15,6 +15,7 @@ class FrameKind(IntEnum):
     RAISED = 3  # to the node: the pickled error
     BEGUN = 4  # to the node: the child has read its task
     PING = 5  # to the child, which sends it back when it next waits for a frame
+    STOP = 6  # to the child, whose task ends when it next waits for a note
 
 
 class Task(NamedTuple):

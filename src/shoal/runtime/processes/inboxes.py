@@ -27,7 +27,8 @@ def inboxes_for(children: int) -> Iterator[list[list[socket.socket]]]:
             yield []
             return
         pairs = [tuple(map(stack.enter_context, socket.socketpair(type=socket.SOCK_DGRAM))) for _ in range(children)]
-        for _, writing in pairs:
+        for reading, writing in pairs:
+            stack.callback(reading.shutdown, socket.SHUT_RDWR)  # which ends the wait of a child that lives on
             writing.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         yield [[reading, *(writing for _, writing in pairs)] for reading, _ in pairs]
 
@@ -62,8 +63,10 @@ class Inbox:
         (poll := select.poll()).register(self._own, select.POLLIN)
         for number in self._unsent:
             poll.register(self._others[number], select.POLLOUT)
-        if not poll.poll(WAIT_MS):
+        if not (ready := poll.poll(WAIT_MS)):
             self._on_waiting()
+        if any(events & select.POLLHUP for _, events in ready):
+            raise RetryLater("its task was stopped")
         for number in list(self._unsent):
             self._write(number)
         self._read()

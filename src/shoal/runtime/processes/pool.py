@@ -8,6 +8,7 @@ import pickle
 import signal
 import socket
 import sys
+import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
@@ -22,7 +23,7 @@ from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.forker import NUMBER, Forker
 from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
 from shoal.runtime.processes.pulse import Pulse
-from shoal.runtime.tasks import Once
+from shoal.runtime.tasks import Once, spawn
 
 T = TypeVar("T")
 
@@ -30,6 +31,8 @@ KERNEL_COUNTS = cgroups.memory_events() or Path("/proc/vmstat")
 SAMPLE_EVERY_S = 0.5
 TURN_S = 0.05  # longer than the wait for a contested core, and far shorter than any peer's patience
 MOST_SPARES, MOST_SPARE_BYTES = 3, 96 << 20  # over half of that is still shared with the forker
+LONGEST_STOP_S = 10.0
+REMADE_BYTES_A_SECOND = 500 << 20  # of what a resident holds, at best. Its next task waits only so long for it to stop
 MEMORY_FOR_A_SPARE = 256 << 20  # beyond twice that, which a node needs for its work
 
 
@@ -85,7 +88,7 @@ class _Child(asyncio.Protocol):
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
             correspondent.connect(lambda note: self._tell(note, correspondent))
-        answer = await self._answer if self.is_alive else None
+        answer = await asyncio.shield(self._answer) if self.is_alive else None
         self._correspondent = None
         if answer is None:
             raise _why_ended(await self._word_from_forker(), _memory_kills() > self._memory_kills)
@@ -93,6 +96,18 @@ class _Child(asyncio.Protocol):
         if answer[0] == FrameKind.RAISED:
             raise value
         return value
+
+    async def stop(self) -> None:
+        """Has its task end at the next note. It is killed if that takes long, or if this wait is cancelled."""
+        self._correspondent, has_ended = None, False
+        self._send(FrameKind.STOP, b"")
+        try:
+            if self._answer:
+                await asyncio.wait([self._answer], timeout=LONGEST_STOP_S)
+                has_ended = self._answer.done() and not self._answer.exception()
+        finally:
+            if not has_ended:
+                self.kill()
 
     @property
     def awaits_forker(self) -> bool:
@@ -182,23 +197,67 @@ def _why_ended(status: int | None, was_short_of_memory: bool) -> Exception:
     return TaskFailed(f"its process crashed ({signal.strsignal(-status) if status < 0 else 'it exited'})")
 
 
+class Resident:
+    """A child that is kept for one line of tasks, with what they leave in its memory. If it ends, another begins."""
+
+    def __init__(self) -> None:
+        self.child: _Child | None = None  # while it has no task
+        self._stopping: asyncio.Task[None] | None = None
+        self._is_dismissed = False
+
+    @property
+    def nbytes(self) -> int:
+        return usage.private_bytes(self.child.pid) if self.child else 0
+
+    def dismiss(self) -> None:
+        """If it has a task, it ends with that."""
+        self._is_dismissed = True
+        if self.child:
+            self.child.kill()
+
+    def keep(self, child: _Child, must_stop: bool) -> None:
+        self.child, self._stopping = child, spawn(child.stop()) if must_stop else None
+        if self._is_dismissed:
+            child.kill()
+
+    async def take(self) -> _Child | None:
+        """None if it has ended, or is too slow to stop its last task."""
+        if self._stopping and not self._stopping.done():
+            await asyncio.wait([self._stopping], timeout=self.nbytes / REMADE_BYTES_A_SECOND)
+        child, self.child = self.child, None
+        if child and not (child.is_alive and (self._stopping is None or self._stopping.done())):
+            child.kill()
+            return None
+        return child
+
+
 class Pool:
-    """A task that is cancelled has its process killed, so it stops at once, even in an endless loop."""
+    """A task that is cancelled has its process killed, so it stops at once, even in an endless loop.
+
+    Only a resident is given time to stop by itself.
+    """
 
     def __init__(self, forker: Forker, cores: Callable[[], int]) -> None:
         self._forker, self._cores = forker, cores
         self._takes_turns, self._switch_interval_s = False, sys.getswitchinterval()
         self._idle: list[_Child] = []
         self._busy: set[_Child] = set()
+        self._residents = weakref.WeakSet[Resident]()
         self._sampling, self._peak_bytes = Once[None, None](), 0
 
     async def run(self, work: Callable[[], T], niceness: int = 0) -> T:
         """`work` and its value must pickle. Raises TaskFailed, or the passing error that `work` raised."""
         return cast(T, await self._run(Task(work, False, niceness), None))
 
-    async def converse(self, work: Callable[[Notes], T], correspondent: Correspondent, niceness: int = 0) -> T:
+    async def converse(
+        self,
+        work: Callable[[Notes], T],
+        correspondent: Correspondent,
+        niceness: int = 0,
+        resident: Resident | None = None,
+    ) -> T:
         """The same, for work that sends and receives notes."""
-        return cast(T, await self._run(Task(work, True, niceness, len(correspondent.sockets)), correspondent))
+        return cast(T, await self._run(Task(work, True, niceness, len(correspondent.sockets)), correspondent, resident))
 
     @property
     def cpu_s(self) -> float:
@@ -227,7 +286,8 @@ class Pool:
                             os.sched_setscheduler(thread.id, policy, os.sched_param(0))
 
     def _pids(self) -> list[int]:
-        return [pid for pid in (self._forker.pid, *(child.pid for child in (*self._idle, *self._busy))) if pid]
+        kept = (each.child for each in self._residents if each.child and each.child.is_alive)
+        return [pid for pid in (self._forker.pid, *(child.pid for child in (*self._idle, *self._busy, *kept))) if pid]
 
     def _sample_memory(self) -> int:
         children = (pid for pid in self._pids() if pid != self._forker.pid)
@@ -255,22 +315,33 @@ class Pool:
         else:
             child.give_up()
 
-    async def _run(self, task: Task, correspondent: Correspondent | None) -> object:
-        child, connection = self._take()
+    async def _run(self, task: Task, correspondent: Correspondent | None, resident: Resident | None = None) -> object:
+        kept = await resident.take() if resident else None
+        child, connection = (kept, None) if kept else self._take()
         self._busy.add(child)
         self._sampling.start(None, self._sample_while_busy)
         try:
             if connection:
                 await child.connect(connection)
             value = await child.run(task, correspondent)
-        except BaseException:
-            child.kill()
+        except BaseException as error:
+            if resident and isinstance(error, asyncio.CancelledError) and child.pid:
+                self._keep(resident, child, must_stop=True)
+            else:
+                child.kill()
             raise
         finally:
             self._busy.remove(child)
-        self._idle.append(child)
-        self._end_spares()
+        if resident:
+            self._keep(resident, child, must_stop=False)
+        else:
+            self._idle.append(child)
+            self._end_spares()
         return value
+
+    def _keep(self, resident: Resident, child: _Child, must_stop: bool) -> None:
+        self._residents.add(resident)
+        resident.keep(child, must_stop)
 
     def _end_spares(self) -> None:
         """A new child is slow at first, so a few more are kept than there are cores, if they hold little."""

@@ -1,0 +1,70 @@
+"""Neither a memo nor the short cut for plain majorities changes anything that is counted or measured."""
+
+import json
+import random
+
+import pytest
+
+from shoal.collectives.threads import run_team
+from shoal.identity.measuring import ClockReadings, Measuring
+from shoal.identity.memo import CountingMemo
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import counted
+from shoal.records.question import Question
+from shoal.records.record import stable_hash, stable_hashes
+from shoal.records.table import Located
+from shoal.traffic.network import Network
+from shoal.traffic.scenario import Scenario
+from tests.identity.network import drawn
+from tests.identity.scenes import HORIZON_S, WINDOW_S, Saved, listed
+from tests.support.scripted import START
+
+
+def summary(seats):
+    totals = [(*vars(each).values(),)[1:-2] + tuple(column.tolist() for column in each.word) for each in seats]
+    return listed(seats), totals
+
+
+@pytest.mark.parametrize("relays", [60, 400])
+def test_majorities_count_and_measure_as_the_general_rules_do(relays, monkeypatch):
+    network = Network(Scenario(users=100, relays=relays, outages="heavy", own_times=True, groups=0, decoys=False))
+    bodies = (each.body for each in network.parcels(START - 150, START + 1050, range(relays), 60_000))
+    saved, tallies = Saved([json.loads(line) for body in bodies for line in body.splitlines()]), []
+    table = ClockReadings.table
+    monkeypatch.setattr(ClockReadings, "table", lambda own, *a: tallies.append(own._settled.rows) or table(own, *a))
+    short = saved.count(START, START + HORIZON_S)
+    monkeypatch.setattr(Located, "buffers", lambda _: ())
+    assert summary(saved.count(START, START + HORIZON_S)) == summary(short)
+    assert tallies[0].tolist() == tallies[1].tolist()
+    assert short[0].clocks and short[0].doubts.disputed > 30 and short[0].other_names
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_memo_changes_nothing_whatever_comes_or_goes(seed):
+    """Windows and aliases come and go, the range slides, and the table of clocks is gained and lost."""
+    saved, draw = (
+        Saved([record for _, record in drawn(seed, START, is_restless=True).reports[::2]]),
+        random.Random(seed),
+    )
+    seats, clocks = 1 + seed % 2, ()
+    part = stable_hashes(saved.table.names)[saved.table.user] % seats + seats * (saved.table.ts // 450 % 6)
+    tables = [saved.table.take(part == number) for number in range(6 * seats)]
+    memos = [CountingMemo() for _ in range(seats)]
+
+    def count(memos, start, lacking, until, clocks):
+        def work(team):
+            own = [each for at, each in enumerate(tables[team.seat :: seats]) if at != lacking]
+            aliases = [e for e in saved.aliases if e.ts < until and team.seat_of(stable_hash(e.user)) == team.seat]
+            question, nearby = Question(start, start + 900), Nearby(start - 900, start + 900, clocks=clocks)
+            readings = ClockReadings(Measuring(start, start + 900, WINDOW_S, HORIZON_S), saved.relays)
+            return counted(own, aliases, question, 86_400, team, nearby, readings, memo=memos[team.seat])
+
+        return run_team(seats, work)
+
+    for start in range(START, START + 1500, 300):
+        job = start, draw.randrange(9), start + draw.choice([500, 750, 2000]), draw.choice([clocks, clocks, ()])
+        afresh = count([None] * seats, *job)
+        assert summary(count(memos, *job)) == summary(afresh)
+        clocks = afresh[0].clocks
+        for memo in memos:
+            memo.numbering.sweep()
