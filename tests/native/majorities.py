@@ -57,19 +57,21 @@ def check_majorities(rng, damaged):
     errors = {f"r{n}": round(rng.choice(GAPS_S)) for n in range(rng.choice([0, 3, 15]))}
     known = KnownClocks(tuple(WrongClock(relay, error, error) for relay, error in errors.items()))
     records, listed = Located(table.stores, table.places), known.marks_since(0)
-    short = Majorities(records, is_first, listed)
+    short = Majorities(records, order := np.arange(len(table)), is_first, listed)
     if rows := len(short.taken):
         full = Copies([0] * rows, records.take(short.taken).records(), Witnesses(list), np.zeros(rows, np.bool_))
         (*ours, our_copies), (*theirs, their_copies) = short.messages(known), full.messages(known)
         assert [each.tolist() for each in ours] == [each.tolist() for each in theirs]
         assert set(zip(*our_copies, strict=True)) == set(zip(*their_copies, strict=True))
-        ballots = short.votes(8)
-        found = VoteTally.joined([VoteTally.of(ballots.strays.mark, 0, 1, ballots.outcome), off_in(ballots.others)])
+        ballots = short.votes(8, lambda ts: np.zeros(len(ts), np.int64))
+        found = VoteTally.joined(
+            [VoteTally.of(ballots.off.mark, 0, ballots.times, ballots.outcome), off_in(ballots.others)]
+        )
         assert found.rows.tolist() == off_in(full.votes()).rows.tolist()
     store = table.stores[0]
     store = store._replace(data=damaged(rng, store.data), starts=store.starts + rng.choice([0, 0, 1, -1, 1 << 40]))
     with contextlib.suppress(ValueError):
-        Majorities(Located([store], table.places + rng.choice([0, 0, 1, 1 << 32])), is_first, listed)
+        Majorities(Located([store], table.places + rng.choice([0, 0, 1, 1 << 32])), order, is_first, listed)
 
 
 def off_in(votes):

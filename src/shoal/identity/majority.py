@@ -4,17 +4,21 @@ Nearly all doubtful messages are such: one of their relays has a wrong clock. No
 answer is that of `Copies` whatever the table says of that clock. See journal/early-pass.md.
 """
 
+from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.arrays.runs import firsts
+from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import firsts, runs
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Messages, Rows, are_touched
 from shoal.identity.votes import VoteKind, VoteOutcome, Votes, are_clear
 from shoal.native import counting
+from shoal.records.record import mixed
 from shoal.records.table import Located
 
 # As in native/counting.c. Of the `agreeing` relays, at most so many are `listed` as wrong. The others are `strays`.
@@ -24,23 +28,29 @@ _MARK_BITS = 2**16 - 1
 
 
 class Ballots(NamedTuple):
-    """The sightings in the `overwhelming` rows are all in time, but for the `strays`. `others` are the other votes."""
+    """The sightings in the `overwhelming` rows are votes that are in time, but for the strays, which are listed.
+
+    The `off` votes stand for those strays that are no repeats, each so many `times`. `others` are of other messages.
+    """
 
     others: Votes
     overwhelming: Rows
     stray_rows: Rows
-    strays: Votes
+    stray_marks: NDArray[np.uint32]
+    off: Votes
     outcome: VoteOutcome
+    times: Array
 
 
 class Majorities:
-    """Of some records, in which each message's are together. It speaks only for those that are `taken`.
+    """Of some records, whose `order` has each message's together. It speaks only for those that are `taken`.
 
     `listed` has the mark of every relay that the table may hold wrong. A message is taken if its median is among those
     who agree even if all the listed ones abstain.
     """
 
-    def __init__(self, records: Located, is_first: NDArray[np.bool_], listed: NDArray[np.uint32]) -> None:
+    def __init__(self, records: Located, order: Rows, is_first: NDArray[np.bool_], listed: NDArray[np.uint32]) -> None:
+        records, self._order = records.take(order), order
         ends, is_listed = np.flatnonzero(np.append(is_first, True))[1:], np.zeros(_MARK_BITS + 1, np.bool_)
         is_listed[listed & _MARK_BITS] = True
         found, lengths = np.empty(len(ends), MAJORITY), np.diff(ends, prepend=0)
@@ -50,7 +60,7 @@ class Majorities:
             np.frombuffer(strays, STRAY),
             found["agreeing"] - found["listed"] > found["strays"],
         )
-        self.taken = self._rows_of(self._is_taken)
+        self.taken = order[self._rows_of(self._is_taken)]
 
     def _rows_of(self, is_wanted: NDArray[np.bool_]) -> Rows:
         return np.flatnonzero(np.repeat(is_wanted, self._lengths))
@@ -71,7 +81,7 @@ class Majorities:
     def may_have_copies(self, among: NDArray[np.bool_]) -> NDArray[np.bool_]:
         return are_touched(self._message[among], len(self._message))[self._message]
 
-    def votes(self, most_agreeing: int) -> Ballots:
+    def votes(self, most_agreeing: int, slots_of: Callable[[Array], Array]) -> Ballots:
         """A vote is overwhelming if it is clear, and more than so many agree."""
         agreeing = self._found["agreeing"]
         is_overwhelming = self._is_taken & (agreeing > most_agreeing) & are_clear(agreeing, self._found["strays"])
@@ -80,15 +90,23 @@ class Majorities:
         message = np.repeat(np.arange(np.count_nonzero(is_other)), self._lengths[is_other])[sightings.owner]
         order = np.argsort(message + 1j * sightings.ts, kind="stable")
         others = Votes(message, sightings.mark[order], sightings.ts[order], message)
-        rows = np.flatnonzero(is_overwhelming[self._is_taken][self._message])
-        return Ballots(others, rows, *self._outvoted(is_overwhelming))
+        is_wanted = is_overwhelming[self._strays["message"]]
+        strays = self._strays if is_wanted.all() else self._strays.take(np.flatnonzero(is_wanted))
+        rows, stray_rows = self._order[self._rows_of(is_overwhelming)], self._order[strays["row"]]
+        return Ballots(others, rows, stray_rows, strays["mark"], *_outvoted(strays, slots_of(strays["ts"])))
 
-    def _outvoted(self, is_wanted: NDArray[np.bool_]) -> tuple[Rows, Votes, VoteOutcome]:
-        strays, wanted = self._strays, np.flatnonzero(is_wanted[self._strays["message"]])
-        strays = strays.take(wanted[np.argsort((strays["message"] + 1j * strays["ts"])[wanted], kind="stable")])
-        message, ts, error = strays["message"].astype(np.intp), strays["ts"], strays["error"]
-        side = np.cumsum(firsts(message) | (np.diff(np.round(1000 * ts), prepend=0) > 1000 * AGREE_S))
-        kind, is_clear = np.where(error < 0, VoteKind.SLOW, VoteKind.FAST), np.ones(len(ts), np.bool_)
-        rows = strays["row"] - np.cumsum(self._lengths * ~self._is_taken)[message]
-        votes = Votes(message, strays["mark"], ts, message)
-        return rows, votes, VoteOutcome(kind, error, strays["other"], side, message, is_clear)
+
+def _outvoted(strays: NDArray[np.void], slots: Array) -> tuple[Votes, VoteOutcome, Array]:
+    """Of those that agree with no other, one stands for all that have its relay, slot and error."""
+    message, ts, error, mark = (np.ascontiguousarray(strays[name]) for name in ("message", "ts", "error", "mark"))
+    is_first = firsts(message) | firsts(error == 0) | (np.diff(np.round(1000 * ts), prepend=0) > 1000 * AGREE_S)
+    is_lone = is_first & np.append(is_first[1:], True)
+    lone, others = np.flatnonzero(is_lone & (error != 0)), np.flatnonzero(~is_lone & (error != 0))
+    order, kinds = in_order(
+        (mixed(mark.astype(np.uint64) << np.uint64(32) | slots.view(np.uint64)) + error.view(np.uint64))[lone]
+    )
+    starts, counts = runs(kinds)
+    kept, other = np.append(lone[order[starts]], others), np.minimum.reduceat(strays["other"][lone[order]], starts)
+    kind, side = np.where(error[kept] < 0, VoteKind.SLOW, VoteKind.FAST), np.cumsum(is_first[kept])
+    outcome = VoteOutcome(kind, error[kept], np.append(other, strays["other"][others]), side, side, side > 0)
+    return Votes(side, mark[kept], ts[kept], side), outcome, np.append(counts, np.ones_like(others))

@@ -103,11 +103,11 @@ class ClockReadings:
             partners = np.repeat(np.bitwise_or.reduceat(bits, starts[:-1]), lengths)[kept]
             self._add(VoteTally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
 
-    def add(self, votes: Votes, outcome: VoteOutcome | None = None) -> None:
+    def add(self, votes: Votes, outcome: VoteOutcome | None = None, times: Array | int = 1) -> None:
         if not len(votes.ts):
             return
         outcome = outcome or outcome_of(votes, np.ones(len(votes.ts), np.int64))
-        tally = VoteTally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear, outcome)
+        tally = VoteTally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear * times, outcome)
         starts, lengths = runs(outcome.side)
         partners = np.where(lengths > MOST_PARTNERS, _EVERYONE, np.bitwise_or.reduceat(_bits(votes.mark), starts))
         partners = np.repeat(partners, lengths)

@@ -161,27 +161,27 @@ class _Doubtful:
         count[rows.now] = 0
         readings.add_few(seat.stack.sightings(np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))))
         readings.add_few(older.in_time(seat.stamps))
-        for places, copies in self._turns:
+        for _, copies in self._turns:
             if isinstance(copies, Majorities):
-                self._show_many(count > MOST_PARTNERS, places, copies.votes(MOST_PARTNERS), readings)
+                self._show_many(count > MOST_PARTNERS, copies.votes(MOST_PARTNERS, readings.measuring.slots), readings)
             else:
                 readings.add(copies.votes())
                 readings.add_leads(copies.leads())
 
-    def _show_many(self, is_many: NDArray[np.bool_], places: Rows, ballots: Ballots, readings: ClockReadings) -> None:
+    def _show_many(self, is_many: NDArray[np.bool_], ballots: Ballots, readings: ClockReadings) -> None:
         """Where many relays agree, whole rows are tallied as in time, and then their few strays are taken off again."""
         seat, (now, around, _, ts, *_), slots_of = self._seat, self._rows, readings.measuring.slots
-        some = places[ballots.overwhelming]
+        some = ballots.overwhelming
         is_many[now[some[some < len(now)]]] = True
         many, others = np.flatnonzero(is_many), np.sort(some[some >= len(now)])
-        slots, other_slots, stray_slots = map(slots_of, (self._ts[many], ts[others], ts[places[ballots.stray_rows]]))
+        slots, other_slots, stray_slots = map(slots_of, (self._ts[many], ts[others], ts[ballots.stray_rows]))
         for slot in distinct(np.append(slots[firsts(slots)], other_slots)).tolist():
-            marks, counts = counts_of(ballots.strays.mark[stray_slots == slot])
+            marks, counts = counts_of(ballots.stray_marks[stray_slots == slot])
             beyond = seat.outside.located(around[others[other_slots == slot] - len(now)]).relay_counts()
             own = seat.stack.relay_counts(many[slots == slot])
             marks, counts = np.concatenate([own[0], beyond[0], marks]), np.concatenate([own[1], beyond[1], -counts])
             readings.add_many(marks, slot, counts)
-        readings.add(ballots.strays, ballots.outcome)
+        readings.add(ballots.off, ballots.outcome, ballots.times)
         readings.add(ballots.others)
 
     def settled(self) -> _Settled:
@@ -229,7 +229,10 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
     held_since = {person: seat.aliases.held_since[person] for person in seat.aliases.held_since.keys() & table.names}
     others = {person: sorted(seat.other_names[person] - {person}) for person in seat.other_names.keys() & table.names}
     others = {person: names for person, names in others.items() if names}
-    fingerprint = (_hash(table) + names_hash(held_since, others)) % 2**64
+    rows = counting.fingerprint(
+        stack.numbering.hashes, stack.user[seat.inside], table.id, table.ts, table.room, table.text
+    )
+    fingerprint = (rows + names_hash(held_since, others)) % 2**64
     joined, again, disputed = (int(np.count_nonzero(flag & is_kept)) for flag in settled.flags)
     is_unnamed = stack.each(lambda part: part.summary().is_unnamed) & seat.inside
     is_old = stack.each(lambda part: part.summary().is_old) & seat.inside
@@ -255,8 +258,3 @@ def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[s
 def unnamed_aliases(aliases: Iterable[Alias], start: int, end: int) -> int:
     """How many of this time name no relay."""
     return len({(e.user, e.ts, e.same_as) for e in aliases if start <= e.ts < end and not packed_relays(e)})
-
-
-def _hash(table: Table) -> int:
-    """The sum, modulo 2**64, of a hash of each row's person, id, time, room and keywords."""
-    return counting.fingerprint(stable_hashes(table.names), table.user, table.id, table.ts, table.room, table.text)

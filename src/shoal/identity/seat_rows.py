@@ -99,7 +99,7 @@ class SeatRows:
             NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team, memo.names),
             list(self.stack.numbers),
         )
-        events = history.events(hashes := stable_hashes(names if history.size else ()))
+        events = history.events(hashes := memo.numbering.hashes[: None if history.size else 0])
         self.aliased, self.contested_names = self._said(among(hashes, events.name)), history.contested_names
         contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
         self.spoken = self._spoken(contested)
@@ -129,10 +129,10 @@ class SeatRows:
         if (is_beyond := rows.is_far | (rows.ts < self.nearby.since)).any():
             is_near = ~np.isin(rows.keys[order], rows.keys[is_beyond])
             order, is_first = order[is_near], is_first[is_near]
-        majorities = Majorities(rows.records.take(order), is_first, self.known.marks_since(self.nearby.since))
-        yield (taken := order[majorities.taken]), majorities
+        majorities = Majorities(rows.records, order, is_first, self.known.marks_since(self.nearby.since))
+        yield majorities.taken, majorities
         witnesses = self.witnesses()
-        for places in in_turns(np.flatnonzero(~are_touched(taken, len(rows.keys))), rows.keys):
+        for places in in_turns(np.flatnonzero(~are_touched(majorities.taken, len(rows.keys))), rows.keys):
             flags = rows.is_far[places], (places >= len(rows.now)) & (not self.nearby.is_measured)
             yield places, Copies(rows.user[places].tolist(), rows.records.take(places).records(), witnesses, *flags)
 

@@ -9,6 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -38,7 +39,7 @@ def without_repeats(
     """Of some names' aliases from before `until`. Those that name a relay all stay. A collective operation."""
     if not (errors := possible_errors(known)):
         return list(aliases)
-    unnamed = plain(each for each in aliases if not packed_relays(each))
+    unnamed = plain(filterfalse(packed_relays, aliases))
     times = {each.user: defaultdict[str, set[float]](set) for each in unnamed}
     for each in aliases if unnamed else ():
         if each.user in times:

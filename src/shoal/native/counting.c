@@ -28,7 +28,7 @@ static PyObject *maybe_repeated(PyObject *module, PyObject *args) {
     if (b[0].len != b[1].len) return released(b, 2, NULL, "each key needs a place");
     size_t count = ITEMS(b[0], uint64_t);
     for (size_t i = 0; i < count; i++) ((int64_t *)b[1].buf)[i] = i;
-    for (uint64_t turn = 1; count && turn <= 2; turn++) {
+    for (uint64_t turn = 1; count && turn <= 3; turn++) {
         int bits = Py_MAX(64 - __builtin_clzll(count) + (int)turn, 5);
         uint64_t *cells = PyMem_Calloc((size_t)1 << (bits - 5), sizeof *cells);
         if (!cells) return released(b, 2, PyErr_NoMemory(), NULL);
@@ -72,7 +72,9 @@ typedef struct {
 } Stray;
 
 typedef struct {
-    size_t count;
+    size_t count, repeats;
+    bool has_one_name;
+    Stray *strays;
     double ts[MOST_SIGHTINGS];
     uint32_t mark[MOST_SIGHTINGS];
     int32_t row[MOST_SIGHTINGS];
@@ -87,24 +89,33 @@ static inline Span record_at(const Py_buffer *stores, size_t count, uint64_t pla
     return fits ? (Span){(uint8_t *)stores[2 * store].buf + *start, start[1] - *start} : (Span){0};
 }
 
-/* False unless the record has the first one's id, room and text, and only named relays that have not been seen. */
-static inline bool add_record(Seen *seen, Span record, int32_t row, Message *first) {
+/* False unless the record has the first one's id, room and text, and each relay is named and gives a single time.
+ * A sighting that has been seen already becomes a stray with no error. */
+static inline bool add_record(Seen *seen, Span record, int32_t number, int32_t row, Message *first) {
     Message message;
     Packed packed;
     size_t before = seen->count;
     if (!record.size || !is_sighted(record.at, record.at + record.size)) return false;
-    if (!read_sightings(record.at, record.at + record.size, &message, &packed) || packed.count > MOST_SIGHTINGS - before) return false;
+    if (!read_sightings(record.at, record.at + record.size, &message, &packed) || packed.count > MOST_SIGHTINGS - before - seen->repeats) return false;
     if (!before) *first = message;
     else if (!are_equal(message.id, first->id) || !are_equal(message.room, first->room) || !are_equal(message.text, first->text)) return false;
-    int is_odd = mark_at(&packed, packed.count - 1) == NO_RELAY;
-    for (size_t i = 0; i < packed.count; i++) {
-        Sighting one = sighting_at(&packed, i);
+    else seen->has_one_name &= are_equal(message.user, first->user) && are_equal(message.nick, first->nick);
+    const Packed own = packed; /* whose fields the stores below cannot change */
+    int64_t last = -1, is_odd = 0;
+    for (size_t i = 0; i < own.count; i++) {
+        Sighting one = sighting_at(&own, i);
         seen->ts[before + i] = as_time(one.time), seen->mark[before + i] = one.mark, seen->row[before + i] = row;
-        is_odd |= i && seen->mark[before + i - 1] >= one.mark;
-        for (size_t other = 0; other < before; other++) is_odd |= seen->mark[other] == one.mark;
+        is_odd |= one.mark <= last, last = one.mark;
     }
-    seen->count += packed.count;
-    return !is_odd;
+    seen->count += before ? 0 : own.count;
+    for (size_t i = before; before && i < before + own.count; i++) {
+        uint32_t same = 0;
+        for (uint32_t other = 0; other < (uint32_t)before; other++) same |= seen->mark[other] == seen->mark[i] ? other + 1 : 0;
+        if (!same) seen->ts[seen->count] = seen->ts[i], seen->mark[seen->count++] = seen->mark[i];
+        else if (seen->ts[same - 1] != seen->ts[i]) return false;
+        else seen->strays[seen->repeats++] = (Stray){seen->ts[i], 0, number, row, seen->mark[i], 0};
+    }
+    return !is_odd && last != NO_RELAY && (seen->has_one_name || !seen->repeats);
 }
 
 /* The time that has `below` others before it, of those from `least` on. */
@@ -119,31 +130,36 @@ static double ranked(const Seen *seen, double least, size_t below) {
 }
 
 /* Its row is -1 if there is none. Times within `margin` of the line between agreeing and not are left to the caller. */
-static inline Majority majority_of(const Seen *seen, double agree, const Py_buffer *listed, int32_t message, Stray *strays) {
+static inline Majority majority_of(const Seen *seen, double agree, const Py_buffer *listed, int32_t message) {
     const double margin = agree / 100;
     for (size_t guess = 0; guess < Py_MIN(seen->count, MOST_GUESSES); guess++) {
         Majority found = {.row = -1};
-        double centre = seen->ts[seen->count - 1 - guess], least = centre, most = centre;
+        Stray *strays = seen->strays + seen->repeats;
+        double centre = seen->ts[(seen->count / 2 + guess) % seen->count];
+        uint64_t from = as_bits(Py_MAX(centre - agree, 0)), width = as_bits(centre + agree) - from, low = UINT64_MAX, high = 0;
         uint32_t other = NO_RELAY;
         for (size_t i = 0; i < seen->count; i++) {
-            bool agrees = fabs(seen->ts[i] - centre) <= agree;
-            double ts = agrees ? seen->ts[i] : centre;
-            least = Py_MIN(least, ts), most = Py_MAX(most, ts), other = Py_MIN(other, agrees ? seen->mark[i] : NO_RELAY);
+            uint64_t after = as_bits(seen->ts[i]) - from, agrees = after <= width;
+            low = Py_MIN(low, after), high = Py_MAX(high, after & -agrees), other = Py_MIN(other, seen->mark[i] | (uint32_t)(agrees - 1));
             found.agreeing += agrees, found.listed += agrees & ((uint8_t *)listed->buf)[seen->mark[i] & (listed->len - 1)];
         }
         if (2 * (size_t)found.agreeing <= seen->count) continue;
+        double least = as_time(from + low), most = as_time(from + high);
         bool is_plain = most - least < agree - margin;
         double median = NAN;
         for (size_t i = 0; is_plain && i < seen->count; i++) {
             double ts = seen->ts[i];
-            if (ts > least && ts <= most) continue;
+            if (as_bits(ts) - (from + low + 1) < high - low) continue;
             if (ts == least) {
-                is_plain = found.row < 0 || found.row == seen->row[i], found.row = seen->row[i];
+                if (found.row < 0) found.row = seen->row[i];
+                is_plain = seen->has_one_name || found.row == seen->row[i];
                 continue;
             }
             is_plain = ts < least - agree - margin || ts > most + agree + margin;
             if (isnan(median) && rint(ts - least) != rint(ts - most)) median = ranked(seen, least, (found.agreeing - 1) / 2);
-            strays[found.strays++] = (Stray){ts, rint(ts - (isnan(median) ? least : median)), message, seen->row[i], seen->mark[i], other};
+            int32_t place = found.strays++;
+            for (; place && strays[place - 1].ts > ts; place--) strays[place] = strays[place - 1];
+            strays[place] = (Stray){ts, rint(ts - (isnan(median) ? least : median)), message, seen->row[i], seen->mark[i], other};
         }
         found.ts = least;
         if (is_plain) return found;
@@ -162,14 +178,15 @@ HOT static bool find_majorities(const Py_buffer *b, const Py_buffer *stores, siz
     for (size_t message = 0; message < ITEMS(b[ENDS], uint64_t); message++) {
         if (ends[message] > rows || !reserve(strays, MOST_SIGHTINGS * sizeof(Stray))) return false;
         bool is_plain = true;
-        for (seen.count = 0; row < ends[message]; row++) {
+        seen.count = seen.repeats = 0, seen.has_one_name = true, seen.strays = (Stray *)(strays->at + strays->size);
+        for (; row < ends[message]; row++) {
             Span coming = row + AHEAD < rows ? record_at(stores, count, places[row + AHEAD]) : (Span){0};
             for (size_t at = 0; at < Py_MIN(coming.size, 8 * LINE); at += LINE) __builtin_prefetch(coming.at + at);
-            is_plain = is_plain && add_record(&seen, record_at(stores, count, places[row]), row, &first);
+            is_plain = is_plain && add_record(&seen, record_at(stores, count, places[row]), message, row, &first);
         }
         Majority *out = (Majority *)b[OUT].buf + message;
-        *out = is_plain ? majority_of(&seen, agree, b + LISTED, message, (Stray *)(strays->at + strays->size)) : (Majority){.row = -1};
-        strays->size += out->strays * sizeof(Stray);
+        *out = is_plain ? majority_of(&seen, agree, b + LISTED, message) : (Majority){.row = -1};
+        if (out->row >= 0) strays->size += (seen.repeats + out->strays) * sizeof(Stray);
     }
     return true;
 }

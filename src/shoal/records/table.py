@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain, compress, count, pairwise
+from itertools import chain, compress, count, islice, pairwise
 from typing import Any, NamedTuple
 
 import msgspec
@@ -15,7 +15,7 @@ from shoal.native import blobs, columns, spans
 from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.columnar import Columnar
 from shoal.records.keywords import Hashes, keyword_hashes, keyword_hashes_in
-from shoal.records.record import Message, decode_message
+from shoal.records.record import Message, decode_message, stable_hashes
 from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts, summed_by_mark
 
 UNREAD = np.uint64(1)
@@ -308,7 +308,13 @@ class Numbering:
     def __init__(self) -> None:
         self.numbers: dict[str, int] = defaultdict(count().__next__)
         self._rows: dict[int, tuple[NDArray[np.int32], NDArray[np.int32]]] = {}
-        self._used = set[int]()
+        self._used, self._hashes = set[int](), stable_hashes(())
+
+    @property
+    def hashes(self) -> NDArray[np.uint64]:
+        """Of the names, by number."""
+        self._hashes = np.append(self._hashes, stable_hashes(islice(self.numbers, len(self._hashes), None)))
+        return self._hashes
 
     def of_names(self, names: list[str]) -> NDArray[np.int32]:
         """A new name gets the next one."""
@@ -327,7 +333,7 @@ class Numbering:
         for _, numbers in self._rows.values():
             in_use[numbers] = True
         if 2 * np.count_nonzero(in_use) < len(in_use):
-            self.numbers, self._rows = defaultdict(count().__next__), {}
+            self.numbers, self._rows, self._hashes = defaultdict(count().__next__), {}, stable_hashes(())
 
 
 class Stack:

@@ -13,7 +13,7 @@ from shoal.runtime import cgroups
 COLLECT_AFTER_ALLOCATIONS = 50_000
 SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # from glibc's malloc.h
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -3, -4, -8  # from glibc's malloc.h
 
 
 @functools.cache
@@ -42,6 +42,12 @@ def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:
         mallopt(M_TRIM_THRESHOLD, most_bytes)
     gc.freeze()
     gc.set_threshold(COLLECT_AFTER_ALLOCATIONS)
+
+
+def keep_large_arrays() -> None:
+    """For a process that makes the same few large arrays again and again. Their pages are then reused as well."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(M_MMAP_MAX, 0)
 
 
 class Sweeper:

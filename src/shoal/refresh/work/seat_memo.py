@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast
 
 from shoal.detector.ahead import Ahead
 from shoal.identity.memo import CountingMemo
+from shoal.runtime.memory import keep_large_arrays
 
 T = TypeVar("T")
 
@@ -32,4 +33,5 @@ class SeatMemo:
 @cache
 def resident_memo() -> SeatMemo:
     """This process's."""
+    keep_large_arrays()
     return SeatMemo(lasts=True)
