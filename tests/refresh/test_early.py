@@ -31,6 +31,10 @@ seat.examine, seat.examine_early = noting("result", seat.examine), noting("early
 cores._whole = lambda _: {cores}
 {more}
 """
+READY_AND_PATIENT = """
+import shoal.refresh.work.region as region, shoal.runtime.processes.pool as pool
+region.LEAST_KEPT_WHOLE = pool.REMADE_BYTES_A_SECOND = 1
+"""
 
 
 @pytest.fixture
@@ -113,3 +117,19 @@ def test_an_erasure_ends_every_process_that_has_kept_early_work(spy):
         wait_for(lambda: not any(map(psutil.pid_exists, early)), "them to end")
         cluster.close_through(END)
         assert (cluster.latest()["messages"], cluster.latest()["users"]) == (len(records) - erased, 49)
+
+
+def test_a_mate_is_ready_for_a_seat_that_is_lost_in_mid_analysis_and_the_others_keep_their_work(spy):
+    lose = (
+        'if kind == "result" and team.seat == 0 and not os.path.exists(lost := __file__ + "!"): os.mkdir(lost); 1 / 0'
+    )
+    pids = spy(fault=lose, more=READY_AND_PATIENT)
+    with rig(3, clock=START) as cluster:
+        early = pass_early(cluster, pids, records := chatter(300) + bots(1))
+        wait_for(lambda: len(pids(kind="early", team=1, state="done")) == 3, "the mates to be ready")
+        cluster.close_through(END)
+        result = cluster.latest()
+        assert (result["cost"]["attempts"], result["messages"]) == (2, len(records))
+        finished = pids(kind="result", state="done", known=True)
+        assert (len(finished & early), len(finished & pids(kind="early", team=1))) == (2, 1)
+        assert_as_afresh(cluster, result)

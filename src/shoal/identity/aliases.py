@@ -76,7 +76,8 @@ class Aliases:
         starts = [Holder(each.same_as, each.at) for each in links if not each.frees]
         if len(freed := stable_hashes([each.user for each in links if each.frees])):
             starts += self._retakings(self._timeline(freed), freed)
-        self._ends |= ends_of(starts, Chains(self._history.size, self._timeline, self._retakings), team)
+        chains = Chains(self._history.size, self._timeline, self._retakings, self._history.is_void)
+        self._ends |= ends_of(starts, chains, team)
         return [Holder(each.user, each.ts) if each.frees else self._ends[Holder(*each[2:])] for each in links]
 
     def _retakings(self, timeline: NameTimeline, names: Hashes | None) -> list[Holder]:

@@ -42,12 +42,17 @@ class Chains(NamedTuple):
     """One seat's part of them, which has about `size` aliases.
 
     `timeline` has at least the names that it is given, or all. `further` gives more starts for those who turn out to
-    have begun under these names, or under any.
+    have begun under these names, or under any. If any seat's part `is_void`, every seat's walk raises VoidChains.
     """
 
     size: int
     timeline: Callable[[Hashes | None], NameTimeline]
     further: Callable[[NameTimeline, Hashes | None], list[Holder]]
+    is_void: bool = False
+
+
+class VoidChains(Exception):
+    pass
 
 
 class _Walk(msgspec.Struct, array_like=True, gc=False):
@@ -70,8 +75,10 @@ def ends_of(starts: Iterable[Holder], chains: Chains, team: Team) -> dict[Holder
 
     walks = begin(starts, is_further=False)
     for rounds in count(1):
-        counts = np.array([sum(not walk.is_over for walk in walks), chains.size])
-        arrived, (left, size) = team.exchange_and_agree(_by_next_seat(walks, team), counts, add)
+        counts = np.array([sum(not walk.is_over for walk in walks), chains.size, chains.is_void])
+        arrived, (left, size, voids) = team.exchange_and_agree(_by_next_seat(walks, team), counts, add)
+        if voids:
+            raise VoidChains
         walks = msgspec.convert(arrived, list[_Walk])
         ends |= {walk.number: Holder(walk.name, walk.ts) for walk in walks if walk.is_over}
         spent += ROUND_COST * team.size**1.5 + WALK_COST * left

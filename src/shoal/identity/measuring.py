@@ -34,6 +34,10 @@ KNOWN_TRUST = 0.3  # so that three relays with a known error weigh less than one
 _EVERYONE, _WEIGHT_STEPS = np.uint64(2**64 - 1), 1000
 
 
+SharedTally = tuple[Array, list[str]]
+"""The rows of a `VoteTally`, and the names of its relays."""
+
+
 class Measuring(NamedTuple):
     """The times to measure. Unless it `adopts` what it finds, a range only says which relays could be compared."""
 
@@ -127,12 +131,27 @@ class ClockReadings:
             FirstWord.joined([self.first_word, word]),
         )
 
-    def table(self, stored: Clocks, word: FirstWord, team: Team) -> Clocks:
+    def of_listed(self, stored: Clocks) -> SharedTally:
+        """This seat's clear votes on the relays that the table lists. Usually no others are suspected."""
+        listed = np.fromiter(by_mark(stored) if self.measuring.adopts else (), np.uint32)
+        return self._settled.of_relays(listed).rows, self._named(listed)
+
+    def _named(self, marks: Array) -> list[str]:
+        wanted = set(marks.tolist())
+        return [
+            relay
+            for mark, own in names_by_mark(self.relays if wanted else ()).items()
+            if mark in wanted
+            for relay in own
+        ]
+
+    def table(self, stored: Clocks, word: FirstWord, team: Team, of_listed: SharedTally | None = None) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
 
-        It needs no hop unless some relay is off, or the table lists one that could be compared.
+        It needs no hop unless some relay is off, or the table lists one that could be compared. Given the team's
+        joined `of_listed`, it needs none for the clear votes on those either.
         """
-        table = self._voted(stored, word, team)
+        table = self._voted(stored, word, team, of_listed)
         unsampled = set(np.setdiff1d(word.led, word.compared).tolist()) if self.measuring.adopts else set()
         return self._with_unsampled(table, unsampled, team) if unsampled else table
 
@@ -162,17 +181,19 @@ class ClockReadings:
             entries.setdefault((mark, since), entry)
         return added(table, entries.values())
 
-    def _voted(self, stored: Clocks, word: FirstWord, team: Team) -> Clocks:
+    def _voted(self, stored: Clocks, word: FirstWord, team: Team, of_listed: SharedTally | None) -> Clocks:
         listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
         if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
             return stored
-        settled, tally, wanted = self._settled.of_relays(suspects), VoteTally.joined([]), set(suspects.tolist())
-        relays = [relay for mark, own in names_by_mark(self.relays).items() if mark in wanted for relay in own]
+        settled, tally, relays = self._settled.of_relays(suspects), VoteTally.joined([]), self._named(suspects)
+        counts = 1 + RECOUNTS * bool(len(word.close))
+        if of_listed and counts == 1 and len(suspects) == len(listed):
+            tally, relays, counts = VoteTally(of_listed[0]), of_listed[1], 0
         holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
         before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
-        for _ in range(1 + RECOUNTS * bool(len(word.close))):
+        for _ in range(counts):
             own = VoteTally.joined([settled, *(self._weighed(votes, word, tally, before) for votes in self._close)])
-            rows, relays = team.agree((own.rows, relays), _joined)
+            rows, relays = team.agree((own.rows, relays), joined_tallies)
             tally = VoteTally(rows)
         names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
 
@@ -209,7 +230,7 @@ def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
     return np.asarray(agrees & (errors != 0))
 
 
-def _joined(parts: list[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
+def joined_tallies(parts: Sequence[SharedTally]) -> SharedTally:
     names = sorted(set(chain.from_iterable(some for _, some in parts)))
     return VoteTally.joined([VoteTally(rows) for rows, _ in parts]).rows, names
 

@@ -23,7 +23,7 @@ from shoal.identity.clocks import Clocks, KnownClocks
 from shoal.identity.copies import among
 from shoal.identity.events import NO_EVENTS, Hashes, NameEvent, NameEvents, Places, events_of
 from shoal.identity.repeats import episodes, reach_of
-from shoal.identity.unnamed import Keepers, possible_errors, without_repeats
+from shoal.identity.unnamed import Keepers, go_by_gaps, possible_errors, without_repeats
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.records.reported import packed_relays
 
@@ -165,15 +165,29 @@ class ResolvedNames:
 
 
 class NameHistory:
-    """The events of one seat's names, within bounds and by one table of clocks. Making it is a collective operation."""
+    """The events of one seat's names, within bounds and by one table of clocks. Making it is a collective operation.
+
+    One that `is_optimistic` spares the round that aliases without a relay need, and `is_void` if it meets any.
+    """
 
     def __init__(
-        self, table: NameTable, known: KnownClocks, bounds: Bounds, team: Team, resolved: ResolvedNames | None = None
+        self,
+        table: NameTable,
+        known: KnownClocks,
+        bounds: Bounds,
+        team: Team,
+        resolved: ResolvedNames | None = None,
+        is_optimistic: bool = False,
     ) -> None:
         self._team, self._keepers_of = team, table.keepers_of or team.seats_of
         self._parts = [_Bounded(each, bounds) for each in table.checkpoints if each.header.events]
         self._known, self._bounds, self._others = known, bounds, NO_EVENTS
-        reports = without_repeats(self._to_work_out(table.aliases), known, bounds.until, team, self._keepers_of)
+        reports = self._to_work_out(table.aliases)
+        self.is_void = is_optimistic and go_by_gaps(reports, known)
+        if self.is_void:
+            reports, resolved = [], None
+        elif not is_optimistic:
+            reports = without_repeats(reports, known, bounds.until, team, self._keepers_of)
         self._fresh = (resolved or ResolvedNames()).events(reports, known, bounds)
         self.contested = self._contested()
         self.contested_names = len(distinct(self.contested.name))

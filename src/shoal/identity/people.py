@@ -13,12 +13,13 @@ from shoal.arrays.runs import counts_of, distinct, firsts
 from shoal.collectives.team import Team
 from shoal.identity import borderline, older
 from shoal.identity.borderline import Claim
+from shoal.identity.chains import VoidChains
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
 from shoal.identity.copies import Rows, among, are_touched, message_keys, sharing
 from shoal.identity.doubts import Doubts
 from shoal.identity.majority import Ballots, Majorities
-from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord
+from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord, SharedTally, joined_tallies
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
@@ -33,7 +34,7 @@ from shoal.records.table import Table
 
 _NO_ROWS = np.empty(0, np.intp)
 
-_Word = tuple[FirstWord, list[Claim]]
+_Word = tuple[FirstWord, SharedTally, list[Claim]]
 Agree = Callable[[Any, Callable[[list[Any]], Any]], Any]
 """As `Team.agree`. A caller that has an exchange of its own to make can spare a round with it."""
 
@@ -80,18 +81,23 @@ def counted(
     nearby = nearby or Nearby(question.start, question.end)
     seated = partial(SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo())
     with team.phase("people", "aliases"):
-        doubtful = _Doubtful(seat := seated(nearby))
+        try:
+            seat, doubtful = seated(nearby, is_optimistic=team.size > 1), None
+        except VoidChains:
+            seat, doubtful = seated(nearby), None
         if readings:
-            doubtful.show(readings)
+            (doubtful := _Doubtful(seat)).show(readings)
     with team.phase("coverage", "counts"):
-        own = readings.first_word if readings else FirstWord()
-        word, claims = (agree or team.agree)((own, seat.claims), _joined)
-        clocks = readings.table(nearby.clocks, word, team) if readings else nearby.clocks
+        own = (
+            (readings.first_word, readings.of_listed(nearby.clocks)) if readings else (FirstWord(), joined_tallies([]))
+        )
+        word, tally, claims = (agree or team.agree)((*own, seat.claims), _joined)
+        clocks = readings.table(nearby.clocks, word, team, tally) if readings else nearby.clocks
     with team.phase("people", "aliases"):
         if changes(nearby.clocks, clocks):  # which may change whose a message is
-            doubtful = _Doubtful(seat := seated(nearby._replace(clocks=clocks)))
-            _, claims = team.agree((FirstWord(), seat.claims), _joined)
-        if seat.drop(borderline.upheld(claims)):
+            doubtful, seat = None, seated(nearby._replace(clocks=clocks))
+            claims = team.agree(seat.claims, _all_claims)
+        if seat.drop(borderline.upheld(claims)) or doubtful is None:
             doubtful = _Doubtful(seat)
         return _counted(seat, doubtful.settled(), NameTable.of(aliases).aliases, clocks, word)
 
@@ -118,8 +124,12 @@ def times_said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby:
 
 
 def _joined(parts: list[_Word]) -> _Word:
-    claims = sorted({Claim(*each) for _, some in parts for each in some})
-    return FirstWord.joined(word for word, _ in parts), claims
+    words, tallies, claims = zip(*parts, strict=True)
+    return FirstWord.joined(words), joined_tallies(tallies), _all_claims(claims)
+
+
+def _all_claims(parts: Sequence[list[Claim]]) -> list[Claim]:
+    return sorted({Claim(*each) for some in parts for each in some})
 
 
 class _Settled(NamedTuple):

@@ -75,6 +75,7 @@ class SeatRows:
     """`inside` marks the rows of the stack that reach into the range, and are still this seat's.
 
     Making it is a collective operation. Each seat passes the messages, aliases and nearby records of its own lanes.
+    If it `is_optimistic`, as a `NameHistory` may be, it may raise VoidChains on every seat.
     """
 
     def __init__(
@@ -86,6 +87,7 @@ class SeatRows:
         team: Team,
         nearby: Nearby,
         memo: CountingMemo | None = None,
+        is_optimistic: bool = False,
     ) -> None:
         memo = memo or CountingMemo()
         self.question, self.nearby, self.known = question, nearby, KnownClocks(nearby.clocks)
@@ -96,7 +98,7 @@ class SeatRows:
 
         whole = self.whole = WholeRange.of(question, nearby)
         history, names = (
-            NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team, memo.names),
+            NameHistory(NameTable.of(aliases), self.known, whole.bounds(life), team, memo.names, is_optimistic),
             list(self.stack.numbers),
         )
         events = history.events(hashes := memo.numbering.hashes[: None if history.size else 0])

@@ -33,6 +33,11 @@ def possible_errors(known: KnownClocks) -> Clocks:
     return KnownClocks(tuple(errors)).bands
 
 
+def go_by_gaps(aliases: Sequence[Alias], known: KnownClocks) -> bool:
+    """Unless this holds on some seat, `without_repeats` changes nothing on any."""
+    return bool(possible_errors(known)) and not all(map(packed_relays, aliases))
+
+
 def without_repeats(
     aliases: Sequence[Alias], known: KnownClocks, until: float, team: Team, keepers_of: Keepers
 ) -> list[Alias]:

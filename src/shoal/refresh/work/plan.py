@@ -66,6 +66,11 @@ class Job(msgspec.Struct, frozen=True):
         return Scope(start, end, self.read_through, since, self.open, *known)
 
 
+def mate_of(name: str, layout: Placement) -> str:
+    """The node that is first to fill this one's seat."""
+    return layout.names[(layout.seats[name] + 1) % len(layout.names)]
+
+
 class Plan(msgspec.Struct, frozen=True):
     """Each member has a seat on the grid. `hosts` names the node that fills each seat, and `lanes` each lane's seat.
 
@@ -75,7 +80,10 @@ class Plan(msgspec.Struct, frozen=True):
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
 
     All the hosts run the `release`. A seat that has been at work for `patience_s` gives up. The attempts that
-    it `replaces` have ended, which a seat behind a frozen one may not have heard.
+    it `replaces` have ended, which a seat behind a frozen one may not have heard. One that `is_hasty` gives up a
+    silent node sooner.
+
+    A `rehearsal` is an early pass that one node makes alone, over just these lanes of a mate for which it may stand in.
     """
 
     attempt: str
@@ -89,6 +97,8 @@ class Plan(msgspec.Struct, frozen=True):
     release: str = ""
     patience_s: float = math.inf
     replaces: tuple[str, ...] = ()
+    is_hasty: bool = False
+    rehearsal: tuple[int, ...] = ()
 
     @property
     def grid(self) -> Grid:
@@ -98,15 +108,28 @@ class Plan(msgspec.Struct, frozen=True):
         """Whether a seat in the other must end once its node has a seat in this."""
         return other.attempt in self.replaces or (self.job.kind, other.job.kind) == ("refresh", "early")
 
+    def lanes_of(self, seat: int) -> list[int]:
+        """Those that it reads."""
+        return list(self.rehearsal) or [lane for lane, its_seat in enumerate(self.lanes) if its_seat == seat]
+
     def whole_lanes(self, seat: int) -> list[int]:
         """Those whose users are all this seat's."""
-        return [lane for lane, its_seat in enumerate(self.lanes) if its_seat == seat and lane not in self.split]
+        return [lane for lane in self.lanes_of(seat) if lane not in self.split]
 
     def neighbours(self, seat: int) -> list[int]:
         return [*self.grid.corners(seat), *self.grid.column(seat)]
 
     @classmethod
-    def made(cls, attempt: str, job: Job, layout: Placement, lead: str, absent: Collection[str]) -> "Plan":
+    def made(
+        cls,
+        attempt: str,
+        job: Job,
+        layout: Placement,
+        lead: str,
+        absent: Collection[str],
+        mates_are_ready: bool = False,
+    ) -> "Plan":
+        """A mate that has kept an absent member's tables ready, and fills no third seat, keeps all its users too."""
         hosts, seats_filled = [], Counter[str]()
         for name in layout.names:
             present = (other for other in layout.ring_from(name) if other == lead or other not in absent)
@@ -119,7 +142,12 @@ class Plan(msgspec.Struct, frozen=True):
         plan = cls(
             attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width
         )
-        return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
+        stand_ins = {name: host for name, host in zip(layout.names, hosts, strict=True) if host != name}
+        if mates_are_ready:
+            stand_ins = {
+                n: host for n, host in stand_ins.items() if host != mate_of(n, layout) or seats_filled[host] > 1
+            }
+        return plan.splitting({lane for lane, home in enumerate(homes) if home in stand_ins})
 
     def splitting(self, lanes: Set[int], within_columns: bool = False) -> "Plan":
         """Shares these lanes' users among the least loaded seats that their readers have links to anyway."""

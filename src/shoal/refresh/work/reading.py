@@ -1,6 +1,7 @@
 """Reads one lane for a range: its windows, the late records after them, the aliases and copies around them."""
 
 import asyncio
+import dataclasses
 from collections.abc import Awaitable, Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from shoal.identity.name_table import NameTable
 from shoal.native import blobs
 from shoal.records.record import Alias
+from shoal.records.reported import PackedAliases
 from shoal.refresh.result import AliasGap, CoveredWindow
 from shoal.refresh.work.alias_reading import AliasReader
 from shoal.refresh.work.checkpoints import Checkpoints, lanes_with_names_of
@@ -59,7 +61,8 @@ class Reading(Generic[T, E]):
 
     def __getstate__(self) -> dict[str, object]:
         """Only the node can confirm drafts, so its children are not sent them."""
-        return vars(self) | {"drafts": []}
+        history = dataclasses.replace(self.history, aliases=PackedAliases(self.history.aliases))
+        return vars(self) | {"drafts": [], "aliases": PackedAliases(self.aliases), "history": history}
 
     @property
     def names(self) -> NameTable:

@@ -11,8 +11,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from shoal.refresh.work.cores import cores_for, own_cores
-from shoal.refresh.work.plan import Job, Plan
+from shoal.refresh.work.plan import Job, Plan, mate_of
 from shoal.runtime.grid import DIRECT_UP_TO
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.threads import use_cores
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -25,6 +26,8 @@ FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds
 ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
 SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
 ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied at this price
+LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
+MEMORY_A_RECORD_WITH_A_MATE = 3584  # of a seat's range: two seats' tables for two horizons take under half of that
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -59,19 +62,37 @@ class Planner:
         """Those that this node reads in a job over the whole cluster, or over its region."""
         layout = self._calendar.placement()
         lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
-        page = self._calendar.page
-        horizon = range(page.closed + 1 - page.timing.horizon_s // page.settings.window_s, page.closed + 1)
-        if (near := self._near()) and self._is_light(horizon, len(near)):
+        if (near := self._near()) and self._is_light(self._last_horizon(), len(near)):
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)
+
+    def lanes_of_a_mate(self) -> list[int]:
+        """Those that this node would analyse whole if their own node were lost."""
+        layout = self._calendar.placement()
+        homes = enumerate(layout.roster.homes) if self._keeps_mates_ready() else ()
+        return [lane for lane, home in homes if home != self._name == mate_of(home, layout)]
+
+    def _keeps_mates_ready(self) -> bool:
+        """The nodes are taken to be alike. If the lead is wrong about that, a mate only has more to read."""
+        layout = self._calendar.placement()
+        records = self._records_a_lane(self._last_horizon()) * self.lanes_a_node()
+        is_affordable = LEAST_KEPT_WHOLE <= records <= memory_limit() / MEMORY_A_RECORD_WITH_A_MATE
+        return is_affordable and not (layout.by_zone and self._has_far_zones())
+
+    def _has_far_zones(self) -> bool:
+        return max(self._zone_trips_s().values(), default=0) >= FAR_S
+
+    def _last_horizon(self) -> range:
+        page = self._calendar.page
+        return range(page.closed + 1 - page.timing.horizon_s // page.settings.window_s, page.closed + 1)
 
     def _seated(self, attempt: str, job: Job, absent: Collection[str], root: str) -> Plan:
         layout = self._calendar.placement()
         if root == self._name and (plan := self._plan_in_region(attempt, job, absent)):
             return plan
-        if layout.by_zone and max(self._zone_trips_s().values(), default=0) >= FAR_S:
+        if layout.by_zone and self._has_far_zones():
             return _plan_by_zone(attempt, job, layout, layout.by_zone, root, absent)
-        return Plan.made(attempt, job, layout, root, absent)
+        return Plan.made(attempt, job, layout, root, absent, self._keeps_mates_ready())
 
     def _plan_in_region(self, attempt: str, job: Job, absent: Collection[str]) -> Plan | None:
         layout = self._calendar.placement()

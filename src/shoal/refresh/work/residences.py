@@ -82,7 +82,7 @@ class Residences:
             return free[-1] if free and free[-1].question == question else None
         if free and free[-1].shares(question) > 1 / 2:
             return free[-1]
-        if len(suiting) >= MOST_RANGES:
+        if len(suiting) >= (1 if plan.rehearsal else MOST_RANGES):
             return free[0] if free else None
         if not plan.whole_lanes(seat) or question.end - question.start > LONGEST_WHOLE_S:
             return None

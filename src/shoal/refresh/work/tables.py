@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.cores import MOST_CORES, cores_for
+from shoal.refresh.work.precedence import NICENESS
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.scope import look_back_retained
@@ -171,18 +172,23 @@ class Tables:
             await asyncio.wait([spawn(making)])
 
     def _next_tables(self) -> Iterator[Coroutine[Any, Any, Prepared]]:
-        """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at."""
+        """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at.
+
+        After this node's own come those of the mate for which it may stand in.
+        """
         page, settings = self._calendar.page, self._calendar.settings
         closed_through = (page.closed + 1) * settings.window_s
         end = settings.end_after(closed_through - 1)
         start = settings.start_of(end)
-        first, lanes = (
-            settings.slot(look_back_retained(start, end, page) if end > closed_through else start),
-            self._planner.lanes_to_keep_ready(),
-        )
-        windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
-        seals = filter(None, map(self._seals.known.get, windows))
-        for source in sorted(sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last):
-            can_wait = Window(source.lane, source.slot) in self._previewed
-            if source.within is None and not (self._kept(source) or can_wait):
-                yield (self.load if source.last >= settings.slot(start) else self.stubs)(source)
+        first = settings.slot(look_back_retained(start, end, page) if end > closed_through else start)
+        own, spare = self._planner.lanes_to_keep_ready(), self._planner.lanes_of_a_mate()
+        for lanes, niceness in (own, 0), (spare, NICENESS["early"]):
+            windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
+            seals = filter(None, map(self._seals.known.get, windows))
+            for source in sorted(
+                sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last
+            ):
+                can_wait = Window(source.lane, source.slot) in self._previewed
+                can_wait |= lanes is spare and (source.slot + 1) * settings.window_s == end  # a refresh is under way
+                if source.within is None and not (self._kept(source) or can_wait):
+                    yield (self.load if source.last >= settings.slot(start) else self.stubs)(source, niceness=niceness)

@@ -32,7 +32,7 @@ from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.releases import own_release
-from shoal.refresh.work.residences import Residences
+from shoal.refresh.work.residences import MOST_RANGES, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
 from shoal.refresh.work.tables import Tables, TooLarge
@@ -78,6 +78,10 @@ class TakeSeat(Call[Outcome]):
     plan: Plan
     seats: list[int]
 
+    @property
+    def is_hasty(self) -> bool:
+        return self.plan.is_hasty
+
 
 class Worker:
     def __init__(
@@ -97,8 +101,9 @@ class Worker:
         hours: HourFiles,
         residences: Residences,
         last_windows: LastWindows,
+        mates_lanes: Callable[[], list[int]],
     ) -> None:
-        self._residences, self._last_windows = residences, last_windows
+        self._residences, self._last_windows, self._mates_lanes = residences, last_windows, mates_lanes
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool = reader, tables, pool
@@ -130,6 +135,17 @@ class Worker:
             finally:
                 for hold in holds:
                     hold.cancel()
+                if plan.job.kind == "early" and not plan.rehearsal:
+                    spawn(self._rehearse(plan))
+
+    async def _rehearse(self, team_plan: Plan) -> None:
+        """Leaves a process ready for a mate's seat, once in a period and only if memory is plentiful."""
+        lanes = self._mates_lanes()
+        alone = Plan(f"{team_plan.attempt}-{self._name}", team_plan.job, [self._name], [0] * len(team_plan.lanes), 0)
+        plan = replace(alone, cores=team_plan.cores, release=team_plan.release, rehearsal=tuple(lanes))
+        has_room = self._residences.has_room_for((MOST_RANGES + 1) * self._records(lanes, plan.job.scope))
+        if lanes and has_room and team_plan.hosts.count(self._name) == 1 and not self._residences.is_ready(plan, 0):
+            await self._take_seat(TakeSeat(plan, [0]))
 
     async def _displaced(self, plan: Plan) -> Outcome:
         await self._precedence.until_displaced(plan)
@@ -168,7 +184,7 @@ class Worker:
     ) -> Result | None:
         """`sizes` gets the bytes of each table that is read."""
         job, calendar = plan.job, self._calendar
-        lanes = [lane for lane, its_seat in enumerate(plan.lanes) if its_seat == seat]
+        lanes = plan.lanes_of(seat)
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
         if job.kind in ("query", "long"):
