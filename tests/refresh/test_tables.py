@@ -47,7 +47,9 @@ async def test_the_next_refreshs_tables_and_stubs_are_made_once_for_own_lanes(cl
     async def run(work, niceness):
         return work()
 
-    planner = SimpleNamespace(lanes_to_keep_ready=lambda: [0, 2], own_cores=lambda: 1, lanes_a_node=lambda: 1)
+    planner = SimpleNamespace(
+        lanes_to_keep_ready=lambda: [0, 2], own_cores=lambda: 1, lanes_a_node=lambda: 1, lanes_of_a_mate=list
+    )
     calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=closed), settings=settings)
     objects, known = SimpleNamespace(fetch=fetch), SimpleNamespace(known=seals)
     made = tables.Tables(calendar, objects, known, None, planner, SimpleNamespace(run=run))
@@ -74,7 +76,9 @@ async def test_a_refresh_waits_for_only_one_of_the_tables_that_are_made_ahead():
     async def run(work, niceness):
         return work()
 
-    planner = SimpleNamespace(lanes_to_keep_ready=lambda: [0], own_cores=lambda: 1, lanes_a_node=lambda: 1)
+    planner = SimpleNamespace(
+        lanes_to_keep_ready=lambda: [0], own_cores=lambda: 1, lanes_a_node=lambda: 1, lanes_of_a_mate=list
+    )
     calendar = SimpleNamespace(page=msgspec.structs.replace(page, closed=10), settings=settings)
     known, sealer = SimpleNamespace(known={seal.window: seal for seal in seals}), SimpleNamespace(sealed=Signal())
     made = tables.Tables(calendar, SimpleNamespace(fetch=fetch), known, sealer, planner, SimpleNamespace(run=run))
@@ -113,7 +117,7 @@ async def test_the_nodes_of_one_machine_share_its_memory_for_their_tables(monkey
     page = Page(settings=settings, first=0, closed=0, floor=0, clock=None)
     sealed = pack(Window(0, 0), [encode(Message("ann", "1", 1.0, "", ""))], settings).main
     objects = SimpleNamespace(fetch=lambda *_: asyncio.sleep(0, sealed))
-    planner = SimpleNamespace(own_cores=lambda: 1, lanes_a_node=lambda: 1)
+    planner = SimpleNamespace(own_cores=lambda: 1, lanes_a_node=lambda: 1, lanes_of_a_mate=list)
     calendar, source = SimpleNamespace(page=page, settings=settings), Source(0, 0, 0, 0, 1, (StoredObject("0", ()),))
     made = tables.Tables(calendar, objects, None, None, planner, None, lambda: nodes_here)
     monkeypatch.setattr(memory, "_machine_bytes", lambda: 10 * len(sealed))

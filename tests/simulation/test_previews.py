@@ -24,7 +24,10 @@ class PreviewingResults(Results):
         super().__init__(keeper, run_job)
         calendar, pool = keeper.calendar, SimpleNamespace(run=run)
         planner = SimpleNamespace(
-            lanes_to_keep_ready=lambda: range(calendar.settings.lanes), own_cores=lambda: 1, lanes_a_node=lambda: 1
+            lanes_to_keep_ready=lambda: range(calendar.settings.lanes),
+            own_cores=lambda: 1,
+            lanes_a_node=lambda: 1,
+            lanes_of_a_mate=list,
         )
         self.tables = Tables(calendar, keeper.objects, keeper.seals, keeper.sealer, planner, pool)
         self.last_windows = last_windows.LastWindows(keeper, planner, self.tables, pool)

@@ -75,7 +75,7 @@ class Planner:
     def _keeps_mates_ready(self) -> bool:
         """The nodes are taken to be alike. If the lead is wrong about that, a mate only has more to read."""
         layout = self._calendar.placement()
-        records = self._records_a_lane(self._last_horizon()) * self.lanes_a_node()
+        records = self._records_a_lane(self._last_horizon()) * len(layout.crews) / len(layout.names)
         is_affordable = LEAST_KEPT_WHOLE <= records <= memory_limit() / MEMORY_A_RECORD_WITH_A_MATE
         return is_affordable and not (layout.by_zone and self._has_far_zones())
 
