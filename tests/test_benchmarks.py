@@ -18,6 +18,7 @@ TINY = {
     "calendar_size": "--days 1",
     "capacity": "--nodes 3 --users 2000 --period 12 --other-scripts",
     "central": "verify --users 1000 --lanes 12 --cores 1",
+    "close": "--nodes 2 --users 500 --copies 2 --refreshes 0",
     "collectives": "--seats 2 --cores 1",
     "commands": "--users 300",
     "console": "--users 10000 --nodes 3 --repeats 1",
