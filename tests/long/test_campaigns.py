@@ -1,13 +1,17 @@
 """What analysts do with the groups of long results: the queue, evidence, verdicts, rules, events and backups."""
 
 import json
+import re
+
+from playwright.sync_api import expect
 
 import shoal as api
 from shoal.deploy.local import cluster as local
+from tests.support.browser import browser_page, go, look_up, part
 from tests.support.campaigns import ROOMS, SETTINGS, at, crew_of, drops_in, line_of, long_result, play
 from tests.support.cluster import Rig, rig, shoal, shoal_json, wait_for
 from tests.support.events import subscribed
-from tests.support.scripted import sighting
+from tests.support.scripted import member_lists, sighting
 
 
 def raid(hour, members):
@@ -81,3 +85,24 @@ def test_a_campaign_whose_parts_show_in_periods_has_one_id():
         assert later["tracking"][campaign["id"]]["compared_with"] == result["version"]
         (row,) = client.queue().groups
         assert (row.id, row.size, row.first_seen, row.version) == (campaign["id"], 24, at(1), later["version"])
+
+
+def test_a_benign_rule_hides_a_long_group_and_the_console_shows_the_other():
+    with rig(1, **SETTINGS) as cluster, subscribed(cluster, "campaign.new") as hook, browser_page() as page:
+        page.goto(f"{cluster.url('n0')}/#token={cluster.local.tokens['analyst']}")
+        go(page, "Campaigns", "No long result yet")
+        rule = {"scripts": [line_of("beta")], "rooms": [f"#room{n}" for n in range(ROOMS)], "reason": "a raffle"}
+        cluster.request("POST", "/v1/rules", json=rule)
+        result = play(cluster, range(12), "alpha", "beta")
+        assert member_lists(result) == [crew_of("alpha"), crew_of("beta")]
+        ids = {group["members"][0][:-2]: group["id"] for group in result["groups"]}
+        assert [each["group"]["id"] for each in hook.distinct(1)] == [ids["alpha"]]
+        hidden = json.loads(cluster.request("GET", "/v1/queue?verdict=hidden"))["groups"]
+        assert [row["id"] for row in hidden] == [ids["beta"]]
+
+        page.get_by_role("button", name="Show the long result").click()
+        expect(page.locator("h1")).to_have_text(re.compile(r"Long result \d+: 2 groups"))
+        go(page, ids["alpha"], ids["alpha"])
+        expect(page.locator("main")).to_contain_text("alpha-prizes.example/win")
+        look_up(page, "user", "alpha03")
+        expect(part(page, "In long results")).to_contain_text(ids["alpha"])

@@ -31,6 +31,7 @@ MOST_FAR_RECORDS = 2_000_000  # of one lane, that a range may read beyond its ho
 LANES_STRAYS, STRAYS_OBJECTS = 64, 32  # the strays of so many of the newest objects are sought again
 KEYS_AT_ONCE = 1 << 19
 SEARCHES_KEPT = 8  # for each lane
+UNWANTED_AFTER_S = 3 * PATIENCE_S  # whoever waits for a search keeps asking for it
 _OBJECT_KEYS = 50  # as long to search as one more object is
 
 
@@ -76,6 +77,7 @@ class TwinSearch:
         self.keys, self._seals, self._sealer = keys, seals, sealer
         self.handlers: Handlers = {FindTwins: self._find}
         self._searches = dict[int, dict[Hashable, asyncio.Task[_Found]]]()
+        self._asked_at = dict[asyncio.Task[_Found], float]()  # of those that are under way
 
     async def links(self, slots: Sequence[int], must_seal: bool, may_wait: Callable[[], bool]) -> FoundLinks:
         """Those that the windows of these slots add. A reader `must_seal` them, and the lead passes over the others."""
@@ -124,16 +126,27 @@ class TwinSearch:
         asked, searches = set(call.slots), self._searches.setdefault(lane, {})
         new = [each for each in sources if each.slot in asked]
         if (question := (*(each.key for each in new), *call.strays)) not in searches:
+            self._stop_unwanted()
             searches[question] = spawn(_LaneSearch(self.keys, self._calendar.page).run(lane, new, sources, call.strays))
             for older in list(searches)[:-SEARCHES_KEPT]:
                 del searches[older]
-        await asyncio.wait([search := searches[question]], timeout=PATIENCE_S)
+        self._asked_at[search := searches[question]] = asyncio.get_running_loop().time()
+        await asyncio.wait([search], timeout=PATIENCE_S)
         if not search.done():
             return [_Found(lane, "at work")]
         found = [] if search.cancelled() or search.exception() else [search.result()]
         if not found or found[0].state == "gapped":
             searches.pop(question, None)
         return found
+
+    def _stop_unwanted(self) -> None:
+        """In a quick replay each lead asks for more slots than the last, and their searches would pile up."""
+        long_ago = asyncio.get_running_loop().time() - UNWANTED_AFTER_S
+        stopped = {search for search, at in self._asked_at.items() if at < long_ago and search.cancel()}
+        self._asked_at = {search: at for search, at in self._asked_at.items() if at >= long_ago}
+        for searches in self._searches.values() if stopped else ():
+            for question in [each for each in searches if searches[each] in stopped]:
+                del searches[question]
 
     async def _sources(self, lane: int, page: Page, call: FindTwins) -> list[Source]:
         """Newest first. Before the cluster grew, the lane's names were in other lanes."""
