@@ -16,11 +16,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, firsts, ranges
+from shoal.arrays.runs import firsts, ranges
 from shoal.identity.clocks import AGREE_S, Clocks
+from shoal.native.sightings import outermost
 from shoal.records.marks import NO_RELAY
 from shoal.records.record import mixed, stable_hashes
-from shoal.records.table import Table
+from shoal.records.table import Table, blob_at
 
 MOST_LINKS = 1024  # in the head. A steady error needs one, however long it lasts
 STRAYS_A_RELAY, MOST_STRAYS = 4, 1024  # in a slot, and in one search
@@ -50,6 +51,13 @@ class Keys(NamedTuple):
     def at(self, places: NDArray[np.intp]) -> "Keys":
         return Keys(self.key[places], self.slot[places], self.marks[places])
 
+    def first_few(self) -> "Keys":
+        """Of each pair of marks in each slot, those with the least bare keys."""
+        keys = self.at(np.lexsort((self.bare, self.slot, self.marks)))
+        is_first = firsts(keys.marks) | firsts(keys.slot)
+        numbers = np.cumsum(is_new := is_first | firsts(keys.bare))
+        return keys.at(np.flatnonzero(is_new & (numbers - np.maximum.accumulate(numbers * is_first) < STRAYS_A_RELAY)))
+
 
 class Stray(NamedTuple):
     """A message of a relay that shares none with another here. It may know everybody by another name than they do."""
@@ -60,8 +68,7 @@ class Stray(NamedTuple):
 
 
 def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
-    sightings = table.sightings(np.arange(len(table)))
-    least, greatest = sightings.mark[sightings.starts[:-1]], sightings.mark[sightings.starts[1:] - 1]
+    least, greatest = np.frombuffer(outermost(blob_at(table.stores, table.places)), np.uint32).reshape(-1, 2).T
     first_word = np.append(table.words, np.uint64(0))[table.word_starts[:-1]] * (np.diff(table.word_starts) > 0)
     bare = mixed(mixed(mixed(table.id) + table.room) + first_word)
     of_name = mixed(bare + stable_hashes(table.names)[table.user]) >> np.uint64(64) - _NAME_BITS
@@ -69,9 +76,11 @@ def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
     keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW)
 
     named = np.flatnonzero(least != NO_RELAY)
-    alone = named[~np.isin(least[named], distinct(sightings.mark[(least != greatest)[sightings.owner]]))]
-    strays = keys.at(alone[np.argsort(keys.bare[alone])[: STRAYS_A_RELAY * MOST_STRAYS]])
-    keys = keys.at(named[np.lexsort((keys.marks[named], slot[named], key[named]))])
+    if len(alone := named[least[named] == greatest[named]]):
+        alone = alone[~np.isin(least[alone], table.relay_counts(np.flatnonzero(least != greatest))[0])]
+    strays = keys.at(alone[np.argsort(keys.bare[alone])[: STRAYS_A_RELAY * MOST_STRAYS]]).first_few()
+    if not firsts((keys := keys.at(named[np.argsort(key[named])])).key).all():
+        keys = keys.at(np.lexsort(keys[::-1]))
     own = map(Stray, strays.marks.tolist(), strays.bare.tolist(), strays.slot.tolist())
     return keys.at(np.flatnonzero(firsts(keys.key) | firsts(keys.slot))), few_of(own, MOST_STRAYS // 32)
 

@@ -35,6 +35,22 @@ static PyObject *expanded(PyObject *module, PyObject *bytes) {
     return answer;
 }
 
+static PyObject *outermost(PyObject *module, PyObject *bytes) {
+    Span blob;
+    if (!span_of(bytes, &blob)) return NULL;
+    Buffer marks = {0};
+    const uint8_t *record;
+    Message message;
+    Packed packed;
+    while (next_message(&blob, &record, &message, &packed)) {
+        uint32_t pair[] = {mark_at(&packed, 0), mark_at(&packed, packed.count - 1)};
+        if (!append(&marks, pair, sizeof pair)) break;
+    }
+    PyObject *answer = PyErr_Occurred() ? NULL : bytes_of(&marks);
+    PyMem_RawFree(marks.at);
+    return answer;
+}
+
 /* An index of marks that is at most an eighth full, so that nearly every probe is the only one. */
 typedef struct {
     struct Tally { int64_t mark, count; } *places;
@@ -132,4 +148,4 @@ static PyObject *plain(PyObject *module, PyObject *bytes) { return stripped(byte
 static PyObject *timeless(PyObject *module, PyObject *bytes) { return stripped(bytes, false); }
 
 MODULE(sightings, find_hashes, FUNCTION_OF_ONE(expanded), FUNCTION_OF_ONE(tallied), FUNCTION(only), FUNCTION_OF_ONE(plain),
-       FUNCTION_OF_ONE(timeless))
+       FUNCTION_OF_ONE(outermost), FUNCTION_OF_ONE(timeless))

@@ -6,6 +6,9 @@ from numpy.typing import NDArray
 def expanded(blob: bytes, /) -> tuple[bytes, bytes, bytes]:
     """Where each message's sightings start and the last one's end, and then their marks and their times."""
 
+def outermost(blob: bytes, /) -> bytes:
+    """Each message's least and greatest mark, in 32 bits each."""
+
 def tallied(blob: bytes, /) -> bytes:
     """Each mark and how many sightings have it, as pairs of 64-bit integers in no order."""
 

@@ -10,8 +10,10 @@ from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from shoal.arrays import Array
 from shoal.identity.twins import Keys, Stray, TwinLink, borne_out, few_of, homes_of, links_for, twins_between
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.twin_keys import KEY_BYTES, ObjectKeys, TwinKeys
@@ -189,17 +191,25 @@ class _LaneSearch:
 
     async def run(self, lane: int, new: list[Source], sources: list[Source], strays: list[Stray]) -> _Found:
         if strays:
-            homes = {home async for some in self._through(sources, partial(homes_of, strays)) for home in some}
+            far = self._far_from(np.array([each.slot for each in strays]), sources)
+            homes = {home async for some in self._through(far, partial(homes_of, strays)) for home in some}
             return _Found(lane, self._state, homes=list(homes))
         twins = Counter[tuple[int, int]]()
         async for fresh in self._batches(new):
             keys = await in_thread_if_large(_size(fresh), partial(Keys.joined, [each.keys for each in fresh]))
-            async for found in self._through(sources, partial(twins_between, keys)):
+            async for found in self._through(self._far_from(keys.slot, sources), partial(twins_between, keys)):
                 twins += found
         async for some in self._batches(dict.fromkeys((*new, *sources[:STRAYS_OBJECTS]))):
             strays = few_of([*strays, *(stray for each in some for stray in each.strays)], LANES_STRAYS)
         records = max((each.records for each in new), default=0)
         return _Found(lane, self._state, [(*slots, count) for slots, count in twins.items()], records, strays)
+
+    def _far_from(self, slots: Array, sources: list[Source]) -> list[Source]:
+        """Those that may hold twins of messages in these slots."""
+        if not len(slots):
+            return []
+        before, after = int(slots.max()) - self._least_slots, int(slots.min()) + self._least_slots
+        return [each for each in sources if each.first <= before or each.last >= after]
 
     async def _through(self, sources: list[Source], search: Callable[[list[Keys], int], T]) -> AsyncIterator[T]:
         async for some in self._batches(sources):
