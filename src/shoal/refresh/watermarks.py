@@ -9,12 +9,13 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from shoal.arrays import Array
 from shoal.records.parse import Parsed
 from shoal.records.watermark import LONGEST_RELAY, MOST_RELAYS
 from shoal.refresh.delivery import Stretch, Vouched, deliveries, with_unknown
@@ -46,6 +47,7 @@ class WatermarkBoard:
         self.handlers: Handlers = {ShareWatermarks: self._answer}
         self._name, self._calendar, self._network = name, calendar, network
         self._known: Known = {}
+        self._untold: Known = {}
         self._telling, self._catching_up, self._caught_up_at = set[asyncio.Task[None]](), Once[None, None](), -math.inf
 
     async def vouch(self, spans: Iterable[tuple[str, Stretch]]) -> None:
@@ -62,10 +64,7 @@ class WatermarkBoard:
         They are acknowledged only after this, so the crew knows of them before their sender can vouch for them.
         """
         window_s, late = self._calendar.settings.window_s, Known()
-        rows = parsed.rows[np.isin(parsed.spans(window_s), list(saved_in))]
-        rows = rows[np.argsort(rows["relay"])]
-        places, firsts = np.unique(rows["relay"], return_index=True)
-        for place, ts in zip(places[:MOST_RELAYS].tolist(), np.split(rows["ts"], firsts[1:]), strict=False):
+        for place, ts in _times_by_relay(parsed, window_s, saved_in):
             if (relay := parsed.relay_names[place]) and len(relay) <= LONGEST_RELAY:
                 for since, before in self._known.get(relay, Vouched()).spans:
                     ts = ts[(ts < since) | (ts >= before)]
@@ -73,10 +72,17 @@ class WatermarkBoard:
                     stretch = float(ts.min() // window_s * window_s), float((ts.max() // window_s + 1) * window_s)
                     late[relay] = Vouched(late={max(saved_in.values()): stretch})
         if news := self._learn(late):
-            self._telling.add(telling := spawn(self._tell(news)))
-            telling.add_done_callback(self._telling.discard)
+            if not self._untold:
+                self._telling.add(telling := spawn(self._tell_untold()))
+                telling.add_done_callback(self._telling.discard)
+            self._untold |= news
         if late and self._telling:  # another request may have brought the same news just before
             await asyncio.wait(self._telling)
+
+    async def _tell_untold(self) -> None:
+        """The requests of one batch end together, and share these calls."""
+        news, self._untold = self._untold, {}
+        await self._tell(news)
 
     def around(self, run_job: RunJob) -> RunJob:
         """The same, but each result says how far its relays had been delivered."""
@@ -191,6 +197,17 @@ class WatermarkBoard:
             await self._catching_up.run(None, self._catch_up)
         self._learn(call.known)
         return {}
+
+
+def _times_by_relay(parsed: Parsed, window_s: int, slots: Collection[int]) -> Iterable[tuple[int, Array]]:
+    """Each relay's place, with the times of its rows in these slots. Most requests have one relay, and a few slots."""
+    spans = parsed.spans(window_s)
+    is_wanted = (spans == np.array([*slots])[:, None]).any(0) if len(slots) <= 8 else np.isin(spans, [*slots])
+    relays, ts = parsed.rows["relay"][is_wanted], parsed.ts[is_wanted]
+    if (relays == relays[:1]).all():
+        return zip(relays[:1].tolist(), [ts], strict=False)
+    places, firsts = np.unique(relays[order := np.argsort(relays)], return_index=True)
+    return zip(places[:MOST_RELAYS].tolist(), np.split(ts[order], firsts[1:]), strict=False)
 
 
 def _write(file: Path, known: Known) -> None:

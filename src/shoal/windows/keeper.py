@@ -36,6 +36,7 @@ from shoal.windows.view import View
 
 GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
+BACKLOG_GAP_S = 0.1  # while requests wait their turn, since smaller batches would only make them wait longer
 SHEDDING_GAP_S = 0.75
 
 
@@ -126,7 +127,9 @@ class Keeper:
         """For the batches that need not keep step with other nodes', as the hubs' must."""
         if self.load.is_shedding:
             return SHEDDING_GAP_S
-        return LONGEST_GAP_S if self.live_relays.are_many else self._gap_s()
+        if self.live_relays.are_many:
+            return LONGEST_GAP_S
+        return max(self._gap_s(), BACKLOG_GAP_S * self.backlog_queue.is_slowing)
 
     @property
     def backlog(self) -> int:

@@ -20,6 +20,7 @@ MOST_WAITING = 256
 MOST_BUFFERED_BYTES = min(96 << 20, memory_limit() // 96)
 READ_AHEAD_BYTES = 128 << 10  # of a waiting body: one read of its socket, and what the HTTP server asks for
 MOST_SENDERS = 4096
+_sender_of = attrgetter("sender")
 
 
 class TurnedAway(RetryLater):
@@ -30,6 +31,7 @@ class TurnedAway(RetryLater):
 class _Request:
     sender: Hashable
     size: int
+    weight: float
     is_granted: asyncio.Future[bool]
 
 
@@ -43,7 +45,8 @@ class FairQueue:
 
     def __init__(self, most_bytes: Callable[[], int], what: str) -> None:
         self._most_bytes, self._what, self._bytes = most_bytes, what, 0
-        self._waiting = list[_Request]()
+        self._waiting, self._buffered_bytes = list[_Request](), 0
+        self._next: _Request | None = None  # the earliest of them, if that is known
         self._now, self._times = 0.0, dict[Hashable, float]()
         self._asked_at = -math.inf
 
@@ -57,20 +60,22 @@ class FairQueue:
         return bool(self._waiting)
 
     @contextlib.asynccontextmanager
-    async def turn(self, size: int, sender: Hashable = None) -> AsyncIterator[Callable[[], None]]:
-        """Gives the call that ends the turn early. Raises TurnedAway."""
+    async def turn(self, size: int, sender: Hashable = None, weight: float = 1.0) -> AsyncIterator[Callable[[], None]]:
+        """Gives the call that ends the turn early. The sender gets `weight` shares. Raises TurnedAway."""
         loop = asyncio.get_running_loop()
-        self._asked_at, request = loop.time(), _Request(sender, size, loop.create_future())
+        self._asked_at, request = loop.time(), _Request(sender, size, weight, loop.create_future())
         if not self._waiting and self._has_room(request):
             self._let_in(request, senders=1)
         else:
             self._waiting.append(request)
+            self._buffered_bytes += min(size, READ_AHEAD_BYTES)
+            self._next = self._next and min(self._next, request, key=self._time_of)
             self._grant()
             self._trim()
 
         def end() -> None:
             if not request.is_granted.done():
-                self._waiting.remove(request)
+                self._remove(request)
             elif request.is_granted.result():
                 self._bytes -= request.size
             request.size = 0
@@ -90,32 +95,37 @@ class FairQueue:
 
     def _grant(self) -> None:
         while self._waiting:
-            senders = list(map(attrgetter("sender"), self._waiting))
-            times = np.fromiter(map(self._times.get, senders, repeat(0.0)), np.float64, len(senders))
-            if not self._has_room(request := self._waiting[np.maximum(times, self._now).argmin()]):
+            if self._next is None:
+                times = np.fromiter(map(self._times.get, map(_sender_of, self._waiting), repeat(0.0)), np.float64)
+                self._next = self._waiting[np.maximum(times, self._now).argmin()]
+            if not self._has_room(self._next):
                 return
-            self._let_in(request, senders=len(set(senders)))
-            self._waiting.remove(request)
+            self._let_in(self._next, senders=len(set(map(_sender_of, self._waiting))))
+            self._remove(self._next)
+
+    def _remove(self, request: _Request) -> None:
+        self._waiting.remove(request)
+        self._buffered_bytes -= min(request.size, READ_AHEAD_BYTES)
+        if request is self._next:
+            self._next = None
 
     def _has_room(self, request: _Request) -> bool:
         return not self._bytes or self._bytes + request.size <= self._most_bytes()
 
     def _let_in(self, request: _Request, senders: int) -> None:
         """`senders` is how many want a turn, with this request's own."""
-        self._times[request.sender] = self._time_of(request) + request.size
-        self._now += request.size / senders
+        self._times[request.sender] = self._time_of(request) + request.size / request.weight
+        self._now += request.size / request.weight / senders
         if len(self._times) > MOST_SENDERS:
             self._times = {sender: time for sender, time in self._times.items() if time > self._now}
         self._bytes += request.size
         request.is_granted.set_result(True)
 
     def _trim(self) -> None:
-        while (
-            len(self._waiting) > MOST_WAITING
-            or sum(min(each.size, READ_AHEAD_BYTES) for each in self._waiting) > MOST_BUFFERED_BYTES
-        ):
+        while len(self._waiting) > MOST_WAITING or self._buffered_bytes > MOST_BUFFERED_BYTES:
             ahead, turns = Counter[Hashable](), list[tuple[float, int]]()
             for place, each in enumerate(self._waiting):
                 turns.append((self._time_of(each) + ahead[each.sender], place))
-                ahead[each.sender] += each.size
-            self._waiting.pop(max(turns)[1]).is_granted.set_result(False)
+                ahead[each.sender] += each.size / each.weight
+            self._remove(latest := self._waiting[max(turns)[1]])
+            latest.is_granted.set_result(False)
