@@ -90,3 +90,28 @@ async def test_a_full_queue_turns_away_the_sender_that_has_most_waiting():
     requests = [("loud", 100)] * (2 * waiting.MOST_WAITING) + [("quiet", 100)] * 3
     order, refused = await served(waiting.FairQueue(lambda: 1, "batches"), requests)
     assert len(order) == waiting.MOST_WAITING and set(refused) == {"loud"} and order[:6].count("quiet") == 3
+
+
+async def reached(senders, turns):
+    """Each sender has a first time and the seconds that a request covers. Gives the times after so many turns."""
+    queue, times, left = backlog.BacklogQueue(lambda: True), [first for first, _ in senders], iter(range(turns))
+
+    async def send(sender):
+        for _ in left:
+            async with queue.turn(4 << 20, sender, queue.weight_for(times[sender])):
+                await asyncio.sleep(0)
+                times[sender] += senders[sender][1]
+
+    await asyncio.gather(*(send(sender) for sender in range(len(senders)) for _ in range(2)))
+    return times
+
+
+async def test_relays_that_catch_up_together_keep_in_step_though_some_have_four_times_the_traffic():
+    times = await reached([(START, 0.5), (START, 1), (START - 60, 1), (START, 2)], 4000)
+    assert min(times) > START + 800 and max(times) - min(times) < 60
+
+
+@pytest.mark.parametrize(("behind_s", "most_shares"), [(600, 4), (86_400, 1)])
+async def test_a_sender_that_stays_behind_the_others_cannot_starve_them(behind_s, most_shares):
+    _, *others = await reached([(START - behind_s, 0), *[(START, 0.001)] * 8], 2400)
+    assert (min(others) - START) * 1000 > 0.95 * 2400 / (8 + most_shares)

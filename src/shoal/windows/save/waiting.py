@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Hashable
 from dataclasses import dataclass
 from itertools import repeat
@@ -123,7 +123,7 @@ class FairQueue:
 
     def _trim(self) -> None:
         while len(self._waiting) > MOST_WAITING or self._buffered_bytes > MOST_BUFFERED_BYTES:
-            ahead, turns = Counter[Hashable](), list[tuple[float, int]]()
+            ahead, turns = defaultdict[Hashable, float](float), list[tuple[float, int]]()
             for place, each in enumerate(self._waiting):
                 turns.append((self._time_of(each) + ahead[each.sender], place))
                 ahead[each.sender] += each.size / each.weight
