@@ -21,7 +21,7 @@ from benchmarks.seats import run_seats
 from shoal.identity.nearby import Nearby
 from shoal.records.question import Question
 from shoal.records.record import Alias, Heard, Message, Stamp, encode, mixed, stable_hashes
-from shoal.records.stamps import LEAST_SHARE
+from shoal.records.stamps import LEAST_SHARE, MARK, MARK_BITS
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.result import CoveredWindow
@@ -101,7 +101,7 @@ class Traffic:
             self._own(self.aliases, seat),
             [Heard(relay, float(start)) for start in self.starts for relay in relays],
             stamps=[
-                Stamp(id_, relay, ts)
+                Stamp(id_ >> MARK_BITS << MARK_BITS | MARK, relay, ts)
                 for part in (*tables, *before)
                 for id_, ts in zip(part.id[::ONE_STAMP_IN].tolist(), part.ts[::ONE_STAMP_IN].tolist(), strict=True)
                 for relay in relays[id_ % SIGHTINGS :: RELAYS // SIGHTINGS]

@@ -1,4 +1,4 @@
-"""What each native module of the analysis saves: a seat is replayed with it, and with numpy or scipy in its place.
+"""What each native module of the index and screen saves: a seat is replayed with it, and with numpy in its place.
 
 Run it with `python -m benchmarks.one_seat FILE --native`. Only the time inside the swapped functions is compared.
 """
@@ -8,11 +8,10 @@ import time
 from unittest.mock import patch
 
 import numpy as np
-import scipy.sparse
 
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, ranges, runs
-from shoal.native import cells, gram, matching, merging, spans
+from shoal.native import cells, merging, spans
 
 
 def locate(tokens, starts, messages, least_rooms, mask, below_room, cell, in_own_room, counted, tags, repeats):
@@ -54,31 +53,6 @@ def add(values, width, size, places, totals):
         totals.reshape(-1, width)[:, column] = np.bincount(places, values.reshape(-1, width)[:, column], len(totals))
 
 
-def add_gram(columns, lengths, left, right, width, triangle):
-    starts = np.cumulative_sum(lengths, include_initial=True, dtype=np.int32)
-    left, right = (scipy.sparse.csr_array((each, columns, starts), (len(lengths), width)) for each in (left, right))
-    triangle += (left.T @ right).toarray()[np.triu(np.ones((width, width), bool))]
-
-
-def odds(
-    tokens, talk, messages, user, _, dilution, words, candidates, lifts, copies, bins, mask, unit, longest, keys, out
-):
-    at = ranges(words[:, 0], words[:, 1])
-    candidate = np.repeat(np.repeat(np.arange(len(candidates)), candidates[:, 0]), words[:, 1])
-    weight = words[:, 2:].take(np.repeat(2 * np.arange(len(words)), words[:, 1]) + talk.take(at)) * unit
-    order, key = in_order(candidate.view(np.uint64) << np.uint64(32) | tokens.take(at) & np.uint64(mask))
-    first, hits = runs(key)
-    key = key.take(first).view(np.int64)
-    total = np.add.reduceat(weight.take(order), first) + candidates[:, 4].view(np.float64).take(key >> 32)
-    kept = np.flatnonzero((total > 0) & (hits >= candidates[:, 1].take(key >> 32)))
-    key = key.take(kept)
-    total = np.minimum(longest, total[kept] - hits[kept] * dilution[messages["length"][key & 0xFFFFFFFF]])
-    copied = np.repeat(np.arange(len(candidates)) << 32, candidates[:, 3]) | copies[ranges(*candidates[:, 2:4].T)]
-    key, first = np.unique(np.append(copied, key), return_index=True)
-    keys[: len(key)], out[: len(key)] = key, np.append(np.full(len(copied), longest), total)[first]
-    return len(key)
-
-
 def copy(items, starts, lengths, mask, tags, out):
     if len(out) == len(items):
         out[:] = items
@@ -92,8 +66,6 @@ def copy(items, starts, lengths, mask, tags, out):
 PLAIN = {
     cells: {"locate": locate, "count": count},
     merging: {"merge": merge, "add": add},
-    gram: {"add": add_gram},
-    matching: {"odds": odds},
     spans: {"copy": copy},
 }
 

@@ -17,8 +17,9 @@ from shoal.detector.index.tokens import MESSAGE_BITS, Index
 from shoal.detector.screen import cells, phrases
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
-from shoal.native import gram, merging, numbers, spans
+from shoal.native import merging, numbers, spans
 from tests.native.plain_marks import plain_marks
+from tests.native.timing import check_ticks
 
 
 def some_numbers(rng):
@@ -165,18 +166,6 @@ def check_pairs(rng):
     assert len(set(words)) == len(set(pair)) == len(set(zip(words, pair, strict=True)))
 
 
-def check_gram(rng):
-    width = int(rng.choice([1, 7, 40]))
-    there = rng.random((rng.integers(20), width)) < rng.random()
-    left, right = rng.integers(0, 9, (2, *there.shape), np.int32) * there
-    columns, lengths = np.nonzero(there)[1].astype(np.int32), there.sum(1, np.int32)
-    triangle = np.zeros(width * (width + 1) // 2, np.int32)
-    gram.add(columns, lengths, left[there], right[there], width, triangle)
-    assert (triangle == (left.T @ right)[np.triu_indices(width)]).all()
-    with contextlib.suppress(ValueError):
-        gram.add(columns + np.int32(1), lengths + np.int32(rng.integers(2)), left[there], right[there], width, triangle)
-
-
 def check_marks(rng):
     size, bins = int(rng.choice([0, 3, 100, 2000])), int(rng.choice([1, 2, 30, 64]))
     parts = [30, 12, 2, bins, 4] * rng.random((size, 5)) ** rng.choice([1, 3], 5)
@@ -189,14 +178,17 @@ def check_marks(rng):
 def plain_odds(index, talk, signature):
     """Each message whose words favour the signature, with its log odds."""
     weights, found = dict(zip(signature.words.tolist(), signature.weights, strict=True)), defaultdict(list)
+    led = set()
     for token, is_talk in zip(index.tokens.tolist(), talk.tolist(), strict=True):
         word, message = divmod(token, 1 << MESSAGE_BITS)
         found[message] += [weights[word][int(is_talk)]] if word in weights else []
+        if word in weights and word / 14 <= signature.leading_share:
+            led.add(message)
     for message, length in enumerate(index.length):
         odds, hits = signature.base + sum(found[message]), len(found[message])
         if index.copied[message] and id_of(index.table.text[message]) == signature.text:
             yield message, LONGEST_ODDS
-        elif odds > 0 and hits >= signature.fewest_words:
+        elif odds > 0 and hits >= signature.fewest_words and message in led:
             yield message, min(LONGEST_ODDS, odds - hits * math.log(max(1, length / index.totals.length)))
 
 
@@ -209,7 +201,9 @@ def some_signature(rng):
     words = rng.permutation(14)[: rng.choice([1, 2, 8])].astype(np.uint64)
     weights, rates = rng.integers(-8, 40, (len(words), 2)) / 4, rng.choice([0, 2**-9, 0.5], 3)
     rules = {"base": -int(rng.integers(9)), "fewest_words": rng.integers(1, 3), "text": rng.integers(4)}
-    return Signature(words, weights, rates, no_leaning(3), 0, 5, 1.0, **rules)
+    return Signature(
+        words, weights, rates, no_leaning(3), 0, 5, 1.0, **rules, shares=words / 14, leading_share=rng.choice([0.5, 1])
+    )
 
 
 def check_matching(rng):
@@ -238,5 +232,5 @@ def check_counting(seed):
     rng = np.random.default_rng(seed)
     for check in check_numbers, check_fields, check_spans, check_merging, check_adding:
         check(rng)
-    for check in check_cells, check_marks, check_pairs, check_gram, check_matching:
+    for check in check_cells, check_marks, check_pairs, check_ticks, check_matching:
         check(rng)

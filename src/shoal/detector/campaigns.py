@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import runs
+from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
 from shoal.detector.confirm.bystanders import without_bystanders
 from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
@@ -121,9 +121,9 @@ def judged(index: Index, model: Judge, team: Team) -> Judged:
 
 def _in_waves(index: Index, entries: Entries) -> Array:
     """The messages in bursts of words, from users who join such bursts again and again."""
-    in_burst = np.zeros(len(index.user), bool)
-    in_burst[entries.message[entries.timed]] = True
-    return np.asarray(in_burst & (np.bincount(index.user[in_burst], minlength=len(index.activity)) >= 3)[index.user])
+    in_burst = distinct(entries.message[entries.timed])
+    times = runs(index.user[in_burst])[1]
+    return in_burst.compress(times.repeat(times) >= 3)
 
 
 def _nearness(verdict: Verdict) -> tuple[float, float]:

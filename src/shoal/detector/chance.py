@@ -12,7 +12,7 @@ _LONGEST_HABIT = 1024
 
 def sigmas(count: Array | float, total: Array | float, share: Array | float) -> Array:
     """How far `count` of `total` draws lies above the expected `share`, as the root of the binomial deviance."""
-    share = np.clip(share, 1e-12, 1 - 1e-9)
+    share = np.minimum(np.maximum(share, 1e-12), 1 - 1e-9)
     total = np.maximum(total, np.maximum(count, 1e-9))
     rest = total - count
     deviance = 2 * (xlogy(count, count / (total * share)) + xlogy(rest, rest / (total * (1 - share))))

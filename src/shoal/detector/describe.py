@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct
+from shoal.arrays.runs import distinct, ranges
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm.choose import SAME_GROUP
 from shoal.detector.confirm.match import id_of
@@ -89,9 +89,10 @@ def _part(index: Index, found: Found) -> _Part:
 
 def said_by(index: Index, users: Array, words: Array) -> Array:
     """2 x (words + 1): these users' messages on this seat and everyone's, with each word and then in all."""
-    at, lengths = index.find(words)
-    word = np.repeat(np.arange(len(lengths)), lengths)
-    by_members = np.bincount(word[np.isin(index.user[message_of(index.tokens[at])], users)], minlength=len(lengths))
+    (starts, lengths), is_theirs = index.spans(words), np.zeros(len(index.user), bool)
+    is_theirs[ranges(index.user.searchsorted(users.astype(index.user.dtype)), index.activity[users])] = True
+    each = (index.tokens[start : start + length] for start, length in zip(starts, lengths, strict=True))
+    by_members = [np.count_nonzero(is_theirs.take(message_of(tokens))) for tokens in each]
     said = np.array([[*by_members, index.activity[users].sum()], [*lengths, len(index.row)]], np.int64)
     return np.asarray(said + index.left_out.said(words, [index.table.names[user] for user in users.tolist()]))
 

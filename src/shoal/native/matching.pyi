@@ -3,8 +3,10 @@ from shoal.arrays import Array
 def odds(
     tokens: Array,
     talk: Array,
-    messages: Array,
     user: Array,
+    bin: Array,
+    length: Array,
+    to_beat: Array,
     user_starts: Array,
     dilution: Array,
     words: Array,

@@ -18,6 +18,8 @@ T = TypeVar("T")
 
 BLOCK_COST = 30
 """A block takes as long to solve as this many more cells would."""
+MOST_DENSE = 30_000
+"""A block with so many subjects times cells is solved sooner than a sparse matrix is made."""
 
 
 class TuckerModel(NamedTuple, Generic[T]):
@@ -81,6 +83,10 @@ def _solved(share: Summary, sizes: Array, bins: int, least_energy: float) -> lis
     for low, high in pairwise(np.cumulative_sum(sizes, include_initial=True).tolist()):
         at = slice(ends[low], ends[high])
         used, row = np.unique(share.columns[at], return_inverse=True)
-        rows = Matrix((values[at], row, ends[low : high + 1] - ends[low]), shape=(high - low, len(used))).T
+        if (high - low) * len(used) <= MOST_DENSE:
+            rows = np.zeros((len(used), high - low))
+            rows[row, np.arange(high - low).repeat(share.lengths[low:high])] = values[at]
+        else:
+            rows = Matrix((values[at], row, ends[low : high + 1] - ends[low]), shape=(high - low, len(used))).T
         blocks.append(hosvd(rows, share.cells[low:high], share.totals[low:high], bins, least_energy))
     return [one for one in blocks if one]

@@ -48,7 +48,7 @@ class Block(NamedTuple):
         return np.asarray(Matrix(entries, (tensor.shape[0], len(self.cells))) @ self.projection)
 
 
-def hosvd(rows: Matrix, cells: Array, totals: Array, bins: int, least_energy: float) -> Block | None:
+def hosvd(rows: Matrix | Array, cells: Array, totals: Array, bins: int, least_energy: float) -> Block | None:
     """`rows` is subjects x `cells`, or any matrix with its Gram matrix. None if no component has `least_energy`."""
     energy, axes = _leading(rows, least_energy)
     if not len(energy):
@@ -59,8 +59,11 @@ def hosvd(rows: Matrix, cells: Array, totals: Array, bins: int, least_energy: fl
     variables, variable = np.unique(cells // bins, return_inverse=True)
     loadings = np.zeros((turn.shape[1], len(variables), bins))
     loadings[:, variable, cells % bins] = (by_cell @ turn).T
-    by_bin = loadings.reshape(-1, bins)
-    time_factor = _axes(by_bin.T @ by_bin, DETAIL * least_energy)[1]
+    in_use = np.bincount(cells % bins, minlength=bins) > 0
+    by_bin = loadings.reshape(-1, bins)[:, in_use]
+    times = _axes(by_bin.T @ by_bin, DETAIL * least_energy)[1]
+    time_factor = np.zeros((bins, times.shape[1]))
+    time_factor[in_use] = times
     core = loadings @ time_factor
     variable_factor, strengths, _ = svd(np.concatenate(core, axis=1))
     variable_factor = variable_factor[:, np.square(strengths) > DETAIL * least_energy]
@@ -80,19 +83,20 @@ def _beyond_scatter(energy: Array, axes: Array) -> Array:
     return np.asarray(turn[:, weakness * SCATTER < 1])
 
 
-def _leading(rows: Matrix, least_energy: float) -> tuple[Array, Array]:
+def _leading(rows: Matrix | Array, least_energy: float) -> tuple[Array, Array]:
     """The squared singular values above `least_energy`, and their right vectors."""
-    cells, rank = rows.shape[1], FIRST_RANK
+    cells, rank, columns = rows.shape[1], FIRST_RANK, rows.T
     while cells > max(DIRECT_CELLS, 4 * rank):
         basis = np.random.default_rng(0).standard_normal((cells, rank))
         for _ in range(STEPS):
-            basis = np.linalg.qr(rows.T @ (rows @ basis))[0]
+            basis = np.linalg.qr(columns @ (rows @ basis))[0]
         scores = rows @ basis
         energy, axes = _axes(scores.T @ scores, least_energy)
         if 2 * len(energy) <= rank:
             return energy, basis @ axes
         rank *= 4
-    return _axes((rows.T @ rows).toarray(), least_energy)
+    gram = columns @ rows
+    return _axes(gram if isinstance(gram, np.ndarray) else gram.toarray(), least_energy)
 
 
 def _axes(gram: Array, least_energy: float) -> tuple[Array, Array]:

@@ -6,7 +6,9 @@ import numpy as np
 import scipy.sparse
 
 from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
+from shoal.arrays.runs import matches as pairs_of
 from shoal.detector.confirm.manner import Manner, site_of
 from shoal.detector.confirm.match import FIXED_POINT, MatchedMessages, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
@@ -23,7 +25,7 @@ from shoal.detector.confirm.tally import (
     rows_of,
 )
 from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import PASSING, WORD_BITS, Index, message_of, word_of
+from shoal.detector.index.tokens import MESSAGE_BITS, PASSING, WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
 
 SAMPLED_MEMBERS = 100
@@ -38,42 +40,38 @@ _FEWEST_SCRIPTED = 4
 
 class Counter:
     def __init__(self, index: Index, entries: Entries) -> None:
-        self._index, self._screened = index, entries.message
-        said = index.user[entries.message].astype(np.uint64) << np.uint64(WORD_BITS) | entries.word
-        said, self._lead_times = counts_of(said)
-        self._lead_user = (said >> np.uint64(WORD_BITS)).astype(np.int32)
-        self._lead_word = said & np.uint64((1 << WORD_BITS) - 1)
+        self._index, self._entries, self._sender = index, entries, index.user.take(entries.message)
 
     def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies:
-        """Leads and lone acts serve learning. Manner, history, rooms, stops, overlaps and sites serve judging."""
+        """Leads and lone acts serve learning. Manner, history, stops, overlaps and sites serve judging."""
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
         sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
         candidate, message = matches.candidate[sampled], matches.message[sampled]
         starts, lone = runs(candidate << 32 | index.user[message])[0], matches.lone[sampled]
         tokens = index.tokens_in(message)
-        uses = index.uses_of(word_of(tokens))
+        uses = self._uses(word_of(tokens))
         read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
         history = self._history(message, starts) if judging else np.zeros((len(Surroundings._fields), len(starts)))
-        of_token = candidate[message_of(tokens)]
+        act = message_of(tokens)
         sample = [
             (candidate[starts], None),
             (candidate, None),
             (candidate, lone),
             (candidate, length),
             (candidate, length * length),
-            (of_token, None),
-            (of_token, uses == 1),
+            (candidate, np.bincount(act, minlength=len(message))),
+            (candidate[act[uses == 1]], None),
             *((candidate[starts], column) for column in (*manner.T, *history)),
         ]
         return Tallies(
             self._numbers(matches, [np.bincount(of, weights, len(shares)) for of, weights in sample]),
             self._words(candidate, message, tokens[uses > 1], uses[uses > 1]),
-            no_rows(1) if judging else _word_counts(candidate, tokens[(uses > 1) & lone[message_of(tokens)]]),
+            no_rows(1) if judging else _word_counts(candidate, tokens[(uses > 1) & lone[act]]),
             no_rows(2) if judging else self._leads(candidate[starts], index.user[message[starts]]),
-            self._rooms(candidate, message) if judging else no_rows(3, facts=2),
+            self._rooms(candidate, message),
             self._stops(candidate, message) if judging else no_rows(1),
             no_rows(MOMENT_COUNTS),
             self._overlaps(matches) if judging else no_rows(3),
@@ -141,7 +139,8 @@ class Counter:
         index, user = self._index, self._index.user[message[starts]]
         activity = index.activity[user]
         said, own = ranges(np.searchsorted(index.user, user), activity), np.cumsum(activity) - activity
-        kept = np.bincount(self._screened, minlength=len(index.user))
+        kept = np.zeros(len(index.user), np.int16)
+        np.add.at(kept, self._entries.message, np.int16(1))
 
         def summary(messages: Array, each: Array) -> tuple[Array, Array, Array]:
             """Each member's first time, last time and scripted messages."""
@@ -179,11 +178,20 @@ class Counter:
         return rows_of(candidate[act], word, [np.ones(len(act), bool), new_member], uses)
 
     def _leads(self, candidate: Array, member: Array) -> Rows:
-        starts = np.searchsorted(self._lead_user, member)
-        lengths = np.searchsorted(self._lead_user, member, "right") - starts
-        at = ranges(starts, lengths)
-        word, counts = self._lead_word[at], [self._lead_times[at], np.ones(len(at), bool)]
-        return rows_of(np.repeat(candidate, lengths), word, counts, self._index.uses_of(word))
+        is_member = np.zeros(len(self._index.activity), bool)
+        is_member[member] = True
+        theirs = np.flatnonzero(is_member.take(self._sender))
+        user, word = self._sender.take(theirs), self._entries.word.take(theirs)
+        order, said = in_order(user.astype(np.uint64) << np.uint64(WORD_BITS) | word)
+        starts, times = runs(said)
+        lead, of = pairs_of(user[order[starts]], member)
+        entry, counts = order[starts[lead]], [times[lead], np.ones(len(lead), bool)]
+        return rows_of(candidate[of], word[entry], counts, self._uses(word)[entry])
+
+    def _uses(self, words: Array) -> Array:
+        """Quick where equal words lie together."""
+        starts, lengths = runs(words)
+        return self._index.uses_of(words.take(starts)).repeat(lengths)
 
     def _rooms(self, candidate: Array, message: Array) -> Rows:
         index = self._index
@@ -203,13 +211,14 @@ class Counter:
         index = self._index
         lengths = np.minimum(signatures.lengths, TRAIT_WORDS)
         owner = np.repeat(np.arange(len(lengths)), lengths)
-        known = np.sort(keys_of(owner, signatures.words[ranges(signatures.starts, lengths)]))
+        known = np.sort(keys_of(owner, signatures.words[ranges(signatures.starts, lengths)])) ^ keys_of(
+            owner, np.uint64(0)
+        )
         bits = np.uint64(1) << ranges(np.zeros_like(lengths), lengths).astype(np.uint64)
-        keys = keys_of(candidate[message_of(tokens)], word_of(tokens))
-        place = np.searchsorted(known, keys)
-        hit = np.append(known, np.uint64(0))[place] == keys
+        own_acts = candidate.searchsorted([owner, owner + 1]).astype(np.uint64)
+        low, high = tokens.searchsorted(known << np.uint64(MESSAGE_BITS) | own_acts)
         masks = np.zeros((len(message), 1 + math.ceil(len(index.bins) * TICKS_PER_BIN / 64)), np.uint64)
-        np.bitwise_or.at(masks[:, 0], message_of(tokens[hit]), bits[place[hit]])
+        np.bitwise_or.at(masks[:, 0], message_of(tokens[ranges(low, high - low)]), bits.repeat(high - low))
         mask, bit = np.divmod(index.ticks(TICKS_PER_BIN, message), 64)
         masks[np.arange(len(message)), 1 + mask] = np.uint64(1) << bit.astype(np.uint64)
         millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)

@@ -73,6 +73,8 @@ TOPIC_DEVOTION, TOPIC_ROOMS, TOPIC_OURS = 0.5, 1.5, 0.25
 """Regulars below this devotion, these rooms each and this share of their words' uses are only talking."""
 SHARP_WAVES = 3.0
 """With less synchrony, two waves may be two stretches of one conversation."""
+USES_AN_ACT, FEW_USES = 10, 300
+"""Few others say a word if it has at most so many uses for each of the group's acts, or so many in all."""
 LOST_FRINGE, LOST_SIZE = 3, 30
 """A candidate of this size, with this many near misses for each member, has no edge."""
 
@@ -103,16 +105,20 @@ def _is_worth_following(profile: Profile) -> bool:
 
 
 def _is_small_talk(profile: Profile) -> bool:
-    """Whether regulars take up words that many others say, in sentences of their own and in no waves.
+    """Whether regulars take up common words, or one word of their room, in their own sentences and in no waves.
 
     Most seeds of a network with many rooms are such topics, and following them costs more than all else.
     """
     tally = profile.tally
     regulars = tally.sums.at_home >= MOST * profile.size and tally.devotion < TOPIC_DEVOTION
     settled = tally.sums.visits < TOPIC_ROOMS * profile.size
-    loose = profile.shared_words < PHRASE and max(profile.anchor, profile.exclusive) < TOPIC_OURS
-    in_waves = profile.recurs and (profile.waves > 2 or profile.synchrony >= SHARP_WAVES)
-    return bool(regulars and settled and loose and not in_waves and not is_address(profile.words).any())
+    if not (regulars and settled and profile.shared_words < PHRASE) or is_address(profile.words).any():
+        return False
+    if max(profile.anchor, profile.exclusive) >= TOPIC_OURS:
+        in_one_room = tally.rooms.acts.max() >= MOST * tally.sums.sampled_acts
+        one_word = profile.shared_words < min(ALONE, profile.length / 2)
+        return bool(in_one_room and one_word and profile.timing < SURE_OF_TIMES)
+    return not (profile.recurs and (profile.waves > 2 or profile.synchrony >= SHARP_WAVES))
 
 
 def _is_side_flood(profile: Profile) -> bool:
@@ -159,7 +165,7 @@ def _without(profile: Profile, share: float, enough: float) -> Profile:
 
 def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, last: bool = False) -> Signature:
     """With new leads, which may come at other times, the signature asks nothing of time. A later round checks them."""
-    tally = profile.tally
+    tally, messages = profile.tally, profile.index.totals.messages
     leads, lead_rates = _leads(profile) if with_leads else (profile.words[:0], profile.inside[:0])
     keeps_time = profile.timed and profile.timing > SURE_OF_TIMES
     recurs, when = keeps_time and profile.recurs, _times(profile, keeps_time and not len(leads))
@@ -194,7 +200,15 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
         most_talk=0 if _are_throwaway(profile) else ANY_TALK,
         timed=recurs and not len(leads),
         text=tally.text,
+        shares=np.append(profile.shares, tally.leads.uses[tally.leads.word.searchsorted(leads)] / messages),
+        leading_share=_leading_share(profile),
     )
+
+
+def _leading_share(profile: Profile) -> float:
+    """If nearly all acts hold a word that few others say, only the messages with such a word need be read."""
+    share = max(USES_AN_ACT * profile.tally.sums.acts, FEW_USES) / profile.index.totals.messages
+    return share if (1 - profile.inside[profile.shares <= share]).prod() <= 1 - NEARLY_ALL else 1.0
 
 
 def _fewest_words(profile: Profile, *, with_leads: bool) -> int:
@@ -254,6 +268,7 @@ def _widened(profile: Profile) -> list[Signature]:
             key=key_of(profile.words[at : at + 1]),
             size=round(profile.size / profile.ours[at]),
             least_evidence=0.0,
+            shares=profile.shares[at : at + 1],
         )
         for at in np.flatnonzero(names & (profile.ours < NEARLY_ALL))[:MOST_ANCHORS]
     ]

@@ -7,7 +7,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import runs
+from shoal.arrays.runs import firsts, runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.index.tokens import MESSAGE_BITS, Index
 from shoal.native import matching
@@ -27,9 +27,9 @@ MOST_CANDIDATES = (1 << 64 - ID_BITS) - 1
 
 _WEIGHT_BITS = 24
 """Any number of half precision is whole, shifted by this many bits."""
+_PARTS_OF_A_NAT = 8
 _SLACK = 1e-4
-"""In nats: more than single precision loses."""
-_MESSAGE = np.dtype([("sum", "i8"), ("to_beat", "f4"), ("length", "u2"), ("bin", "u1")], align=True)
+"""In nats: more than rounding loses."""
 
 
 class MatchedMessages(NamedTuple):
@@ -85,19 +85,17 @@ class Matcher:
         self._index = index
         copies = np.flatnonzero(index.copied)
         order, self._texts = in_order(id_of(index.table.text[index.row[copies]]))
-        self._copies = copies[order]
+        self._copies = np.sort(np.cumsum(firsts(self._texts)) << MESSAGE_BITS | copies[order])
         dilution = np.log(np.maximum(1, np.arange(index.length.max(initial=0) + 1) / (index.totals.length or 1)))
-        messages = np.zeros(len(index.user), _MESSAGE)
-        messages["length"], messages["bin"] = index.length, index.bin
-        messages["to_beat"] = np.log(np.maximum(index.activity, 1))[index.user] + dilution[index.length] - _SLACK
+        to_beat = (_PARTS_OF_A_NAT * np.log(np.maximum(index.activity, 1))).astype(np.uint8).repeat(index.activity)
         user_starts = np.cumulative_sum(index.activity, dtype=np.int64, include_initial=True)
-        self._seat = index.tokens, talk, messages, index.user, user_starts, dilution
+        self._seat = index.tokens, talk, index.user, index.bin, index.length, to_beat, user_starts, dilution
 
     def match(self, signatures: Signatures) -> MatchedMessages:
         if not len(signatures.key):
             return MatchedMessages.of([])
         spans, starts = np.column_stack(self._index.spans(signatures.words)), signatures.starts
-        cuts = runs(np.cumsum(np.add.reduceat(spans[:, 1], starts)) // TOKENS_AT_ONCE)[0][1:]
+        cuts = runs(np.cumsum(np.add.reduceat(spans[:, 1] * signatures.leading, starts)) // TOKENS_AT_ONCE)[0][1:]
         parts = []
         for batch, own in zip(np.split(np.arange(len(starts)), cuts), np.split(spans, starts[cuts]), strict=True):
             some = signatures.take(batch)
@@ -111,13 +109,13 @@ class Matcher:
         A long message is that much likelier to hold any word by chance. A copy of its text has the longest odds.
         """
         weights = (signatures.weights.astype(np.float64) * (1 << _WEIGHT_BITS)).astype(np.int64)
-        words = np.column_stack([spans, weights])
+        words = np.column_stack([spans.cumsum(1), signatures.leading, weights, spans[:, 0]])
         first, end = (np.searchsorted(self._texts, signatures.text, side) for side in ("left", "right"))
         base = signatures.base.astype(np.float64).view(np.int64)
-        candidates = np.column_stack([signatures.lengths, signatures.fewest_words, first, end - first, base])
+        candidates = np.column_stack([signatures.lengths, signatures.fewest_words, first, end, base])
         with np.errstate(divide="ignore"):
-            lifts = np.log(signatures.rates / self._index.bins.shares)
-        most = words[:, 1].sum() + (end - first).sum()
+            lifts = np.log(signatures.rates / self._index.bins.shares) + _SLACK
+        most = spans[signatures.leading, 1].sum() + (end - first).sum()
         keys, odds = np.empty(most, np.int64), np.empty(most)
         given = *self._seat, words, candidates, lifts, self._copies
         found = matching.odds(

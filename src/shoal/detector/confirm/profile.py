@@ -64,7 +64,7 @@ class Profile:
     def of(cls, tally: Tally, index: Index, fewest_sayers: int, least_sigmas: float) -> "Profile":
         """An own word has several sayers, spread over the group, and twice its usual rate for messages this long."""
         sums, sampled_acts = tally.sums, max(tally.sums.sampled_acts, 1)
-        supported = tally.words.members >= max(fewest_sayers, LEAST_SUPPORT * sums.sampled_members)
+        [supported] = (tally.words.members >= max(fewest_sayers, LEAST_SUPPORT * sums.sampled_members)).nonzero()
         word, acts, members, uses = (column[supported] for column in tally.words)
         inside = acts / sampled_acts
         outside = (np.maximum(uses - inside * sums.acts, 0) + 0.5) / (index.totals.messages - sums.acts + _PRIOR_TALK)
@@ -92,6 +92,12 @@ class Profile:
         outside = (self.outside * self._other_talk + doubted * lone) / (self._other_talk + doubted * sums.lone)
         return replace(self, outside=np.minimum(outside, _COMMONEST))
 
+    @cached_property
+    def shares(self) -> Array:
+        """The share of all messages that hold each word."""
+        words = self.tally.words
+        return np.asarray(words.uses[words.word.searchsorted(self.words)] / self.index.totals.messages)
+
     @property
     def comes_to_say_it(self) -> bool:
         """Whether the lone acts are from accounts that say little else. Ordinary words are mostly said by talkers."""
@@ -99,7 +105,7 @@ class Profile:
         surprise = sigmas(sums.lone_in_passing, sums.lone, self.index.totals.passing)
         return bool(2 * sums.lone_in_passing > sums.lone and surprise > _PASSING_SIGMAS)
 
-    @property
+    @cached_property
     def rare(self) -> Array:
         """Whether each word could be a name or link of the group's own."""
         return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
@@ -145,7 +151,7 @@ class Profile:
         """The nats that each own word adds to an act, on average."""
         return np.asarray(self.inside * np.log(self.inside / (self.outside + RAREST)))
 
-    @property
+    @cached_property
     def anchor(self) -> float:
         """How well the best single word marks the acts out: the share of them that hold it, times their share of it."""
         return float((self.inside * self.ours).max(initial=0))
@@ -163,7 +169,8 @@ class Profile:
     @property
     def has_one_link(self) -> bool:
         """Whether most acts hold one link that hardly anyone else posts."""
-        return bool(((self.inside >= MOST) & is_address(self.words) & self.rare).any())
+        links = (self.inside >= MOST) & is_address(self.words)
+        return bool(links.any() and self.rare[links].any())
 
     @property
     def occasions(self) -> float:
@@ -202,18 +209,18 @@ class Profile:
         high = self.busy
         return int((np.add.reduceat(self.tally.by_bin * high, runs(high)[0]) >= IN_WAVE * self.size).sum())
 
-    @property
+    @cached_property
     def recurs(self) -> bool:
         """Whether the same people act in several waves."""
         return self.timed and self.waves >= 2 and self.occasions >= RECURRING
 
-    @property
+    @cached_property
     def brief(self) -> bool:
         """Whether most acts fall in one stretch of a sixth of the bins."""
         acts = self.tally.acts_by_bin
         return bool(np.convolve(acts, np.ones(max(2, len(acts) // 6), int)).max() >= MOST * acts.sum())
 
-    @property
+    @cached_property
     def copied(self) -> bool:
         """Whether the acts are near copies of one text, which is either long or sent in one stretch."""
         alike = np.square(self.tally.words.messages / self.tally.sums.sampled_acts).sum() >= ALIKE * self.length

@@ -52,7 +52,8 @@ def confirm(
     """A verdict on each candidate that lasted, and this seat's acts. Only its judge has a rejection's features."""
     bins = len(model.index.bins)
     nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
-    signatures = Signatures.of([Signature(*nothing, key=0, size=int(s.size), least_evidence=0) for s in seeds], bins)
+    blank = Signatures.of([Signature(*nothing, key=0, size=0, least_evidence=0)], bins)
+    signatures = blank.take(np.zeros(len(seeds), int))._replace(size=np.array([seed.size for seed in seeds], np.int32))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(ROUNDS)):
         signatures = _learned(model, matches, signatures, rounds_left, rider, team)
@@ -72,11 +73,15 @@ def confirm(
 def _learned(
     model: Model, matches: MatchedMessages, signatures: Signatures, rounds_left: int, rider: Rider, team: Team
 ) -> Signatures:
-    def learn(each: list[Tally], ridden: Array) -> Signatures:
-        learned = [signature for one in each for signature in model.signatures(one, rounds_left)]
-        return Signatures.of(learned + [one for row in ridden for one in rider.signatures(row)], len(model.index.bins))
+    bins = len(model.index.bins)
 
-    return Signatures.joined(_shared(model.count(matches, signatures, judging=False), signatures, rider, team, learn))
+    def learn(each: list[Tally], ridden: Array) -> list[bytes]:
+        learned = [signature for one in each for signature in model.signatures(one, rounds_left)]
+        return Signatures.of(learned + [one for row in ridden for one in rider.signatures(row)], bins).as_bytes()
+
+    tallies = model.count(matches, signatures, judging=False)
+    learned = Signatures.joined(_shared(tallies, signatures, rider, team, learn), bins)
+    return learned.affordable(model.index.totals.messages)
 
 
 def _shared(

@@ -15,6 +15,9 @@ from shoal.arrays.runs import ranges
 TICKS_PER_BIN = 8
 """Groups with the same words are told apart by times this fine."""
 ANY_TALK = 1 << 30
+READS_A_MESSAGE, FREE_READS = 2, 50_000_000
+"""A round of matching reads so many leading words for each message, or so many in the whole team if that is more.
+Candidates grow with the network, and each would otherwise cost every seat the same."""
 
 
 class Signature(NamedTuple):
@@ -24,6 +27,8 @@ class Signature(NamedTuple):
     messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to
     over 0. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
     only one is followed. A copy of `text` is an act wherever its words are broken.
+    `shares` are those of all messages that hold each word, if they are known. An act needs a word
+    with at most `leading_share`.
     """
 
     words: Array
@@ -41,14 +46,21 @@ class Signature(NamedTuple):
     timed: bool = False
     by_ticks: bool = False
     text: int = 0
+    shares: Array | None = None
+    leading_share: float = 1.0
 
 
 class Signatures(NamedTuple):
-    """The same fields, as columns with a row for each candidate. `words` and `weights` lie end to end, by `lengths`."""
+    """The same fields, as columns with a row for each candidate. The next three after `lengths` lie end to end.
+
+    Every act holds one of the `leading` words, and the `cost` is the sum of their shares.
+    """
 
     lengths: Array
     words: Array
     weights: Array
+    leading: Array
+    cost: Array
     rates: Array
     leaning: Array
     key: Array
@@ -70,18 +82,26 @@ class Signatures(NamedTuple):
         def column(name: str, kind: type, *shape: int) -> Array:
             return np.array([getattr(one, name) for one in each], kind).reshape(len(each), *shape)
 
+        lengths = np.array([len(one.words) for one in each], np.int32)
+        weights = np.concatenate([np.zeros((0, 2)), *(one.weights for one in each)]).astype(np.float16)
+        shares = np.concatenate([[], *(np.zeros(len(one.words)) if one.shares is None else one.shares for one in each)])
+        base, fewest_words = column("base", np.float32), column("fewest_words", np.int32)
+        of = np.repeat(np.arange(len(each)), lengths)
+        leading = _needed(of, weights, shares, base, fewest_words) & (shares <= column("leading_share", float)[of])
         return cls(
-            np.array([len(one.words) for one in each], np.int32),
+            lengths,
             np.concatenate([np.zeros(0, np.uint64), *(one.words for one in each)]),
-            np.concatenate([np.zeros((0, 2)), *(one.weights for one in each)]).astype(np.float16),
+            weights,
+            leading,
+            np.bincount(of, shares * leading, len(each)).astype(np.float32),
             column("rates", np.float16, bins),
             column("leaning", np.int8, bins * TICKS_PER_BIN),
             column("key", np.uint64),
             column("size", np.int32),
             column("least_evidence", np.float32),
             column("least_alone", np.float32),
-            column("base", np.float32),
-            column("fewest_words", np.int32),
+            base,
+            fewest_words,
             column("fewest_acts", np.int32),
             column("most_talk", np.int32),
             column("timed", bool),
@@ -90,11 +110,16 @@ class Signatures(NamedTuple):
         )
 
     @classmethod
-    def joined(cls, parts: Sequence[Sequence[Array]]) -> "Signatures":
-        """One of each key, in order of key, which also spreads costly candidates evenly."""
-        whole = cls(*map(np.concatenate, zip(*parts, strict=True)))
+    def joined(cls, parts: Sequence[Sequence[bytes]], bins: int) -> "Signatures":
+        """From parts `as_bytes`. One of each key, in order of key, which also spreads costly candidates evenly."""
+        columns = zip(map(b"".join, zip(*parts, strict=True)), cls.of([], bins), strict=True)
+        whole = cls(*(np.frombuffer(column, like.dtype).reshape(-1, *like.shape[1:]) for column, like in columns))
         order = np.lexsort((whole.base, whole.key))
         return whole.take(order[np.unique(whole.key[order], return_index=True)[1]])
+
+    def as_bytes(self) -> list[bytes]:
+        """For the journey to every seat, which would take longer to open the arrays of a hundred parts."""
+        return [column.tobytes() for column in self]
 
     @property
     def starts(self) -> Array:
@@ -102,11 +127,27 @@ class Signatures(NamedTuple):
 
     def take(self, which: Array) -> "Signatures":
         at = ranges(self.starts[which], self.lengths[which])
-        return Signatures(self.lengths[which], self.words[at], self.weights[at], *(rows[which] for rows in self[3:]))
+        by_word = self.words[at], self.weights[at], self.leading[at]
+        return Signatures(self.lengths[which], *by_word, *(rows[which] for rows in self[4:]))
+
+    def affordable(self, messages: int) -> "Signatures":
+        """As many as the budget allows in a range of so many messages, by their cost for each member."""
+        order = np.argsort(self.cost / self.size.clip(1), kind="stable")
+        fits = np.cumsum(self.cost[order], dtype=np.float64) <= max(READS_A_MESSAGE, FREE_READS / messages)
+        return self if fits.all() else self.take(np.sort(order[fits]))
 
     def each_words(self) -> list[slice]:
         """Where each candidate's words and weights lie."""
         return [slice(at, at + length) for at, length in zip(self.starts.tolist(), self.lengths.tolist(), strict=True)]
+
+
+def _needed(of: Array, weights: Array, shares: Array, base: Array, fewest_words: Array) -> Array:
+    """All but the commonest words `of` each candidate, as far as those are too few or too light to make an act."""
+    order, first = np.lexsort((-shares, of)), of.searchsorted(of)
+    so_far = np.cumulative_sum(weights[order].max(1).clip(0), dtype=np.float64, include_initial=True)
+    are_enough, needed = np.arange(len(of)) - first + 1 >= fewest_words[of], np.empty(len(of), bool)
+    needed[order] = are_enough & (so_far[1:] - so_far[first] + base[of] > 0)
+    return needed
 
 
 def no_leaning(bins: int) -> Array:

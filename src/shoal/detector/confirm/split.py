@@ -87,7 +87,7 @@ def _parts_by_time(profile: Profile) -> list[Profile]:
     used = profile.busy | (tally.by_bin >= max(FEWEST_APART, SMALLEST_PART * profile.size))
     used_ticks = np.repeat(used, TICKS_PER_BIN)
     ticks = bits(tally.traits[:, 1:], len(used_ticks)) & used_ticks
-    bins = _Spans.of(ticks, np.arange(0, len(used_ticks), TICKS_PER_BIN))
+    bins = _Spans(ticks, np.arange(0, len(used_ticks), TICKS_PER_BIN), ticks.view(f"u{TICKS_PER_BIN}") > 0)
     poles = _poles(bins.acted)
     if crews := _crews(bins, *poles, least=IN_BIN) or _crews_by_turns(ticks):
         crews = () if _keep_order(used_ticks, *crews) else crews

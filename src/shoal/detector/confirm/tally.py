@@ -1,5 +1,6 @@
 """What a candidate's members did, as counts that add up over seats. The counts name no user and hold no text."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
@@ -8,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import merge_rows
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import firsts
 from shoal.collectives.keyed_sum import merge_runs
 from shoal.detector.confirm.manner import Manner
 from shoal.detector.confirm.match import FIXED_POINT, ID_BITS, MOST_CANDIDATES
@@ -200,42 +202,50 @@ class Tally:
 def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[Tally]:
     """The candidates with enough members."""
     keys, numbers, _ = tallies.numbers
-    if not len(keys):
+    enough = np.flatnonzero(numbers[:, 0] >= fewest_members)
+    candidates = (keys[enough] >> np.uint64(ID_BITS)).astype(np.int64)
+    if not len(candidates):
         return []
-    candidates = (keys >> np.uint64(ID_BITS)).astype(np.int64)
-    ordered = tallies._replace(traits=tallies.traits[np.lexsort(tallies.traits.T[::-1])])
-    bins = signatures.rates.shape[1]
-    ends = np.cumsum([len(Sums._fields), len(Manner._fields), len(Surroundings._fields), MOST_ACTS, bins])
-    words = signatures.each_words()
-    parts = ordered.split(np.append(candidates, candidates[-1] + 1))
+    bounds = keys_of(np.column_stack([candidates, candidates + 1]), np.uint64(0))
+
+    def cut(keys: Array, *columns: Array) -> list[list[Array]]:
+        return [[column[start:end] for column in columns] for start, end in keys.searchsorted(bounds).tolist()]
+
+    def columns_of(rows: Rows, most: int, *further: Array) -> list[list[Array]]:
+        return cut(rows[0], *_columns(rows)[:most], *further)
+
+    traits = tallies.traits[np.lexsort(tallies.traits.T[::-1])]
+    widths = len(Sums._fields), len(Manner._fields), len(Surroundings._fields), MOST_ACTS, signatures.rates.shape[1]
+    sums, manner, history, by_acts, by_bin, acts_by_bin = np.split(numbers[enough], np.cumsum(widths), axis=1)
+    words, leads = columns_of(tallies.words, 4, _beside(tallies.words, tallies.lone)), columns_of(tallies.leads, 4)
+    rooms, stops, sites = columns_of(tallies.rooms, 6), columns_of(tallies.stops, 1), columns_of(tallies.sites, 2)
+    overlaps, texts, moments = columns_of(tallies.overlaps, 4), columns_of(tallies.texts, 4), cut(*tallies.moments[:2])
+    sampled, own_words = cut(traits[:, 0], traits[:, 1].astype(np.int64), traits[:, 2:]), signatures.each_words()
     return [
         Tally(
-            at,
-            Sums(*sums.tolist()),
-            Manner(*manner.tolist()),
-            Surroundings(*history.tolist()),
-            by_acts,
-            by_bin,
-            acts_by_bin,
-            Words(*_columns(own.words)),
-            _beside(own.words, own.lone),
-            Words(*_columns(own.leads)),
-            Rooms(*_columns(own.rooms)),
-            _columns(own.stops)[0],
-            own.moments[1],
-            Overlaps(*_columns(own.overlaps)[:4]),
-            _commonest(own.sites[0] & _ID_MASK, own.sites[1][:, 0], Sums(*sums).sampled_members),
-            Texts(*_columns(own.texts)[:4]),
-            np.sort(own.traits[:, 1].astype(np.int64)),
-            own.traits[:, 2:],
-            np.sort(signatures.words[words[at]][:TRAIT_WORDS]),
-            signatures.leaning[at],
-            bool(signatures.by_ticks[at]),
+            candidate=candidate,
+            sums=(own := Sums(*sums[at].tolist())),
+            manner=Manner(*manner[at].tolist()),
+            history=Surroundings(*history[at].tolist()),
+            by_acts=by_acts[at],
+            by_bin=by_bin[at],
+            acts_by_bin=acts_by_bin[at],
+            words=Words(*words[at][:-1]),
+            lone=words[at][-1],
+            leads=Words(*leads[at]),
+            rooms=Rooms(*rooms[at]),
+            stops=stops[at][0],
+            moments=moments[at][0],
+            overlaps=Overlaps(*overlaps[at]),
+            site=_commonest(sites[at][0], sites[at][1], own.sampled_members),
+            texts=Texts(*texts[at]),
+            arrivals=sampled[at][0],
+            traits=sampled[at][1],
+            trait_words=np.sort(signatures.words[own_words[candidate]][:TRAIT_WORDS]),
+            leaning=signatures.leaning[candidate],
+            by_ticks=bool(signatures.by_ticks[candidate]),
         )
-        for at, own, sums, manner, history, by_acts, by_bin, acts_by_bin in zip(
-            candidates.tolist(), parts, *np.split(numbers, ends, axis=1), strict=True
-        )
-        if sums[0] >= fewest_members
+        for at, candidate in enumerate(candidates.tolist())
     ]
 
 
@@ -246,10 +256,15 @@ def keys_of(candidate: Array, ids: Array | np.uint64) -> Array:
 
 
 def rows_of(candidate: Array, ids: Array, counts: Sequence[Array], facts: Array | None = None) -> Rows:
-    facts = np.zeros(len(ids), np.uint8) if facts is None else facts
-    return merge_rows([(keys_of(candidate, ids.astype(np.uint64)), np.stack(counts, 1).astype(np.int32), facts)])
+    order, keys = in_order(keys_of(candidate, ids.astype(np.uint64)))
+    starts = np.flatnonzero(firsts(keys))
+    totals = np.empty((len(starts), len(counts)), np.int32)
+    for column, each in zip(totals.T, counts, strict=True):
+        np.add.reduceat(each.astype(np.int32).take(order), starts, out=column)
+    return keys.take(starts), totals, np.zeros(len(starts), np.uint8) if facts is None else facts[order.take(starts)]
 
 
+@functools.cache
 def no_rows(columns: int, facts: int = 1) -> Rows:
     nothing = np.zeros(0, np.int32)
     return rows_of(nothing, nothing, [nothing] * columns, np.zeros((0, facts), np.uint8))
@@ -275,7 +290,7 @@ def _beside(rows: Rows, some: Rows) -> Array:
 
 def _commonest(ids: Array, counts: Array, total: int) -> int:
     """The id that has most of the total, or 0."""
-    return int(ids[2 * counts > total].max(initial=0))
+    return int(ids[2 * counts > total].max(initial=0)) if len(ids) else 0
 
 
 def _columns(rows: Rows) -> tuple[Array, ...]:

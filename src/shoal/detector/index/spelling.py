@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.index.tokens import Index, message_of, word_of
+from shoal.arrays.runs import firsts, ranges
+from shoal.detector.index.tokens import Index, word_of
 from shoal.records.keywords import keywords, usual_spelling
 
 SAMPLED_USES = 8
@@ -27,23 +28,25 @@ def _encoded(uses: list[list[tuple[int, str]]]) -> Spellings:
 
 
 def spellings(index: Index, acts: Array, words: Array) -> Spellings:
+    uses: list[list[tuple[int, str]]] = [[] for _ in words]
     if not len(acts):
-        return _encoded([[] for _ in words])
-    table, tokens = index.table, index.tokens_in(acts)
-    said, rows = word_of(tokens), index.row[acts[message_of(tokens)]]
+        return _encoded(uses)
+    table, rows = index.table, index.row[acts]
+    rows = rows[table.id[rows].argsort()]
+    ids, starts = table.id[rows], table.word_starts[rows]
+    lengths = table.word_starts[rows + 1] - starts
+    act, within = np.repeat(np.arange(len(rows)), lengths), ranges(np.zeros_like(lengths), lengths)
+    order = (said := word_of(table.words[starts[act] + within])).argsort(kind="stable")
+    order = order[firsts(said[order]) | firsts(act[order])]
+    said, act, within = said[order], act[order], within[order]
     spelt = functools.cache(lambda row: keywords(table.message(row).text))
-
-    def use(row: int, word: np.uint64) -> tuple[int, str]:
-        hashes = table.words[table.word_starts[row] : table.word_starts[row + 1]]
-        return int(table.id[row]), spelt(row)[int(np.argmax(word_of(hashes) == word))]
-
-    def sample(word: np.uint64) -> list[tuple[int, str]]:
-        own = rows[said == word]
-        ids = table.id[own]
-        last = np.sort(ids)[:SAMPLED_USES].max(initial=0)
-        return sorted(use(row, word) for row in own[ids <= last].tolist())[:SAMPLED_USES]
-
-    return _encoded(list(map(sample, words)))
+    for sample, low, high in zip(uses, said.searchsorted(words), said.searchsorted(words, "right"), strict=True):
+        own = act[low:high]
+        if len(own) > SAMPLED_USES:
+            own = own[ids[own] <= ids[own[SAMPLED_USES - 1]]]
+        each = zip(ids[own].tolist(), rows[own].tolist(), within[low : low + len(own)].tolist(), strict=True)
+        sample += sorted((id_, spelt(row)[at]) for id_, row, at in each)[:SAMPLED_USES]
+    return _encoded(uses)
 
 
 def merged_spellings(parts: Sequence[Spellings]) -> Spellings:

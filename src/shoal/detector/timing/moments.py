@@ -1,14 +1,14 @@
 """Sets of ticks in which the same people speak, read from Gram matrices of users x ticks."""
 
 import functools
+from typing import NamedTuple
 
 import numpy as np
 import scipy.linalg
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, runs
 from shoal.detector.index.tokens import Index
-from shoal.native import gram
+from shoal.native import ticks as native
 from shoal.tucker.varimax import tie_breaks
 
 MOST_TICKS = 480
@@ -26,39 +26,35 @@ TIE_BREAK = 1e-4
 NOUGHT = 1e-6
 """Less is rounding, which the search would otherwise blow up into a start."""
 
-_TICK_BITS = (2 * MOST_TICKS).bit_length()
-_SPELL = 64
-"""What the messages of one spell share, in fixed point."""
+_MASK_WORDS = 8
 
 
-def between_ticks(index: Index, tick: Array, per_bin: int, free: Array) -> Array:
-    """Users with `free` messages in both of two ticks, weighed in two ways. Each row is an upper triangle.
+class Spoken(NamedTuple):
+    """Each message's `tick`, the messages in each tick, and for each user a bit for each tick in which they spoke."""
+
+    tick: Array
+    volume: Array
+    masks: Array
+
+    @classmethod
+    def of(cls, index: Index, per_bin: int, messages: Array | slice = slice(None)) -> "Spoken":
+        row, bins, masks = index.row[messages], index.bins, np.zeros((len(index.activity), _MASK_WORDS), np.uint64)
+        spoken = cls(np.empty(len(row), np.uint16), np.zeros(per_bin * len(bins), np.int64), masks)
+        said = index.table.ts, row, index.bin[messages], index.user[messages]
+        native.mark(*said, bins.start, bins.length_s, per_bin, *spoken)
+        return spoken
+
+
+def between_ticks(masks: Array, bins: int, per_bin: int) -> Array:
+    """Users who spoke in both of two ticks, weighed in two ways. Each row is an upper triangle.
 
     The first only makes the talkative count for less. The second shows moments that are a bin or more apart, in a
     network several times as large.
     """
-    ticks = per_bin * len(index.bins)
-    wanted = free & ((index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[index.user]
-    keys = distinct(index.user[wanted].astype(np.int64) << _TICK_BITS | tick[wanted])
-    starts, lengths = runs(keys >> _TICK_BITS)
-
-    said = (keys & (1 << _TICK_BITS) - 1).astype(np.int32), lengths.astype(np.int32)
-    evenly = np.repeat((256 // (lengths + 8)).astype(np.int32), lengths)
-    apart = _by_spells(keys, per_bin, starts, lengths).astype(np.int32)
-    triangles = np.zeros((2, ticks * (ticks + 1) // 2), np.int32)
-    gram.add(*said, np.ones_like(evenly), evenly, ticks, triangles[0])
-    gram.add(*said, apart, apart, ticks, triangles[1])
-    return triangles
-
-
-def _by_spells(keys: Array, per_bin: int, starts: Array, lengths: Array) -> Array:
-    """People talk in spells, and a group's moments fall outside them. So a user's ticks within a bin of each other
-    share one weight, which grows with the square of the user's spells: 1 for four spells, and 4 for eight.
-    """
-    ends = np.searchsorted(keys, keys + per_bin, "right")
-    begins = np.cumsum(np.bincount(ends, minlength=len(keys)))[: len(keys)]
-    share = _SPELL // (ends - begins)
-    return np.asarray(share * np.repeat(np.add.reduceat(share, starts) ** 2, lengths) // (16 * _SPELL**3))
+    ticks = per_bin * bins
+    triangles = np.zeros((ticks * (ticks + 1) // 2, 2), np.int32)
+    native.between(masks, per_bin, ticks, triangles)
+    return triangles.T
 
 
 def shared_moments(triangle: Array, bins: int, per_bin: int, most: int) -> list[tuple[Array, Array]]:

@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, firsts, ranges
+from shoal.arrays.runs import distinct, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.counter import MOMENT_COUNTS
 from shoal.detector.confirm.learn import FEWEST_SAYERS, key_of
@@ -18,9 +18,19 @@ from shoal.detector.confirm.match import MatchedMessages, fixed
 from shoal.detector.confirm.profile import LEAST_SUPPORT, RAREST
 from shoal.detector.confirm.rounds import NO_RIDER, Rider
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from shoal.detector.confirm.split import bits
 from shoal.detector.confirm.tally import Rows, Tally, no_rows, rows_of
 from shoal.detector.index.tokens import Index
-from shoal.detector.timing.moments import FEWEST_WAVES, MOST_TICKS, between_ticks, shared_moments, waves_of
+from shoal.detector.timing.moments import (
+    FEWEST_WAVES,
+    MOST_TICKS,
+    MOST_WAVES,
+    Spoken,
+    between_ticks,
+    shared_moments,
+    waves_of,
+)
+from shoal.native import ticks as native
 
 SHORTEST_TICK_S = 2.0
 FEWEST_TICKS_PER_BIN = 4
@@ -44,6 +54,8 @@ DIAL_S, IN_STEP = 120, 0.3
 ROAMING_ROOMS = 4
 """People who merely keep the same hours go to their own rooms. Members who act in so many need only share minutes."""
 
+_SLACK = 0.25
+"""In nats: more than rounding every wave's evidence can add."""
 _RADIUS = 16
 _DIAL = np.round(_RADIUS * np.stack([turn(np.arange(DIAL_S) * math.tau / DIAL_S) for turn in (np.cos, np.sin)]))
 
@@ -56,32 +68,27 @@ class Rhythms:
         self._per_bin = min(MOST_TICKS // len(index.bins), int(index.bins.length_s / SHORTEST_TICK_S))
 
     @cached_property
-    def _tick(self) -> Array:
-        return self._index.ticks(self._per_bin).astype(np.uint16)
-
-    @cached_property
-    def _volume(self) -> Array:
-        return np.bincount(self._tick, minlength=self._per_bin * len(self._index.bins))
-
-    @cached_property
-    def _by_tick(self) -> Array:
-        """The users of all messages, in order of tick and user."""
-        return np.asarray(self._index.user[np.argsort(self._tick, kind="stable")])
+    def _spoken(self) -> Spoken:
+        return Spoken.of(self._index, self._per_bin)
 
     def rider(self, explained: Array) -> Rider:
-        """The search for moments, among the messages whose times no keyword has `explained`."""
+        """The search for moments, without the messages whose times a keyword has `explained`."""
         bins = len(self._index.bins)
         if self._per_bin < FEWEST_TICKS_PER_BIN or bins < 2 * FEWEST_WAVES:
             return NO_RIDER
-        between = between_ticks(self._index, self._tick, self._per_bin, ~explained)
+        index, users = self._index, distinct(self._index.user[explained])
+        masks = self._spoken.masks * ((index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[:, None]
+        unexplained = np.setdiff1d(self._messages(users), explained, assume_unique=True)
+        masks[users] &= Spoken.of(index, self._per_bin, unexplained).masks[users]
+        between = between_ticks(masks, bins, self._per_bin)
 
         def signatures(sums: Array) -> list[Signature]:
-            volume, triangle = np.split(sums, [len(self._volume)])
+            volume, triangle = np.split(sums, [len(self._spoken.volume)])
             most = FEWER_SETS if self._index.totals.users >= LARGE_NETWORK else MOST_SETS
             sets = shared_moments(triangle, bins, self._per_bin, most)
             return [self._signature(at, extra, volume[at] / volume.sum(), FIRST_GUESS, 0) for at, extra in sets]
 
-        return Rider(np.hstack([np.tile(self._volume.astype(np.int32), (len(between), 1)), between]), signatures)
+        return Rider(np.hstack([np.tile(self._spoken.volume.astype(np.int32), (len(between), 1)), between]), signatures)
 
     def signatures(self, tally: Tally) -> list[Signature]:
         """The ticks in which the members speak far more than others do."""
@@ -130,25 +137,25 @@ class Rhythms:
         """
         index, wave, extra, shares = self._index, waves_of(ticks), weights[:, 0], np.exp(weights[:, 1])
         in_wave = np.bincount(wave, extra)
-        turnout, lengths = np.minimum(in_wave, MOST_TURNOUT), self._volume[ticks]
-        tick = np.repeat(np.arange(len(ticks)), lengths)
-        user = self._by_tick[ranges(np.cumsum(self._volume)[ticks] - lengths, lengths)]
+        turnout, of_tick = np.minimum(in_wave, MOST_TURNOUT), extra / in_wave[wave] / shares
         spread = math.sqrt(turnout @ (1 - turnout))
         fewest = max(FEWEST_KEPT, LEAST_KEPT * turnout.sum(), turnout.sum() - KEPT_SIGMAS * spread)
-        often = free & (np.bincount(user, minlength=len(free)) >= fewest)
-        once = np.flatnonzero(often[user] & (firsts(tick) | firsts(user)))
-        users, tick = np.flatnonzero(often), tick[once]
-        cell = np.searchsorted(users, user[once]) * len(in_wave) + wave[tick]
-        odds = np.bincount(cell, (extra / in_wave[wave] / shares)[tick], len(users) * len(in_wave))
-        odds, activity = odds.reshape(len(users), len(in_wave)), index.activity[users]
-        ordinary = np.maximum(activity - turnout.sum() / 2, activity / 2)
-        ordinary = ordinary[:, None] * self._pace(users, ticks)
+        ordinary = np.maximum(index.activity - turnout.sum() / 2, index.activity / 2)
+        masks, width, may = self._spoken.masks, len(self._spoken.volume), free.copy()
+        waves, gains = np.zeros(width, np.int64), np.zeros(width)
+        waves[ticks], gains[ticks] = wave, of_tick * (turnout / (1 - turnout))[wave]
+        # A user's own pace can only lessen their evidence, so it is measured for the few who have enough without it.
+        native.narrow(masks, ordinary, waves, gains, fewest, math.exp(least - _SLACK) / (1 - turnout).prod(), may)
+        users = np.flatnonzero(may)
+        user, tick = np.nonzero(bits(masks[users], width)[:, ticks])
+        odds = np.bincount(user * len(in_wave) + wave[tick], of_tick[tick], len(users) * len(in_wave))
+        odds, ordinary = odds.reshape(len(users), len(in_wave)), ordinary[users, None] * self._pace(users, ticks)
         evidence = fixed(np.log1p(turnout * (odds / ordinary - 1))).sum(1)
         kept = np.count_nonzero(odds, axis=1)
         bar = np.where(kept >= turnout.sum() - 1, least, max(least, math.log(index.totals.users)))
         member = (evidence > fixed(bar)) & (kept >= fewest)
         said = self._messages(users[member])
-        return said[np.isin(self._tick[said], ticks)], int(evidence[member].sum())
+        return said[np.isin(self._spoken.tick[said], ticks)], int(evidence[member].sum())
 
     def _pace(self, users: Array, ticks: Array) -> Array:
         """Users x waves: how many times their usual pace they talk at around each, and at least 1.
@@ -159,7 +166,7 @@ class Rhythms:
         activity, wave = self._index.activity[users], waves_of(ticks)
         middle = np.bincount(wave, ticks).astype(np.int64) // np.bincount(wave)
         rows = np.arange(len(users)) * (MOST_TICKS + 1)
-        said = np.sort(np.repeat(rows, activity) + self._tick[self._messages(users)])
+        said = np.sort(np.repeat(rows, activity) + self._spoken.tick[self._messages(users)])
         before = np.cumulative_sum(self._index.bins.shares.repeat(self._per_bin) / self._per_bin, include_initial=True)
         pace = np.ones((len(users), len(middle)))
         for reach in SPELL_BINS:
@@ -175,13 +182,15 @@ class Rhythms:
         """
         if not len(candidates):
             return no_rows(MOMENT_COUNTS)
-        ticks, counts = len(self._volume), []
+        ticks, counts = len(self._spoken.volume), []
         for candidate in candidates.tolist():
             said = self._messages(distinct(self._index.user[matches.acts_of(candidate)]))
-            spoke = distinct(self._index.user[said].astype(np.int64) * ticks + self._tick[said]) % ticks
+            spoke = distinct(self._index.user[said].astype(np.int64) * ticks + self._spoken.tick[said]) % ticks
             on_dial = _DIAL[:, self._index.table.ts[self._index.row[said]].astype(np.int64) % DIAL_S]
-            totals = (np.bincount(one, minlength=ticks) for one in (self._tick[said], spoke))
-            counts.append([*totals, self._volume, *(np.bincount(self._tick[said], one, ticks) for one in on_dial)])
+            totals = (np.bincount(one, minlength=ticks) for one in (self._spoken.tick[said], spoke))
+            counts.append(
+                [*totals, self._spoken.volume, *(np.bincount(self._spoken.tick[said], one, ticks) for one in on_dial)]
+            )
         return rows_of(
             np.repeat(candidates, ticks), np.tile(np.arange(ticks), len(candidates)), list(np.hstack(counts))
         )

@@ -1,0 +1,59 @@
+"""What matching reads is bounded by rules that do not depend on how users are split."""
+
+import numpy as np
+
+from shoal.detector.confirm import match, signature
+from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from tests.support.chat import Chat, central, spread
+
+
+def with_shares(*shares, size=10, **rules):
+    words, weights = np.arange(len(shares), dtype=np.uint64), np.full((len(shares), 2), 3.0)
+    return Signature(words, weights, np.ones(1), no_leaning(1), 0, size, 1.0, shares=np.array(shares), **rules)
+
+
+def test_the_commonest_words_do_not_lead_if_an_act_needs_another():
+    rules = {}, {"fewest_words": 2}, {"base": -7.0}, {"leading_share": 0.02}
+    signatures = Signatures.of([with_shares(0.01, 0.1, 0.001, **each) for each in rules], 1)
+    assert signatures.leading.reshape(4, 3).tolist() == [[1, 1, 1], [1, 0, 1], [0, 0, 1], [1, 0, 1]]
+
+
+def test_only_a_large_range_drops_the_candidates_that_cost_most_for_each_member():
+    each = [with_shares(0.75, size=5), with_shares(0.75, size=50), with_shares(1e-5, size=6), with_shares(0.75, size=9)]
+    signatures = Signatures.of(each, 1)
+    assert signatures.affordable(100_000_000).size.tolist() == [50, 6, 9]
+    assert signatures.affordable(1_000_000).size.tolist() == [5, 50, 6, 9]
+
+
+def test_a_spent_budget_spares_a_group_with_rare_words_on_any_number_of_seats(monkeypatch):
+    chat = Chat(users=3000, seed=0)
+    common = [word for word, share in chat.ordinary_words().items() if 0.004 < share < 0.012]
+    costly, cheap = chat.chatters(20), chat.chatters(10)
+    chat.lockstep(costly, chat.pick(common, 8), chat.turns(6))
+    chat.lockstep(cheap, chat.rare(5), chat.turns(6))
+    table = chat.table()
+    assert len(central(table).groups) == 2
+    monkeypatch.setattr(signature, "FREE_READS", 0)
+    monkeypatch.setattr(signature, "READS_A_MESSAGE", 0.02)
+    read, odds = [], match.Matcher.odds
+
+    def counted(self, signatures, spans):
+        read.append(spans[signatures.leading, 1].sum())
+        return odds(self, signatures, spans)
+
+    monkeypatch.setattr(match.Matcher, "odds", counted)
+    groups = central(table).groups
+    assert [group.members for group in groups if group.keywords] == [sorted(cheap)]
+    assert 0 < max(read) <= 0.02 * len(table)
+    assert spread(table, 7)[0].groups == groups
+
+
+def test_a_name_among_common_words_gives_the_same_group_on_any_number_of_seats(seed):
+    chat = Chat(users=3000, seed=seed)
+    common = chat.pick([word for word, share in chat.ordinary_words().items() if 0.006 < share < 0.02], 6)
+    people = chat.newcomers(9)
+    for person in people * 3:
+        chat.say(person, chat.any_time(), ["quorvex", *chat.pick(common, 3), *chat.filler(5)], chat.any_room())
+    findings, on_seats = central(table := chat.table()), spread(table, 19)[0]
+    assert [group.members for group in findings.groups] == [sorted(people)]
+    assert (on_seats.groups, on_seats.rejected) == (findings.groups, findings.rejected)
