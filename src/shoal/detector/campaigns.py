@@ -74,7 +74,7 @@ class Campaigns:
     def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]:
         """People who were found by their moments may turn out to have words of their own."""
         by_words = signatures_of(self._profile(counts), rounds_left) if rounds_left or not counts.by_ticks else []
-        return by_words + (self.rhythms.signatures(counts) if counts.by_ticks else [])
+        return by_words + (self.rhythms.signatures(counts, last=not rounds_left) if counts.by_ticks else [])
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
         large = (one for one in tallies if one.sums.members >= FEWEST_MEMBERS and one.sums.sampled_members)

@@ -25,7 +25,8 @@ class Signature(NamedTuple):
 
     Someone with a single act needs `least_alone` nats in place of `least_evidence`, and may send `most_talk` other
     messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to
-    over 0. With `by_ticks`, the words are moments. `size` is the members expected. Of signatures with one `key`,
+    over 0. With `by_ticks`, the words are moments, and `least_alone` is for those who miss several.
+    `size` is the members expected. Of signatures with one `key`,
     only one is followed. A copy of `text` is an act wherever its words are broken.
     `shares` are those of all messages that hold each word, if they are known. An act needs a word
     with at most `leading_share`.

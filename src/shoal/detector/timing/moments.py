@@ -16,7 +16,8 @@ FEWEST_WAVES, MOST_WAVES = 5, 64
 WAVE_GAP = 4
 """Ticks that are further apart are in different waves."""
 SET_TICKS = 60
-STARTS, STEPS = 12, 12
+STARTS, STEPS, FINALISTS = 12, 12, 4
+"""So many eigenvectors are sharpened, with either sign, and the best few for as many steps again."""
 BLUR = 0.25
 """A moment seldom falls within one tick, so each tick takes this much from its neighbours."""
 ABOVE_NOISE = 0.85
@@ -29,7 +30,7 @@ NOUGHT = 1e-6
 _MASK_WORDS = 8
 
 
-class Spoken(NamedTuple):
+class SpokenTicks(NamedTuple):
     """Each message's `tick`, the messages in each tick, and for each user a bit for each tick in which they spoke."""
 
     tick: Array
@@ -37,7 +38,7 @@ class Spoken(NamedTuple):
     masks: Array
 
     @classmethod
-    def of(cls, index: Index, per_bin: int, messages: Array | slice = slice(None)) -> "Spoken":
+    def of(cls, index: Index, per_bin: int, messages: Array | slice = slice(None)) -> "SpokenTicks":
         row, bins, masks = index.row[messages], index.bins, np.zeros((len(index.activity), _MASK_WORDS), np.uint64)
         spoken = cls(np.empty(len(row), np.uint16), np.zeros(per_bin * len(bins), np.int64), masks)
         said = index.table.ts, row, index.bin[messages], index.user[messages]
@@ -102,6 +103,7 @@ def _sets(matrix: Array, most: int) -> list[tuple[Array, Array]]:
     found = []
     for _ in range(most):
         sets = _sharpened(matrix, np.hstack([strongest, -strongest]))
+        sets = _sharpened(matrix, sets[:, np.argsort((sets * (matrix @ sets)).sum(0))[-FINALISTS:]])
         pulls = matrix @ sets
         strengths = (sets * pulls).sum(0)
         best = strengths.argmax()

@@ -25,7 +25,7 @@ from shoal.detector.timing.moments import (
     FEWEST_WAVES,
     MOST_TICKS,
     MOST_WAVES,
-    Spoken,
+    SpokenTicks,
     between_ticks,
     shared_moments,
     waves_of,
@@ -68,8 +68,8 @@ class Rhythms:
         self._per_bin = min(MOST_TICKS // len(index.bins), int(index.bins.length_s / SHORTEST_TICK_S))
 
     @cached_property
-    def _spoken(self) -> Spoken:
-        return Spoken.of(self._index, self._per_bin)
+    def _spoken(self) -> SpokenTicks:
+        return SpokenTicks.of(self._index, self._per_bin)
 
     def rider(self, explained: Array) -> Rider:
         """The search for moments, without the messages whose times a keyword has `explained`."""
@@ -79,7 +79,7 @@ class Rhythms:
         index, users = self._index, distinct(self._index.user[explained])
         masks = self._spoken.masks * ((index.activity >= FEWEST_WAVES) & (index.activity <= MOST_WAVES))[:, None]
         unexplained = np.setdiff1d(self._messages(users), explained, assume_unique=True)
-        masks[users] &= Spoken.of(index, self._per_bin, unexplained).masks[users]
+        masks[users] &= SpokenTicks.of(index, self._per_bin, unexplained).masks[users]
         between = between_ticks(masks, bins, self._per_bin)
 
         def signatures(sums: Array) -> list[Signature]:
@@ -90,8 +90,12 @@ class Rhythms:
 
         return Rider(np.hstack([np.tile(self._spoken.volume.astype(np.int32), (len(between), 1)), between]), signatures)
 
-    def signatures(self, tally: Tally) -> list[Signature]:
-        """The ticks in which the members speak far more than others do."""
+    def signatures(self, tally: Tally, *, last: bool) -> list[Signature]:
+        """The ticks in which the members speak far more than others do.
+
+        In the `last` round, whoever misses more waves than members do needs more evidence than chance would give any
+        one of all the users.
+        """
         messages, members, volume = tally.moments.T[:3]
         size, said = tally.sums.members, int(messages.sum())
         inside, outside = messages / said, (volume - messages + 0.5) / (volume.sum() - said + 1)
@@ -106,7 +110,8 @@ class Rhythms:
         if not roams and not _in_same_seconds(tally.moments[beside], waves_of(np.flatnonzero(beside))):
             return []
         at = np.flatnonzero(beside & (inside > EDGE_LIFT * outside))
-        return [self._signature(at, extra[at], outside[at], size, tally.sums.fingerprint)]
+        signature = self._signature(at, extra[at], outside[at], size, tally.sums.fingerprint)
+        return [signature._replace(least_alone=math.log(self._index.totals.users)) if last else signature]
 
     def _signature(self, ticks: Array, extra: Array, shares: Array, size: int, fingerprint: int) -> Signature:
         """A tick's weights are the extra messages that a member sends in it, and its log share of other talk."""
@@ -124,17 +129,15 @@ class Rhythms:
 
     def match(self, signatures: Signatures, free: Array) -> MatchedMessages:
         """Only `free` users can be members."""
+        bars = zip(signatures.least_evidence.tolist(), signatures.least_alone.tolist(), strict=True)
         each = [
-            self._match(signatures.words[at].astype(np.int64), signatures.weights[at].astype(float), least, free)
-            for at, least in zip(signatures.each_words(), signatures.least_evidence.tolist(), strict=True)
+            self._match(signatures.words[at].astype(np.int64), signatures.weights[at].astype(float), *least, free)
+            for at, least in zip(signatures.each_words(), bars, strict=True)
         ]
         return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
-    def _match(self, ticks: Array, weights: Array, least: float, free: Array) -> tuple[Array, int]:
-        """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not.
-
-        Whoever misses more waves than members do needs more evidence than chance would give any one of all the users.
-        """
+    def _match(self, ticks: Array, weights: Array, least: float, if_absent: float, free: Array) -> tuple[Array, int]:
+        """A member speaks once in a wave or stays away, so a missed wave counts against them and a tick does not."""
         index, wave, extra, shares = self._index, waves_of(ticks), weights[:, 0], np.exp(weights[:, 1])
         in_wave = np.bincount(wave, extra)
         turnout, of_tick = np.minimum(in_wave, MOST_TURNOUT), extra / in_wave[wave] / shares
@@ -152,7 +155,7 @@ class Rhythms:
         odds, ordinary = odds.reshape(len(users), len(in_wave)), ordinary[users, None] * self._pace(users, ticks)
         evidence = fixed(np.log1p(turnout * (odds / ordinary - 1))).sum(1)
         kept = np.count_nonzero(odds, axis=1)
-        bar = np.where(kept >= turnout.sum() - 1, least, max(least, math.log(index.totals.users)))
+        bar = np.where(kept >= turnout.sum() - 1, least, max(least, if_absent))
         member = (evidence > fixed(bar)) & (kept >= fewest)
         said = self._messages(users[member])
         return said[np.isin(self._spoken.tick[said], ticks)], int(evidence[member].sum())
