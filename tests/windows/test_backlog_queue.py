@@ -98,7 +98,7 @@ async def reached(senders, turns):
 
     async def send(sender):
         for _ in left:
-            async with queue.turn(4 << 20, sender, queue.weight_for(times[sender])):
+            async with queue.turn(4 << 20, sender, queue.weight_for(sender, times[sender])):
                 await asyncio.sleep(0)
                 times[sender] += senders[sender][1]
 

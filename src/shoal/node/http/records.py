@@ -134,8 +134,9 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
             unadmitted.close()
             return await read_body(request, MOST_BODY_BYTES, hold, front)
         unzipped = min(size * UNZIPS_TO, MOST_BODY_BYTES) if front.startswith(GZIP_MARK) else 0
-        weight = keeper.backlog_queue.weight_for(first.ts.item(-1)) if len(first.rows) else 1.0
-        turn = keeper.backlog_queue.turn(max(size, unzipped), (request.remote, first.relay_names[-1]), weight)
+        sender = request.remote, first.relay_names[-1]
+        weight = keeper.backlog_queue.weight_for(sender, first.ts.item(-1)) if len(first.rows) else 1.0
+        turn = keeper.backlog_queue.turn(max(size, unzipped), sender, weight)
         end_turn = await stack.enter_async_context(turn)
         read_ahead = min(size, READ_AHEAD_BYTES)  # what it may have buffered besides, whenever it waits
         hold_backlog = stack.enter_context(rooms.backlog.share(read_ahead + size + unzipped, STALLED_AFTER_S))

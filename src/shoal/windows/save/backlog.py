@@ -2,7 +2,7 @@
 
 import statistics
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from shoal.windows.calendar import Page
 from shoal.windows.save.waiting import FairQueue
@@ -28,14 +28,14 @@ def may_be_put_off(own_slot: int, window: Window) -> bool:
 class BacklogQueue(FairQueue):
     def __init__(self, must_give_way: Callable[[], bool]) -> None:
         super().__init__(lambda: MOST_BYTES_GIVING_WAY if must_give_way() else MOST_BYTES, "batches of backlog")
-        self._recent_times = deque[float](maxlen=RECENT_REQUESTS)
+        self._recent = deque[tuple[Hashable, float]](maxlen=RECENT_REQUESTS)
 
-    def weight_for(self, ts: float) -> float:
+    def weight_for(self, sender: Hashable, ts: float) -> float:
         """The share of a request whose records are of this time. It keeps relays that catch up together in step.
 
         Otherwise a message's copies arrive over many windows, each of which stores, indexes and reads it again.
         """
-        self._recent_times.append(ts)
-        behind_s = statistics.median_low(self._recent_times) - ts
+        self._recent.append((sender, ts))
+        behind_s = statistics.median_low(dict(self._recent).values()) - ts
         doublings = behind_s / DOUBLED_BEHIND_S * (abs(behind_s) < TOGETHER_WITHIN_S)
         return float(2 ** max(min(doublings, MOST_DOUBLINGS), -MOST_DOUBLINGS))
