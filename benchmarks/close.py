@@ -1,6 +1,6 @@
 """From the close to a readable result, on real nodes, with netsplits, renames and late records.
 
-    python -m benchmarks.close --nodes 3 --users 83000 --copies 1
+    python -m benchmarks.close --nodes 3 --users 83000 --copies 3
     python -m benchmarks.close --nodes 16 --own-times --freeze
 
 It replays the default periods a window at a time, and lets the nodes finish their work before each close, as they
@@ -151,7 +151,7 @@ def main():
     add = parser.add_argument
     add("--nodes", type=int, default=3)
     add("--users", type=int, default=5000, help="for each node")
-    add("--copies", type=int, default=20, help="of each message, from 20 times as many relays")
+    add("--copies", type=int, default=20, help="of each message, at least 3, from 20 times as many relays")
     add("--own-times", action="store_true", help="each relay stamps its own time, and a few clocks are wrong")
     add("--window", type=int, default=150)
     add("--every", type=int, default=HORIZON_S)

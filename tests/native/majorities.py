@@ -65,17 +65,23 @@ def check_majorities(rng, damaged):
         assert set(zip(*our_copies, strict=True)) == set(zip(*their_copies, strict=True))
         ballots = short.votes(8, lambda ts: np.zeros(len(ts), np.int64))
         found = VoteTally.joined(
-            [VoteTally.of(ballots.off.mark, 0, ballots.times, ballots.outcome), off_in(ballots.others)]
+            [
+                VoteTally.of(ballots.off.mark, 0, ballots.times, ballots.outcome),
+                off_in(ballots.others, ballots.other_times),
+            ]
         )
         assert found.rows.tolist() == off_in(full.votes()).rows.tolist()
     store = table.stores[0]
     store = store._replace(data=damaged(rng, store.data), starts=store.starts + rng.choice([0, 0, 1, -1, 1 << 40]))
+    wrong = Located([store], table.places + rng.choice([0, 0, 1, 1 << 32]))
+    assert counting.gathered(records.buffers(), records.places) == b"".join(records.records())
+    counting.gathered(wrong.buffers(), wrong.places)
     with contextlib.suppress(ValueError):
-        Majorities(Located([store], table.places + rng.choice([0, 0, 1, 1 << 32])), order, is_first, listed)
+        Majorities(wrong, order, is_first, listed)
 
 
-def off_in(votes):
+def off_in(votes, times=1):
     if not len(votes.ts):
         return VoteTally.joined([])
-    tally = VoteTally.of(votes.mark, 0, 1, outcome_of(votes, np.ones(len(votes.ts), np.int64)))
+    tally = VoteTally.of(votes.mark, 0, times, outcome_of(votes, np.ones(len(votes.ts), np.int64)))
     return VoteTally(tally.rows[tally.is_off])

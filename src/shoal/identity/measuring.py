@@ -88,7 +88,7 @@ class ClockReadings:
 
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
         self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
-        self._settled, self._close = VoteTally.joined([]), list[Votes]()
+        self._settled, self._close = VoteTally.joined([]), list[tuple[Votes, Array]]()
         self._leads = set[EarlySighting]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
@@ -97,15 +97,17 @@ class ClockReadings:
         mark, count = mark[count > 0], count[count > 0]
         self._add(VoteTally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
 
-    def add_few(self, sightings: Sightings) -> None:
-        """Of messages whose relays all agree."""
+    def add_few(self, sightings: Sightings, slot: int | None = None, times: Array | None = None) -> None:
+        """Of messages whose relays all agree. Each may stand for so many `times` as many, in that slot."""
         starts, mark, ts = sightings
         if len(mark):
             bits, lengths = _bits(mark) * (mark != NO_RELAY), np.diff(starts)
             greatest = np.maximum.reduceat(mark * (mark != NO_RELAY), starts[:-1])
             kept = np.repeat(np.minimum.reduceat(mark, starts[:-1]) < greatest, lengths) & (mark != NO_RELAY)
             partners = np.repeat(np.bitwise_or.reduceat(bits, starts[:-1]), lengths)[kept]
-            self._add(VoteTally.of(mark[kept], self.measuring.slots(ts[kept]), 1), FirstWord(mark[kept], partners))
+            slots = self.measuring.slots(ts[kept]) if slot is None else slot
+            tally = VoteTally.of(mark[kept], slots, 1 if times is None else np.repeat(times, lengths)[kept])
+            self._add(tally, FirstWord(mark[kept], partners))
 
     def add(self, votes: Votes, outcome: VoteOutcome | None = None, times: Array | int = 1) -> None:
         if not len(votes.ts):
@@ -116,7 +118,8 @@ class ClockReadings:
         partners = np.where(lengths > MOST_PARTNERS, _EVERYONE, np.bitwise_or.reduceat(_bits(votes.mark), starts))
         partners = np.repeat(partners, lengths)
         self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
-        self._close += [] if outcome.is_clear.all() else [votes.only(~outcome.is_clear)]
+        if (is_close := ~outcome.is_clear).any():
+            self._close.append((votes.only(is_close), (is_close * times)[is_close]))
 
     def add_leads(self, leads: Sequence[EarlySighting]) -> None:
         """Only their slots and whole seconds are kept."""
@@ -192,7 +195,7 @@ class ClockReadings:
         holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
         before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
         for _ in range(counts):
-            own = VoteTally.joined([settled, *(self._weighed(votes, word, tally, before) for votes in self._close)])
+            own = VoteTally.joined([settled, *(self._weighed(*each, word, tally, before) for each in self._close)])
             rows, relays = team.agree((own.rows, relays), joined_tallies)
             tally = VoteTally(rows)
         names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
@@ -207,7 +210,7 @@ class ClockReadings:
         found = {mark: each for mark, each in verdicts if each}
         return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s)
 
-    def _weighed(self, votes: Votes, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
+    def _weighed(self, votes: Votes, times: Array, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
         """A relay is trusted by how often it was in time at the `last` count: in its slot, and else in the range."""
         slots = self.measuring.slots(votes.ts)
         in_time, in_all = last.decided(votes.mark)
@@ -219,7 +222,7 @@ class ClockReadings:
         trust = np.where(_are_as_before(votes, before), np.minimum(trust, KNOWN_TRUST), trust)
         outcome = outcome_of(votes, np.ceil(_WEIGHT_STEPS * trust * trust * trust).astype(np.int64) * partners**2)
         is_trusted = np.bincount(outcome.centre, (outcome.kind & VoteKind.OFF == 0) & (share > DISTRUSTED_SHARE)) > 0
-        return VoteTally.of(votes.mark, slots, is_trusted[outcome.centre], outcome)
+        return VoteTally.of(votes.mark, slots, is_trusted[outcome.centre] * times, outcome)
 
 
 def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:

@@ -169,7 +169,11 @@ class _Doubtful:
         seat, rows = self._seat, self._rows
         count = seat.stack.each(lambda part: part.summary().count) * seat.inside
         count[rows.now] = 0
-        readings.add_few(seat.stack.sightings(np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))))
+        few = np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))
+        slots = readings.measuring.slots(self._ts[few])
+        for slot in distinct(slots[firsts(slots)]).tolist():
+            for sightings, times in seat.stack.alike_in_relays(few[slots == slot]):
+                readings.add_few(sightings, slot, times)
         readings.add_few(older.in_time(seat.stamps))
         for _, copies in self._turns:
             if isinstance(copies, Majorities):
@@ -192,7 +196,7 @@ class _Doubtful:
             marks, counts = np.concatenate([own[0], beyond[0], marks]), np.concatenate([own[1], beyond[1], -counts])
             readings.add_many(marks, slot, counts)
         readings.add(ballots.off, ballots.outcome, ballots.times)
-        readings.add(ballots.others)
+        readings.add(ballots.others, times=ballots.other_times)
 
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""

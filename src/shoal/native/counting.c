@@ -191,21 +191,52 @@ HOT static bool find_majorities(const Py_buffer *b, const Py_buffer *stores, siz
     return true;
 }
 
+/* The buffers of the tuple's items, or NULL with an error. */
+static Py_buffer *buffers_of(PyObject *given) {
+    size_t count = PyTuple_Size(given), held = 0;
+    Py_buffer *stores = PyMem_Calloc(count + 1, sizeof *stores);
+    if (!stores) return (void *)PyErr_NoMemory();
+    while (held < count && !PyObject_GetBuffer(PyTuple_GetItem(given, held), stores + held, PyBUF_SIMPLE)) held++;
+    if (held < count) released(stores, held, NULL, NULL), PyMem_Free(stores);
+    return held < count ? NULL : stores;
+}
+
 static PyObject *majorities(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     PyObject *given, *answer = NULL;
     double agree;
     if (!PyArg_ParseTuple(args, "O!y*y*y*dw*", &PyTuple_Type, &given, b + PLACES, b + ENDS, b + LISTED, &agree, b + OUT)) return NULL;
-    size_t count = PyTuple_Size(given), held = 0;
-    Py_buffer *stores = PyMem_Calloc(count + 1, sizeof *stores);
-    if (!stores) return released(b, BUFFERS, PyErr_NoMemory(), NULL);
-    while (held < count && !PyObject_GetBuffer(PyTuple_GetItem(given, held), stores + held, PyBUF_SIMPLE)) held++;
+    size_t count = PyTuple_Size(given);
+    Py_buffer *stores = buffers_of(given);
+    if (!stores) return released(b, BUFFERS, NULL, NULL);
     bool fits = ITEMS(b[OUT], Majority) == ITEMS(b[ENDS], uint64_t) && ITEMS(b[PLACES], uint64_t) <= INT32_MAX && b[LISTED].len;
     Buffer strays = {0};
-    if (held == count && fits && find_majorities(b, stores, count, agree, &strays)) answer = bytes_of(&strays);
-    while (held--) PyBuffer_Release(stores + held);
-    PyMem_Free(stores), PyMem_Free(strays.at);
+    if (fits && find_majorities(b, stores, count, agree, &strays)) answer = bytes_of(&strays);
+    while (count--) PyBuffer_Release(stores + count);
+    PyMem_Free(stores), PyMem_RawFree(strays.at);
     return released(b, BUFFERS, answer, "the messages do not fit the rows");
 }
 
-MODULE(counting, NULL, FUNCTION(maybe_repeated), FUNCTION(fingerprint), FUNCTION(majorities))
+/* ---- Records end to end ---- */
+
+static PyObject *gathered(PyObject *module, PyObject *args) {
+    Py_buffer b;
+    PyObject *given;
+    if (!PyArg_ParseTuple(args, "O!y*", &PyTuple_Type, &given, &b)) return NULL;
+    Py_buffer *stores = buffers_of(given);
+    if (!stores) return released(&b, 1, NULL, NULL);
+    const uint64_t *places = b.buf;
+    size_t count = PyTuple_Size(given), rows = ITEMS(b, uint64_t), row = 0, size = 0;
+    for (Span record; row < rows && (record = record_at(stores, count, places[row])).size; row++) size += record.size;
+    PyObject *blob = row == rows ? PyBytes_FromStringAndSize(NULL, size) : Py_NewRef(Py_None);
+    uint8_t *out = blob && row == rows ? (uint8_t *)PyBytes_AsString(blob) : NULL;
+    for (row = 0; out && row < rows; row++) {
+        Span record = record_at(stores, count, places[row]);
+        out = put_bytes(out, record.at, record.size);
+    }
+    while (count--) PyBuffer_Release(stores + count);
+    PyMem_Free(stores);
+    return released(&b, 1, blob, NULL);
+}
+
+MODULE(counting, NULL, FUNCTION(maybe_repeated), FUNCTION(fingerprint), FUNCTION(majorities), FUNCTION(gathered))

@@ -13,3 +13,6 @@ def majorities(
 
     `stores` has each one's records and then its starts. `listed` has a flag for each value of a mark's last bits.
     """
+
+def gathered(stores: tuple[object, ...], places: Array, /) -> bytes | None:
+    """The records end to end, or None if the stores lack one."""

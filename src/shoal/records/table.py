@@ -11,11 +11,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.native import blobs, columns, spans
+from shoal.arrays.ordering import in_order
+from shoal.arrays.runs import firsts
+from shoal.native import blobs, columns, counting, spans
 from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.columnar import Columnar
 from shoal.records.keywords import Hashes, keyword_hashes, keyword_hashes_in
-from shoal.records.record import Message, decode_message, stable_hashes
+from shoal.records.record import Message, decode_message, mixed, stable_hashes
 from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts, summed_by_mark
 
 UNREAD = np.uint64(1)
@@ -101,12 +103,14 @@ def records_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> list
 def digests_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> NDArray[np.void]:
     if len(stores) == 1:
         return stores[0].digests.take(places)
-    firsts = _offsets([len(store.digests) for store in stores])
-    return np.concatenate([store.digests for store in stores]).take(firsts[places // _STORE] + places % _STORE)
+    offsets = _offsets([len(store.digests) for store in stores])
+    return np.concatenate([store.digests for store in stores]).take(offsets[places // _STORE] + places % _STORE)
 
 
 def blob_at(stores: Sequence[RecordStore], places: NDArray[np.int64]) -> bytes:
-    """The records end to end. Those that are neighbours in their store are copied together."""
+    """The records end to end. If they can only be sliced, those that are neighbours are taken together."""
+    if (blob := counting.gathered(Located(list(stores), places).buffers(), np.ascontiguousarray(places))) is not None:
+        return blob
     begins = np.flatnonzero(np.diff(places, prepend=-2) != 1)
     return b"".join(_each_record(stores, places[begins], np.diff(begins, append=len(places))))
 
@@ -283,8 +287,26 @@ class Table:
 
     @cached_property
     def _relay_counts(self) -> RelayCounts:
-        blocks = np.split(self.places, range(_ROWS_IN_CACHE, len(self), _ROWS_IN_CACHE))
-        return relay_counts(blob_at(self.stores, places) for places in blocks)
+        return relay_counts(blob_at(self.stores, places) for places in self._blocks())
+
+    def alike_in_relays(self, rows: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """For each set of relays that some of these rows have, a row with that set, and how many of them have it."""
+        examples, kinds = self._relay_sets
+        counts = np.bincount(kinds.take(rows), minlength=len(examples))
+        return examples[counts > 0], counts[counts > 0]
+
+    @cached_property
+    def _relay_sets(self) -> tuple[NDArray[np.intp], NDArray[np.int32]]:
+        blocks = (Located(self.stores, places).sightings() for places in self._blocks())
+        order, hashes = in_order(
+            np.concatenate([np.add.reduceat(mixed(e.mark.astype(np.uint64) + 1), e.starts[:-1]) for e in blocks])
+        )
+        is_first, kinds = firsts(hashes), np.empty(len(self), np.int32)
+        kinds[order] = np.cumsum(is_first) - 1
+        return order[is_first], kinds
+
+    def _blocks(self) -> list[NDArray[np.int64]]:
+        return np.split(self.places, range(_ROWS_IN_CACHE, len(self), _ROWS_IN_CACHE))
 
     def message(self, row: int) -> Message:
         """The saved record, under the name that spoke, at the row's time."""
@@ -386,6 +408,13 @@ class Stack:
         """Of these rows, which must ascend."""
         return Sightings.of(list(self._blobs(rows)))
 
+    def alike_in_relays(self, rows: NDArray[np.intp]) -> Iterator[tuple[Sightings, NDArray[np.intp]]]:
+        """As each table's, for rows that ascend. Only the marks of the sightings stand for those of the rows."""
+        for table, own in self._split(rows):
+            if len(own):
+                examples, counts = table.alike_in_relays(own) if 8 * len(own) > len(table) else (own, np.ones_like(own))
+                yield table.sightings(examples), counts
+
     def relay_counts(self, rows: NDArray[np.intp]) -> RelayCounts:
         """As a table's, for rows that ascend."""
         parts = [table.relay_counts(own) for table, own in self._split(rows) if len(own)]
@@ -419,9 +448,9 @@ class Stack:
                 spans.copy(np.ascontiguousarray(source), starts, lengths, _WHOLE, b"", column[here])
             places[here] += len(stores) * _STORE
             stores += table.stores
-            firsts, counts = table.word_starts[starts], np.diff(table.word_starts[own])[::2].copy()
-            ends[here] += np.repeat(first_word + _offsets(counts)[:-1] - firsts, lengths)
-            spans.copy(table.words, firsts, counts, _WHOLE, b"", words[first_word : word_starts[here.stop]])
+            begins, counts = table.word_starts[starts], np.diff(table.word_starts[own])[::2].copy()
+            ends[here] += np.repeat(first_word + _offsets(counts)[:-1] - begins, lengths)
+            spans.copy(table.words, begins, counts, _WHOLE, b"", words[first_word : word_starts[here.stop]])
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
 
