@@ -11,6 +11,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Aligning users across relays and names](user-alignment.md)
 - [Name tables](name-tables.md)
 - [Quick results: tiles, and the versions between them](quick-results.md)
+- [The faster refresh on real machines](faster-on-real-machines.md)
 - [One exact summary, solved block by block](summary.md)
 - [Merging once, or in rounds](merging.md)
 - [Sums across 400 machines](sums.md)
