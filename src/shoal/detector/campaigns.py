@@ -13,7 +13,7 @@ from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
 from shoal.detector.confirm.match import MatchedMessages, Matcher
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
-from shoal.detector.confirm.rounds import NO_RIDER, confirm
+from shoal.detector.confirm.rounds import NO_RIDER, Rider, confirm
 from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.split import parts_of
 from shoal.detector.confirm.tally import Tallies, Tally
@@ -25,6 +25,7 @@ from shoal.detector.propose import propose
 from shoal.detector.screen.entries import Entries, screen
 from shoal.detector.timing.moments import FEWEST_WAVES
 from shoal.detector.timing.rhythm import Rhythms
+from shoal.detector.timing.tours import Tours
 
 LEAST_TIMING_SCORE = 20.0
 """Moments are chosen to fit their people, and the score does not pay for that."""
@@ -43,19 +44,27 @@ class Judged(NamedTuple):
 
 
 class Campaigns:
-    """Candidates that are known by their words, and beside them those that are known by their moments."""
+    """Candidates that are known by their words, and beside them those that are known by their moments or stops."""
 
     def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
-        self.index, self.rhythms = index, Rhythms(index)
+        self.index, self.rhythms, self._tours = index, Rhythms(index), Tours(index)
         self._matcher, self._counter, self._judge = Matcher(index, talk), Counter(index, entries), model
 
+    def rider(self, entries: Entries) -> Rider:
+        if not self.index.seeks_moments:
+            return NO_RIDER
+        moments = self.rhythms.rider(explained=_in_waves(self.index, entries))
+        return moments._replace(routes=self._tours.routes(), casts=self._tours.casts)
+
     def match(self, signatures: Signatures) -> MatchedMessages:
-        by_words, by_ticks = np.flatnonzero(~signatures.by_ticks), np.flatnonzero(signatures.by_ticks)
+        kinds = ~signatures.by_ticks, signatures.by_ticks & ~signatures.on_tour, signatures.on_tour
+        by_words, by_ticks, by_stops = map(np.flatnonzero, kinds)
         worded = self._matcher.match(signatures.take(by_words))
         timed = self.rhythms.match(
             signatures.take(by_ticks), self._free(worded, (signatures.timed & (signatures.fewest_acts > 1))[by_words])
         )
-        return MatchedMessages.joined([(by_words, worded), (by_ticks, timed)])
+        toured = self._tours.match(signatures.take(by_stops))
+        return MatchedMessages.joined([(by_words, worded), (by_ticks, timed), (by_stops, toured)])
 
     def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""
@@ -69,10 +78,13 @@ class Campaigns:
         tallies = self._counter.count(matches, signatures, judging=judging)
         if judging:
             return tallies
-        return tallies._replace(moments=self.rhythms.count(matches, np.flatnonzero(signatures.by_ticks)))
+        by_ticks = np.flatnonzero(signatures.by_ticks & ~signatures.on_tour)
+        return tallies._replace(moments=self.rhythms.count(matches, by_ticks))
 
     def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]:
         """People who were found by their moments may turn out to have words of their own."""
+        if counts.on_tour:
+            return [self._tours.signature(counts.trait_words, counts.sums.members)]
         by_words = signatures_of(self._profile(counts), rounds_left) if rounds_left or not counts.by_ticks else []
         return by_words + (self.rhythms.signatures(counts, last=not rounds_left) if counts.by_ticks else [])
 
@@ -94,6 +106,8 @@ class Campaigns:
 
 
 def _beats_chance(profile: Profile) -> bool:
+    if profile.tally.on_tour and len(profile.tally.texts.text) < FEWEST_MEMBERS:  # notices, or a crowd's greetings
+        return False
     return (
         profile.score >= LEAST_TIMING_SCORE
         if profile.tally.by_ticks
@@ -115,8 +129,7 @@ def judged(index: Index, model: Judge, team: Team) -> Judged:
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
         candidates = Campaigns(index, entries, talk, model)
-        rider = candidates.rhythms.rider(explained=_in_waves(index, entries)) if index.seeks_moments else NO_RIDER
-        return Judged(*confirm(candidates, seeds, team, rider), fit)
+        return Judged(*confirm(candidates, seeds, team, candidates.rider(entries)), fit)
 
 
 def _in_waves(index: Index, entries: Entries) -> Array:

@@ -203,8 +203,7 @@ class Counter:
         )
 
     def _stops(self, candidate: Array, message: Array) -> Rows:
-        room = self._index.room[message] >> np.uint64(32 + BIN_BITS)
-        return rows_of(candidate, room << np.uint64(BIN_BITS) | self._index.bin[message], [np.ones(len(room), bool)])
+        return rows_of(candidate, stops_of(self._index, message), [np.ones(len(message), bool)])
 
     def _traits(self, candidate: Array, message: Array, starts: Array, tokens: Array, signatures: Signatures) -> Array:
         """A row for each member: the candidate's key, the first act's time and the masks."""
@@ -224,6 +223,11 @@ class Counter:
         millisecond = (1000 * (index.table.ts[index.row[message]] - index.bins.start)).astype(np.uint64)
         first = np.minimum.reduceat(millisecond, starts)
         return np.column_stack([keys_of(candidate[starts], np.uint64(0)), first, np.bitwise_or.reduceat(masks, starts)])
+
+
+def stops_of(index: Index, messages: Array) -> Array:
+    """Where and when each was sent: part of its room's hash above its bin."""
+    return np.asarray(index.room[messages] >> np.uint64(32 + BIN_BITS) << np.uint64(BIN_BITS) | index.bin[messages])
 
 
 def _word_counts(candidate: Array, tokens: Array) -> Rows:

@@ -22,7 +22,7 @@ ROUNDS = 3
 FEWEST_FOLLOWED = 2
 
 R = TypeVar("R")
-_Part = tuple[Tallies, Array]
+_Part = tuple[Tallies, Array, Array]
 
 
 class Model(Protocol):
@@ -37,10 +37,15 @@ class Model(Protocol):
 
 
 class Rider(NamedTuple):
-    """Counts that travel with the first round, and the further candidates that each row of their sum gives."""
+    """Counts that travel with the first round, and the further candidates that each row of their sum gives.
+
+    All seats' `routes` meet at the first share, in any order, and give its `casts`.
+    """
 
     counts: Array
     signatures: Callable[[Array], list[Signature]]
+    routes: Array = np.zeros(0, np.uint32)
+    casts: Callable[[Array], list[Signature]] = lambda _: []
 
 
 NO_RIDER = Rider(np.zeros((0, 0), np.int32), lambda _: [])
@@ -62,7 +67,7 @@ def confirm(
             return [], matches
     own: dict[int, Verdict] = {}
 
-    def judge(each: list[Tally], _: Array) -> list[Any]:
+    def judge(each: list[Tally], *_: Array) -> list[Any]:
         own.update((one.candidate, one) for one in model.verdicts(each))
         return as_columns([one.for_others() for one in own.values()])
 
@@ -75,8 +80,9 @@ def _learned(
 ) -> Signatures:
     bins = len(model.index.bins)
 
-    def learn(each: list[Tally], ridden: Array) -> list[bytes]:
+    def learn(each: list[Tally], ridden: Array, routes: Array) -> list[bytes]:
         learned = [signature for one in each for signature in model.signatures(one, rounds_left)]
+        learned += rider.casts(routes) if len(routes) else []
         return Signatures.of(learned + [one for row in ridden for one in rider.signatures(row)], bins).as_bytes()
 
     tallies = model.count(matches, signatures, judging=False)
@@ -85,23 +91,25 @@ def _learned(
 
 
 def _shared(
-    tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array], R]
+    tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array, Array], R]
 ) -> list[R]:
     """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough."""
 
     def merge(parts: list[_Part]) -> _Part:
-        return Tallies.merged([part[0] for part in parts]), add([part[1] for part in parts])
+        each, counts, routes = zip(*parts, strict=True)
+        return Tallies.merged(each), add(list(counts)), np.concatenate(routes)
 
     def split(part: _Part, edges: Sequence[int], shares: int) -> list[_Part]:
         for_candidates = max(1, shares - len(rider.counts))
         bounds = np.minimum(edges, for_candidates) * len(signatures.key) // for_candidates
         ridden = np.split(part[1], _rows_before(edges, shares, len(rider.counts))[1:-1])
-        return list(zip(part[0].split(bounds), ridden, strict=True))
+        routes = [part[2] if edge == 0 else part[2][:0] for edge in edges[:-1]]
+        return list(zip(part[0].split(bounds), ridden, routes, strict=True))
 
     def finished(part: _Part) -> R:
-        return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), part[1])
+        return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), *part[1:])
 
-    return team.shared((tallies, rider.counts), merge, split, finished)
+    return team.shared((tallies, rider.counts, rider.routes), merge, split, finished)
 
 
 def _rows_before(edges: Sequence[int], shares: int, rows: int) -> Array:

@@ -25,11 +25,12 @@ class Signature(NamedTuple):
 
     Someone with a single act needs `least_alone` nats in place of `least_evidence`, and may send `most_talk` other
     messages. A group parted from another by its times has a `leaning` for each tick, and a member's acts add up to
-    over 0. With `by_ticks`, the words are moments, and `least_alone` is for those who miss several.
-    `size` is the members expected. Of signatures with one `key`,
-    only one is followed. A copy of `text` is an act wherever its words are broken.
-    `shares` are those of all messages that hold each word, if they are known. An act needs a word
-    with at most `leading_share`.
+    over 0. `size` is the members expected. Of signatures with one `key`, only one is followed. A copy of `text` is an
+    act wherever its words are broken. `shares` are those of all messages that hold each word, if they are known, and
+    an act needs a word with at most `leading_share`.
+
+    With `by_ticks`, the words are moments, and `least_alone` is for those who miss several. If the group is also
+    `on_tour`, they are its stops.
     """
 
     words: Array
@@ -46,6 +47,7 @@ class Signature(NamedTuple):
     most_talk: int = ANY_TALK
     timed: bool = False
     by_ticks: bool = False
+    on_tour: bool = False
     text: int = 0
     shares: Array | None = None
     leading_share: float = 1.0
@@ -74,6 +76,7 @@ class Signatures(NamedTuple):
     most_talk: Array
     timed: Array
     by_ticks: Array
+    on_tour: Array
     text: Array
 
     @classmethod
@@ -107,6 +110,7 @@ class Signatures(NamedTuple):
             column("most_talk", np.int32),
             column("timed", bool),
             column("by_ticks", bool),
+            column("on_tour", bool),
             column("text", np.uint64),
         )
 

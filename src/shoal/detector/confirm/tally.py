@@ -174,6 +174,7 @@ class Tally:
     trait_words: Array
     leaning: Array
     by_ticks: bool
+    on_tour: bool
 
     @property
     def copies(self) -> int:
@@ -244,6 +245,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             trait_words=np.sort(signatures.words[own_words[candidate]][:TRAIT_WORDS]),
             leaning=signatures.leaning[candidate],
             by_ticks=bool(signatures.by_ticks[candidate]),
+            on_tour=bool(signatures.on_tour[candidate]),
         )
         for at, candidate in enumerate(candidates.tolist())
     ]
