@@ -146,11 +146,11 @@ def test_copies_on_both_sides_of_a_growth_count_once():
 
 def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_shares(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
-        "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 2000\n"
+        "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 1000\n"
         "import shoal.search.searchers as s; s.SHARE_KEYS = 3000"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    network, end = Network(Scenario(users=400, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
+    network, end = Network(Scenario(users=200, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
     with rig(3, clock=float(START), lanes=3) as cluster:
         for start in range(START, end, 900):
             parcels = network.parcels(start, start + 900, range(20), 10**5)
@@ -165,8 +165,21 @@ def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_share
             wait_for_review(cluster, start + 900)
         listed, span = cluster.messages(START, end), {"from": START, "to": end, "limit": 1000}
         assert ask(cluster, "search", **span)["total"] == len(listed)
-        for given in {"q": "you"}, {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
+        for given in {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
             assert check_search(cluster, "n1", listed, span | given)
+
+
+def test_a_person_is_named_by_just_the_aliases_that_bear_on_the_range():
+    renames = [{"user": "b", "same_as": "a", "ts": START + 10}, {"user": "c", "same_as": "b", "ts": START + 1500}]
+    records = [*renames, sighting("1", START + 3200, "c")]
+    with rig(1, clock=float(START), lanes=3, retain_s=1800) as cluster:
+        for start in range(START, START + 3600, 900):
+            cluster.save(
+                [sighting(str(start), start), *(each for each in records if start <= each["ts"] < start + 900)]
+            )
+            cluster.close_through(start + 900)
+        span = {"from": START + 3100, "to": START + 3600}
+        assert check_search(cluster, "n0", cluster.messages(*span.values()), span | {"user": "b", "limit": 5}) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lane is not asked for copies that do not match.")

@@ -64,18 +64,12 @@ class Survey:
         mistimed = set(plain(self.aliases)).difference(aliases)
         return WhoSpoke(aliases, said, life, self._scope.since, mistimed, self._scope.end)
 
-    async def names_of(self, who: Identity) -> set[str]:
-        """As far as the aliases tell."""
-        names = {who.name}
-        while not (found := (await self.including(names, with_messages=False)).names_of(who)) <= names:
-            names |= found
-        return names
-
     async def all_of(self, who: Identity) -> WhoSpoke:
         """Their names are sought first, so that the windows are searched for all of them at once."""
-        names = set[str]()
+        names = {who.name}
         while True:
-            names |= await self.names_of(who)
+            while not (found := (await self.including(names, with_messages=False)).names_of(who)) <= names:
+                names |= found
             if (speakers := await self.including(names)).names_of(who) <= names:
                 return speakers
 

@@ -69,6 +69,12 @@ class RangeNames:
     def aliases(self, history: NameHistory) -> Aliases:
         return Aliases(history, self.life, self.whole.end, self.whole.spoken or Spoken())
 
+    def holders(self) -> list[tuple[str, str]]:
+        """Each name that has an alias, with each person whom one gives it to or takes it from."""
+        aliases = self.aliases(self.history())
+        links = aliases.links_of(list({each.user for each in self.table.aliases}))
+        return list(zip((each.user for each in links), aliases.shown(aliases.people(links, Team.solo())), strict=True))
+
     def people(self, speakers: Sequence[NameInUse]) -> list[str]:
         """It needs the aliases of their names, and of all that those lead to."""
         aliases, times = self.aliases(self.history()), np.array([each.at for each in speakers])

@@ -26,8 +26,10 @@ class SearchedPeople:
             try:
                 said = (await self._survey.including(names, with_messages=False)).said
                 self.speeches = [(each.name, each.ts) for each in said]
-            except RetryLater as error:
-                self._do_without(error)
+            except RetryLater:
+                if not self._allow_missing:
+                    raise
+                self.are_unread = True
         return RangeNames(NameTable(list(self._survey.aliases)), self._scope, self._settings, self.speeches)
 
     async def names_of(self, people: Set[str]) -> tuple[set[str], set[str]]:
@@ -35,25 +37,12 @@ class SearchedPeople:
 
         A line that was said just as a name changed hands may turn out to be the other holder's.
         """
-        survey, own = self._survey, set(map(founding_name, people))
-        try:
-            holders = await survey.including(own, with_messages=False)
-            for person in people:
-                name = founding_name(person)
-                for who in {holders.called(person, self._scope.end), holders.founder_at(name, self._scope.end)}:
-                    await survey.names_of(who)
-                holders = await survey.including(own, with_messages=False)
-                own |= holders.names_of(holders.called(person, self._scope.end))
-            wider = own.union(*(holders.names_of(spell.who) for name in own for spell in holders.spells(name)))
-        except RetryLater as error:
-            self._do_without(error)
-            return own, own
-        return own, wider
-
-    def _do_without(self, error: RetryLater) -> None:
-        if not self._allow_missing:
-            raise error
-        self.are_unread = True
+        own, asked = set(map(founding_name, people)), set[str]()
+        while own != asked:
+            holders = await asyncio.to_thread((await self.including(asked := own)).holders)
+            own = own | {name for name, person in holders if person in people}
+        others = own | {person for name, person in holders if name in own}
+        return own, own | {name for name, person in holders if person in others}
 
     async def behind(self, speakers: Iterable[NameInUse]) -> dict[NameInUse, str]:
         people = {each: each.name for each in speakers}
