@@ -3,13 +3,17 @@
 import json
 import random
 
+import numpy as np
 import pytest
 
+from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
+from shoal.identity import measuring
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.memo import CountingMemo
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
+from shoal.identity.votes import AlikeVotes
 from shoal.records.question import Question
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.table import Located
@@ -68,3 +72,17 @@ def test_a_memo_changes_nothing_whatever_comes_or_goes(seed):
         clocks = afresh[0].clocks
         for memo in memos:
             memo.numbering.sweep()
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_votes_that_are_merged_and_shared_measure_as_single_ones_do_in_fewer_rounds(seed, monkeypatch):
+    saved, tallies, rounds = Saved([record for _, record in drawn(seed, START).reports]), [], []
+    stored, in_league, agree = saved.clocks([START]), measuring._in_league, Team.agree
+    monkeypatch.setattr(measuring, "_in_league", lambda own, word: tallies.append(own.rows) or in_league(own, word))
+    monkeypatch.setattr(Team, "agree", lambda team, *a: rounds.append(team.seat) or agree(team, *a))
+    short, fewer = saved.count(START + 900, START + 1800, stored, seats=3), rounds.count(0)
+    monkeypatch.setattr(measuring, "MOST_SHARED", -1)
+    monkeypatch.setattr(AlikeVotes, "merged", lambda kinds: kinds)
+    assert summary(saved.count(START + 900, START + 1800, stored, seats=3)) == summary(short)
+    assert len(tallies) == 6 and all(np.array_equal(each, tallies[0]) for each in tallies)
+    assert rounds.count(0) - fewer == fewer + 1 + measuring.RECOUNTS

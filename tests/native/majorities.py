@@ -67,7 +67,7 @@ def check_majorities(rng, damaged):
         found = VoteTally.joined(
             [
                 VoteTally.of(ballots.off.mark, 0, ballots.times, ballots.outcome),
-                off_in(ballots.others, ballots.other_times),
+                off_in(ballots.others),
             ]
         )
         assert found.rows.tolist() == off_in(full.votes()).rows.tolist()
@@ -80,8 +80,8 @@ def check_majorities(rng, damaged):
         Majorities(wrong, order, is_first, listed)
 
 
-def off_in(votes, times=1):
+def off_in(votes):
     if not len(votes.ts):
         return VoteTally.joined([])
-    tally = VoteTally.of(votes.mark, 0, times, outcome_of(votes, np.ones(len(votes.ts), np.int64)))
+    tally = VoteTally.of(votes.mark, 0, 1, outcome_of(votes, np.ones(len(votes.ts), np.int64)))
     return VoteTally(tally.rows[tally.is_off])

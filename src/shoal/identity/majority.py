@@ -16,9 +16,8 @@ from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, runs
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Messages, Rows, are_touched
-from shoal.identity.votes import VoteKind, VoteOutcome, Votes, are_clear
+from shoal.identity.votes import VoteKind, VoteOutcome, Votes, are_clear, hashed
 from shoal.native import counting
-from shoal.records.record import mixed
 from shoal.records.table import Located
 
 # As in native/counting.c. Of the `agreeing` relays, at most so many are `listed` as wrong. The others are `strays`.
@@ -34,7 +33,6 @@ class Ballots(NamedTuple):
     """
 
     others: Votes
-    other_times: Array
     overwhelming: Rows
     stray_rows: Rows
     stray_marks: NDArray[np.uint32]
@@ -90,32 +88,11 @@ class Majorities:
         sightings = self._records.take(self._rows_of(is_other)).sightings()
         message = np.repeat(np.arange(np.count_nonzero(is_other)), self._lengths[is_other])[sightings.owner]
         order = np.argsort(message + 1j * sightings.ts, kind="stable")
-        others, times = _one_of_each_kind(Votes(message, sightings.mark[order], sightings.ts[order], message), slots_of)
+        others = Votes(message, sightings.mark[order], sightings.ts[order], message)
         is_wanted = is_overwhelming[self._strays["message"]]
         strays = self._strays if is_wanted.all() else self._strays.take(np.flatnonzero(is_wanted))
         rows, stray_rows = self._order[self._rows_of(is_overwhelming)], self._order[strays["row"]]
-        return Ballots(others, times, rows, stray_rows, strays["mark"], *_outvoted(strays, slots_of(strays["ts"])))
-
-
-def _one_of_each_kind(votes: Votes, slots_of: Callable[[Array], Array]) -> tuple[Votes, Array]:
-    """With how many each vote stands for. Messages are alike if their relays, slots and gaps in half seconds are.
-
-    No rule looks at a gap more closely than that.
-    """
-    (starts, lengths), hashes = runs(votes.message), _hashed(votes.mark, slots_of(votes.ts))
-    for apart in range(1, lengths.max(initial=0)):
-        gaps = 2 * (votes.ts[apart:] - votes.ts[:-apart]) * (votes.message[apart:] == votes.message[:-apart])
-        hashes[apart:] += (np.floor(gaps) + np.ceil(gaps)).astype(np.uint64) * mixed(np.array([apart], np.uint64))
-    place = np.arange(len(hashes)) - np.repeat(starts, lengths)
-    order, kinds = in_order(np.add.reduceat(mixed(hashes + place.view(np.uint64)), starts))
-    (firsts_of_kinds, counts), times = runs(kinds), np.zeros(len(starts), np.intp)
-    times[order[firsts_of_kinds]] = counts
-    times = np.repeat(times, lengths)
-    return votes.only(times > 0), times[times > 0]
-
-
-def _hashed(mark: Array, slots: Array) -> NDArray[np.uint64]:
-    return mixed(mark.astype(np.uint64) << np.uint64(32) | slots.view(np.uint64))
+        return Ballots(others, rows, stray_rows, strays["mark"], *_outvoted(strays, slots_of(strays["ts"])))
 
 
 def _outvoted(strays: NDArray[np.void], slots: Array) -> tuple[Votes, VoteOutcome, Array]:
@@ -124,7 +101,7 @@ def _outvoted(strays: NDArray[np.void], slots: Array) -> tuple[Votes, VoteOutcom
     is_first = firsts(message) | firsts(error == 0) | (np.diff(np.round(1000 * ts), prepend=0) > 1000 * AGREE_S)
     is_lone = is_first & np.append(is_first[1:], True)
     lone, others = np.flatnonzero(is_lone & (error != 0)), np.flatnonzero(~is_lone & (error != 0))
-    order, kinds = in_order((_hashed(mark, slots) + error.view(np.uint64))[lone])
+    order, kinds = in_order((hashed(mark, slots) + error.view(np.uint64))[lone])
     starts, counts = runs(kinds)
     kept, other = np.append(lone[order[starts]], others), np.minimum.reduceat(strays["other"][lone[order]], starts)
     kind, side = np.where(error[kept] < 0, VoteKind.SLOW, VoteKind.FAST), np.cumsum(is_first[kept])

@@ -22,20 +22,17 @@ from shoal.identity.clock_table import added, updated
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock, blaming, by_mark, is_named, nameless
 from shoal.identity.older import EarlySighting
 from shoal.identity.verdicts import verdict_on
-from shoal.identity.votes import MOST_SLOT, VoteKind, VoteOutcome, Votes, VoteTally, outcome_of
+from shoal.identity.votes import MOST_SLOT, AlikeVotes, VoteKind, VoteOutcome, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
 from shoal.records.sightings import Sightings, names_by_mark, summed_by_mark
 
 RECOUNTS = 2
+MOST_SHARED = 5000  # close votes, which take every seat about as long to count as a round would
 MOST_PARTNERS = 8  # a relay that has agreed with so many is as well supported as any
 TRUSTED_SHARE = 0.7  # a relay that is in time so often has its full weight
 DISTRUSTED_SHARE = 0.3  # and one that is so less often sets no message's time
 KNOWN_TRUST = 0.3  # so that three relays with a known error weigh less than one without
 _EVERYONE, _WEIGHT_STEPS = np.uint64(2**64 - 1), 1000
-
-
-SharedTally = tuple[Array, list[str]]
-"""The rows of a `VoteTally`, and the names of its relays."""
 
 
 class Measuring(NamedTuple):
@@ -49,8 +46,11 @@ class Measuring(NamedTuple):
 
     def slots(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
         """Numbered from 1, with 0 for the times outside."""
-        slots = np.minimum(ts.astype(np.int64) // self.window_s - self.start // self.window_s + 1, MOST_SLOT)
-        return np.where((ts >= self.start) & (ts < self.end), slots, 0).astype(np.int64)
+        slots = ts.astype(np.int64)
+        slots //= self.window_s
+        slots -= self.start // self.window_s - 1
+        slots[(ts < self.start) | (ts >= self.end)] = 0
+        return np.minimum(slots, MOST_SLOT, out=slots)
 
     def start_of(self, slot: int) -> int:
         return min(max((self.start // self.window_s + slot - 1) * self.window_s, self.start), self.end)
@@ -79,6 +79,24 @@ class FirstWord(NamedTuple):
         return self.partners[np.searchsorted(self.compared, mark)]
 
 
+class SharedReadings(NamedTuple):
+    """The rows of the tally of clear votes, the relays that were heard, and the close votes.
+
+    If they travel with the first word, every seat can count the votes again and again by itself.
+    """
+
+    settled: Array
+    relays: list[str]
+    close: AlikeVotes
+
+    @classmethod
+    def joined(cls, parts: Sequence[Any]) -> "SharedReadings | None":
+        """None if any part is, or if the close votes have become too many."""
+        if not all(parts) or len((close := AlikeVotes.joined(each[2] for each in parts)).ts) > MOST_SHARED:
+            return None
+        return cls(*_joined([each[:2] for each in parts]), close)
+
+
 def _bits(mark: Array) -> NDArray[np.uint64]:
     return np.uint64(1) << mark.astype(np.uint64) % np.uint64(64)
 
@@ -88,7 +106,7 @@ class ClockReadings:
 
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
         self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
-        self._settled, self._close = VoteTally.joined([]), list[tuple[Votes, Array]]()
+        self._settled, self._close = VoteTally.joined([]), list[AlikeVotes]()
         self._leads = set[EarlySighting]()
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
@@ -109,17 +127,20 @@ class ClockReadings:
             tally = VoteTally.of(mark[kept], slots, 1 if times is None else np.repeat(times, lengths)[kept])
             self._add(tally, FirstWord(mark[kept], partners))
 
-    def add(self, votes: Votes, outcome: VoteOutcome | None = None, times: Array | int = 1) -> None:
-        if not len(votes.ts):
-            return
-        outcome = outcome or outcome_of(votes, np.ones(len(votes.ts), np.int64))
+    def add(self, votes: Votes) -> None:
+        if len(votes.ts):
+            kinds = AlikeVotes(*votes, self.measuring.slots(votes.ts), np.ones(len(votes.ts), np.int64)).merged()
+            outcome = outcome_of(kinds.votes, np.ones(len(kinds.ts), np.int64))
+            self.add_counted(kinds.votes, outcome, kinds.times)
+            self._close += [] if outcome.is_clear.all() else [kinds.only(~outcome.is_clear)]
+
+    def add_counted(self, votes: Votes, outcome: VoteOutcome, times: Array) -> None:
+        """Each vote stands for so many. Of a close one, it only notes the relay."""
         tally = VoteTally.of(votes.mark, self.measuring.slots(votes.ts), outcome.is_clear * times, outcome)
         starts, lengths = runs(outcome.side)
         partners = np.where(lengths > MOST_PARTNERS, _EVERYONE, np.bitwise_or.reduceat(_bits(votes.mark), starts))
-        partners = np.repeat(partners, lengths)
-        self._add(tally, FirstWord(votes.mark, partners, tally.marks[tally.is_off], votes.mark[~outcome.is_clear]))
-        if (is_close := ~outcome.is_clear).any():
-            self._close.append((votes.only(is_close), (is_close * times)[is_close]))
+        off, close = tally.marks[tally.is_off], votes.mark[~outcome.is_clear]
+        self._add(tally, FirstWord(votes.mark, np.repeat(partners, lengths), off, close))
 
     def add_leads(self, leads: Sequence[EarlySighting]) -> None:
         """Only their slots and whole seconds are kept."""
@@ -134,27 +155,21 @@ class ClockReadings:
             FirstWord.joined([self.first_word, word]),
         )
 
-    def of_listed(self, stored: Clocks) -> SharedTally:
-        """This seat's clear votes on the relays that the table lists. Usually no others are suspected."""
-        listed = np.fromiter(by_mark(stored) if self.measuring.adopts else (), np.uint32)
-        return self._settled.of_relays(listed).rows, self._named(listed)
+    def shared(self, stored: Clocks) -> SharedReadings | None:
+        """All that the team needs of this seat's, if a wrong clock is expected and its close votes are few."""
+        is_expected = any(self.measuring.start < each.holds_until for each in stored)
+        size = len(self.relays) + sum(len(each.ts) for each in self._close)
+        if not (self.measuring.adopts and is_expected and size <= MOST_SHARED):
+            return None
+        return SharedReadings(self._settled.rows, sorted(self.relays), AlikeVotes.joined(self._close))
 
-    def _named(self, marks: Array) -> list[str]:
-        wanted = set(marks.tolist())
-        return [
-            relay
-            for mark, own in names_by_mark(self.relays if wanted else ()).items()
-            if mark in wanted
-            for relay in own
-        ]
-
-    def table(self, stored: Clocks, word: FirstWord, team: Team, of_listed: SharedTally | None = None) -> Clocks:
+    def table(self, stored: Clocks, word: FirstWord, team: Team, shared: SharedReadings | None = None) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
 
         It needs no hop unless some relay is off, or the table lists one that could be compared. Given the team's
-        joined `of_listed`, it needs none for the clear votes on those either.
+        `shared` readings, it never does.
         """
-        table = self._voted(stored, word, team, of_listed)
+        table = self._voted(stored, word, team, shared)
         unsampled = set(np.setdiff1d(word.led, word.compared).tolist()) if self.measuring.adopts else set()
         return self._with_unsampled(table, unsampled, team) if unsampled else table
 
@@ -184,19 +199,19 @@ class ClockReadings:
             entries.setdefault((mark, since), entry)
         return added(table, entries.values())
 
-    def _voted(self, stored: Clocks, word: FirstWord, team: Team, of_listed: SharedTally | None) -> Clocks:
+    def _voted(self, stored: Clocks, word: FirstWord, team: Team, shared: SharedReadings | None) -> Clocks:
         listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
         if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
             return stored
-        settled, tally, relays = self._settled.of_relays(suspects), VoteTally.joined([]), self._named(suspects)
-        counts = 1 + RECOUNTS * bool(len(word.close))
-        if of_listed and counts == 1 and len(suspects) == len(listed):
-            tally, relays, counts = VoteTally(of_listed[0]), of_listed[1], 0
+        settled, close = (VoteTally(shared.settled), [shared.close]) if shared else (self._settled, self._close)
+        settled, tally, wanted = settled.of_relays(suspects), VoteTally.joined([]), set(suspects.tolist())
+        heard = names_by_mark(shared.relays if shared else self.relays)
+        relays = [relay for mark, own in heard.items() if mark in wanted for relay in own]
         holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
         before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
-        for _ in range(counts):
-            own = VoteTally.joined([settled, *(self._weighed(*each, word, tally, before) for each in self._close)])
-            rows, relays = team.agree((own.rows, relays), joined_tallies)
+        for _ in range(1 + RECOUNTS * bool(len(word.close))):
+            own = VoteTally.joined([settled, *(self._weighed(e, word, tally, before) for e in close if len(e.ts))])
+            rows, relays = (own.rows, relays) if shared else team.agree((own.rows, relays), _joined)
             tally = VoteTally(rows)
         names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
 
@@ -210,9 +225,9 @@ class ClockReadings:
         found = {mark: each for mark, each in verdicts if each}
         return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s)
 
-    def _weighed(self, votes: Votes, times: Array, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
+    def _weighed(self, kinds: AlikeVotes, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
         """A relay is trusted by how often it was in time at the `last` count: in its slot, and else in the range."""
-        slots = self.measuring.slots(votes.ts)
+        votes, slots = kinds.votes, kinds.slot
         in_time, in_all = last.decided(votes.mark)
         usual = (in_time + 0.5) / (in_all + 1)
         in_time, in_all = last.decided(votes.mark, slots)
@@ -222,7 +237,7 @@ class ClockReadings:
         trust = np.where(_are_as_before(votes, before), np.minimum(trust, KNOWN_TRUST), trust)
         outcome = outcome_of(votes, np.ceil(_WEIGHT_STEPS * trust * trust * trust).astype(np.int64) * partners**2)
         is_trusted = np.bincount(outcome.centre, (outcome.kind & VoteKind.OFF == 0) & (share > DISTRUSTED_SHARE)) > 0
-        return VoteTally.of(votes.mark, slots, is_trusted[outcome.centre] * times, outcome)
+        return VoteTally.of(votes.mark, slots, is_trusted[outcome.centre] * kinds.times, outcome)
 
 
 def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
@@ -233,7 +248,7 @@ def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
     return np.asarray(agrees & (errors != 0))
 
 
-def joined_tallies(parts: Sequence[SharedTally]) -> SharedTally:
+def _joined(parts: Sequence[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
     names = sorted(set(chain.from_iterable(some for _, some in parts)))
     return VoteTally.joined([VoteTally(rows) for rows, _ in parts]).rows, names
 

@@ -1,5 +1,6 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -9,7 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.arrays.runs import counts_of, distinct, firsts
+from shoal.arrays import Array
+from shoal.arrays.runs import counts_of, distinct, runs
 from shoal.collectives.team import Team
 from shoal.identity import borderline, older
 from shoal.identity.borderline import Claim
@@ -19,7 +21,7 @@ from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
 from shoal.identity.copies import Rows, among, are_touched, message_keys, sharing
 from shoal.identity.doubts import Doubts
 from shoal.identity.majority import Ballots, Majorities
-from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord, SharedTally, joined_tallies
+from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord, SharedReadings
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
@@ -34,7 +36,7 @@ from shoal.records.table import Table
 
 _NO_ROWS = np.empty(0, np.intp)
 
-_Word = tuple[FirstWord, SharedTally, list[Claim]]
+_Word = tuple[FirstWord, SharedReadings | None, list[Claim]]
 Agree = Callable[[Any, Callable[[list[Any]], Any]], Any]
 """As `Team.agree`. A caller that has an exchange of its own to make can spare a round with it."""
 
@@ -88,11 +90,9 @@ def counted(
         if readings:
             (doubtful := _Doubtful(seat)).show(readings)
     with team.phase("coverage", "counts"):
-        own = (
-            (readings.first_word, readings.of_listed(nearby.clocks)) if readings else (FirstWord(), joined_tallies([]))
-        )
-        word, tally, claims = (agree or team.agree)((*own, seat.claims), _joined)
-        clocks = readings.table(nearby.clocks, word, team, tally) if readings else nearby.clocks
+        own = (readings.first_word, readings.shared(nearby.clocks)) if readings else (FirstWord(), None)
+        word, shared, claims = (agree or team.agree)((*own, seat.claims), _joined)
+        clocks = readings.table(nearby.clocks, word, team, shared) if readings else nearby.clocks
     with team.phase("people", "aliases"):
         if changes(nearby.clocks, clocks):  # which may change whose a message is
             doubtful, seat = None, seated(nearby._replace(clocks=clocks))
@@ -124,8 +124,8 @@ def times_said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby:
 
 
 def _joined(parts: list[_Word]) -> _Word:
-    words, tallies, claims = zip(*parts, strict=True)
-    return FirstWord.joined(words), joined_tallies(tallies), _all_claims(claims)
+    words, shared, claims = zip(*parts, strict=True)
+    return FirstWord.joined(words), SharedReadings.joined(shared), _all_claims(claims)
 
 
 def _all_claims(parts: Sequence[list[Claim]]) -> list[Claim]:
@@ -170,9 +170,8 @@ class _Doubtful:
         count = seat.stack.each(lambda part: part.summary().count) * seat.inside
         count[rows.now] = 0
         few = np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))
-        slots = readings.measuring.slots(self._ts[few])
-        for slot in distinct(slots[firsts(slots)]).tolist():
-            for sightings, times in seat.stack.alike_in_relays(few[slots == slot]):
+        for slot, some in _by_slot(few, self._ts[few], readings).items():
+            for sightings, times in seat.stack.alike_in_relays(some):
                 readings.add_few(sightings, slot, times)
         readings.add_few(older.in_time(seat.stamps))
         for _, copies in self._turns:
@@ -184,19 +183,19 @@ class _Doubtful:
 
     def _show_many(self, is_many: NDArray[np.bool_], ballots: Ballots, readings: ClockReadings) -> None:
         """Where many relays agree, whole rows are tallied as in time, and then their few strays are taken off again."""
-        seat, (now, around, _, ts, *_), slots_of = self._seat, self._rows, readings.measuring.slots
-        some = ballots.overwhelming
+        seat, (now, around, _, ts, *_), some = self._seat, self._rows, ballots.overwhelming
         is_many[now[some[some < len(now)]]] = True
-        many, others = np.flatnonzero(is_many), np.sort(some[some >= len(now)])
-        slots, other_slots, stray_slots = map(slots_of, (self._ts[many], ts[others], ts[ballots.stray_rows]))
-        for slot in distinct(np.append(slots[firsts(slots)], other_slots)).tolist():
-            marks, counts = counts_of(ballots.stray_marks[stray_slots == slot])
-            beyond = seat.outside.located(around[others[other_slots == slot] - len(now)]).relay_counts()
-            own = seat.stack.relay_counts(many[slots == slot])
+        others = np.sort(some[some >= len(now)])
+        inside = _by_slot(np.flatnonzero(is_many), self._ts[is_many], readings)
+        outside = _by_slot(around[others - len(now)], ts[others], readings)
+        strays = _by_slot(ballots.stray_marks, ts[ballots.stray_rows], readings)
+        for slot in inside.keys() | outside.keys():
+            own, beyond = seat.stack.relay_counts(inside[slot]), seat.outside.located(outside[slot]).relay_counts()
+            marks, counts = counts_of(strays[slot])
             marks, counts = np.concatenate([own[0], beyond[0], marks]), np.concatenate([own[1], beyond[1], -counts])
             readings.add_many(marks, slot, counts)
-        readings.add(ballots.off, ballots.outcome, ballots.times)
-        readings.add(ballots.others, times=ballots.other_times)
+        readings.add_counted(ballots.off, ballots.outcome, ballots.times)
+        readings.add(ballots.others)
 
     def settled(self) -> _Settled:
         """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""
@@ -230,6 +229,14 @@ class _Doubtful:
         rows[~is_own] = seat.add(self._rows.records.take(others).records(), user[others])
         (ts := np.append(self._ts, first[others]))[rows] = np.concatenate(times)
         return _Settled(ts, rows, np.concatenate(flags, axis=1), counted_earlier, taken_over, united([keys]))
+
+
+def _by_slot(values: Array, ts: NDArray[np.float64], readings: ClockReadings) -> dict[int, Array]:
+    """In their order, which must be nearly that of the slots if this is to be quick. Any other slot has none."""
+    order = np.argsort(slots := readings.measuring.slots(ts), kind="stable")
+    starts, _ = runs(slots := slots.take(order))
+    parts = zip(slots[starts].tolist(), np.split(values.take(order), starts[1:]), strict=False)
+    return defaultdict(lambda: values[:0], parts)
 
 
 def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks: Clocks, word: FirstWord) -> Counted:

@@ -4,7 +4,7 @@ The true time is that of the weightiest set of relays that agree. Where no side 
 later one. A tally sums such votes up by relay and slot, and tallies add up the same way in any order.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntFlag
 from typing import NamedTuple
 
@@ -12,13 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, runs
 from shoal.identity.clocks import AGREE_S
 from shoal.records.marks import NO_RELAY
+from shoal.records.record import mixed
 
 CLEAR_RELAYS, CLEAR_RATIO = 5, 4  # so many that agree, and so many times the others, settle a vote whatever they weigh
 LEAD = 1.4  # times the next side's weight, which three relays have over two
 ZONE_S, LEAST_ZONE_S = 900, 1800
+MOST_COMPARED = 8  # relays of a message
 MOST_SLOT = 2**21 - 1
 _AGREE_MS = round(1000 * AGREE_S)
 _KEY, _COUNT, _LEAST, _MOST, _OTHER = range(5)
@@ -50,6 +53,57 @@ class Votes(NamedTuple):
 
     def only(self, keep: NDArray[np.bool_]) -> "Votes":
         return Votes(self.message[keep], self.mark[keep], self.ts[keep], self.text[keep])
+
+
+class AlikeVotes(NamedTuple):
+    """`Votes` with each one's slot, in which a message stands for so many `times` as many that are like it.
+
+    Messages are alike if they have the same relays, slots, equal texts, and gaps as closely as any rule looks at those.
+    """
+
+    message: NDArray[np.intp]
+    mark: NDArray[np.uint32]
+    ts: NDArray[np.float64]
+    text: NDArray[np.intp]
+    slot: NDArray[np.int64]
+    times: NDArray[np.int64]
+
+    @property
+    def votes(self) -> Votes:
+        return Votes(self.message, self.mark, self.ts, self.text)
+
+    def only(self, keep: NDArray[np.bool_]) -> "AlikeVotes":
+        return AlikeVotes._make(column[keep] for column in self)
+
+    @classmethod
+    def joined(cls, parts: Iterable[Sequence[Array]]) -> "AlikeVotes":
+        apart, first = [NO_VOTES], 0
+        for part in map(cls._make, parts):
+            apart.append(part._replace(message=part.message + first, text=part.text + first))
+            first += 1 + max(part.message.max(initial=0), part.text.max(initial=0))
+        return cls._make(map(np.concatenate, zip(*apart, strict=True))).merged()
+
+    def merged(self) -> "AlikeVotes":
+        """Messages of many relays are seldom alike, and stay as they are."""
+        (starts, lengths), ts, ms = runs(self.message), self.ts, np.round(1000 * self.ts)
+        place = np.arange(len(ts)) - np.repeat(starts * (lengths <= MOST_COMPARED), lengths)
+        hashes = hashed(self.mark, self.slot) + place.view(np.uint64)
+        for apart in range(1, lengths.max(initial=0, where=lengths <= MOST_COMPARED)):
+            halves, is_near = 2 * (ts[apart:] - ts[:-apart]), ms[apart:] - ms[:-apart] <= _AGREE_MS
+            pair = 4 * (np.floor(halves) + np.ceil(halves)) + 2 * is_near + (self.text[apart:] == self.text[:-apart])
+            pair *= self.message[apart:] == self.message[:-apart]
+            hashes[apart:] += pair.astype(np.uint64) * mixed(np.array([apart], np.uint64))
+        order, kinds = in_order(np.add.reduceat(mixed(hashes), starts))
+        firsts_of_kinds, times = np.flatnonzero(firsts(kinds)), np.zeros(len(starts), np.int64)
+        times[order[firsts_of_kinds]] = np.add.reduceat(self.times[starts[order]], firsts_of_kinds)
+        return self._replace(times=(each := np.repeat(times, lengths))).only(each > 0)
+
+
+NO_VOTES = AlikeVotes._make(np.empty(0, each) for each in ("i8", "u4", "f8", "i8", "i8", "i8"))
+
+
+def hashed(mark: Array, slot: Array) -> NDArray[np.uint64]:
+    return mixed(_keys(mark, slot).view(np.uint64))
 
 
 class VoteOutcome(NamedTuple):

@@ -121,6 +121,7 @@ class Refresher(Results):
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
         self.residences = Residences(calendar, lambda: keeper.nodes_here)
+        planner.cores_in_use = self.residences.cores
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.lead.in_use_since = lambda: precedence.long_queries_since
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers

@@ -5,7 +5,7 @@ holds a copy of nearly every lane. Its seats then have three times the work, but
 """
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds
 ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid by zone
 SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
 ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied at this price
+LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
 LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
 MEMORY_A_RECORD_WITH_A_MATE = 3584  # of a seat's range: two seats' tables for two horizons take under half of that
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
@@ -34,6 +35,7 @@ LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may l
 class Planner:
     def __init__(self, name: str, calendar: Calendar, liveness: Liveness, seals: Seals) -> None:
         self._name, self._calendar, self._liveness, self._seals = name, calendar, liveness, seals
+        self.cores_in_use: Callable[[], int | None] = lambda: None
 
     def own_cores(self) -> int:
         return own_cores(self._name, self._calendar.urls)
@@ -56,7 +58,8 @@ class Planner:
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
         plan = self._seated(attempt, job, absent, root or self._name)
         records_a_seat = self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts))
-        return replace(plan, cores=cores_for(records_a_seat, self.own_cores()))
+        fewer, cores, more = (cores_for(records_a_seat * each, self.own_cores()) for each in (1 / LEEWAY, 1, LEEWAY))
+        return replace(plan, cores=next((each for each in (fewer, more) if each == self.cores_in_use()), cores))
 
     def lanes_to_keep_ready(self) -> list[int]:
         """Those that this node reads in a job over the whole cluster, or over its region."""

@@ -42,6 +42,7 @@ class Residences:
     def __init__(self, calendar: Calendar, nodes_here: Callable[[], int]) -> None:
         self._calendar, self._nodes_here = calendar, nodes_here
         self._all, self._freed = list[_Residence](), Signal()
+        self.clearings = 0
 
     @property
     def _most_bytes(self) -> float:
@@ -49,6 +50,10 @@ class Residences:
 
     def has_room_for(self, records: int) -> bool:
         return records * BYTES_A_RECORD <= self._most_bytes and not self._calendar.page.is_erasing
+
+    def cores(self) -> int | None:
+        """How many processes have kept the newest range's work."""
+        return len(max(self._all, key=lambda each: each.question.end).processes) if self._all else None
 
     def is_ready(self, plan: Plan, seat: int) -> bool:
         return any(each.shares(plan.job.question) > 1 / 2 for each in self._suiting(plan, seat))
@@ -58,12 +63,18 @@ class Residences:
         return [each for each in self._all if each.lanes == lanes and len(each.processes) == plan.cores]
 
     @contextlib.asynccontextmanager
-    async def taken(self, plan: Plan, seat: int, records: int) -> AsyncIterator[Sequence[Resident | None]]:
-        """A process for each of the seat's members, or None for each if any child will do."""
+    async def taken(
+        self, plan: Plan, seat: int, records: int, clearings: int
+    ) -> AsyncIterator[Sequence[Resident | None]]:
+        """A process for each of the seat's members, or None for each if any child will do.
+
+        What was read before the last of the `clearings` may hold an erased person, and is not kept.
+        """
         while any(each.in_use_by and plan.displaces(each.in_use_by) for each in self._all):
             await self._freed.after(self._freed.count)
         self._dismiss_outdated()
-        if not self.has_room_for(records) or not (residence := self._chosen(plan, seat)):
+        may_keep = self.has_room_for(records) and clearings == self.clearings
+        if not may_keep or not (residence := self._chosen(plan, seat)):
             yield [None] * plan.cores
             return
         residence.question, residence.in_use_by = plan.job.question, plan
@@ -100,6 +111,7 @@ class Residences:
 
     def dismiss_all(self) -> None:
         """One that is at work ends with its job."""
+        self.clearings += 1
         for each in list(self._all):
             self._dismiss(each)
 

@@ -191,6 +191,7 @@ class Worker:
             return await self._run_query(plan, lanes, boxes, lost)
         if job.kind == "early" and not self._residences.has_room_for(self._records(lanes, job.scope)):
             raise RetryLater("this node cannot keep the work of an early pass")
+        clearings = self._residences.clearings
         closing = asyncio.ensure_future(self._await_close(plan, seat, lanes))
         reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
         await together([closing, reading])
@@ -206,7 +207,7 @@ class Worker:
             for box in boxes.values():
                 box.release(sealed)
 
-        async with self._residences.taken(plan, seat, self._records(lanes, job.scope)) as residents:
+        async with self._residences.taken(plan, seat, self._records(lanes, job.scope), clearings) as residents:
             return (await together([*map(run, boxes, residents), confirm()]))[0]
 
     async def _run_query(
