@@ -1,4 +1,4 @@
-"""What each native module of the index and screen saves: a seat is replayed with it, and with numpy in its place.
+"""What the native modules for merging and copying save: a seat is replayed with each, and with numpy in its place.
 
 Run it with `python -m benchmarks.one_seat FILE --native`. Only the time inside the swapped functions is compared.
 """
@@ -11,34 +11,7 @@ import numpy as np
 
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, ranges, runs
-from shoal.native import cells, merging, spans
-
-
-def locate(tokens, starts, messages, least_rooms, mask, below_room, cell, in_own_room, counted, tags, repeats):
-    rows = messages.take((tokens & np.uint64(mask)).view(np.int64), axis=0)
-    user, place, room_size, tags[:] = np.ascontiguousarray(rows.T)
-    new_user = firsts(user)
-    new_user[starts[:-1]] = True
-    np.bitwise_or(place, new_user | firsts(place | below_room), out=in_own_room)
-    cell[:] = in_own_room * (room_size >= np.repeat(least_rooms, np.diff(starts))) | in_own_room & below_room
-    counted[:] = new_user | firsts(place)
-    edges = np.flatnonzero(np.diff(new_user, append=True))
-    first, word = edges[::2], np.repeat(np.arange(len(least_rooms)), np.diff(np.searchsorted(edges[::2], starts)))
-    repeats[: len(first)].T[:] = first, edges[1::2] - first + 1, user.take(first), word
-    return len(first)
-
-
-def count(words, starts, wanted, cell, counted, found, keys, counts, places):
-    lengths, bits = np.diff(starts), len(cell).bit_length()
-    packed = (np.repeat(np.arange(len(words)) << 28, lengths) | cell) << bits | np.arange(len(cell))
-    packed = np.sort(packed.compress(np.repeat(wanted, lengths)))
-    at, key = packed & (1 << bits) - 1, packed >> bits
-    first, lengths = runs(key)
-    key, end = key.take(first), found + len(first)
-    keys[found:end] = words.take(key >> 28) | (key & (1 << 28) - 1).view(np.uint64)
-    counts[found:end] = np.add.reduceat(counted.take(at), first, dtype=np.int32)
-    places[:], places[at] = -1, np.repeat(np.arange(found, end), lengths)
-    return end
+from shoal.native import merging, spans
 
 
 def merge(keys, ends, merged, places):
@@ -64,7 +37,6 @@ def copy(items, starts, lengths, mask, tags, out):
 
 
 PLAIN = {
-    cells: {"locate": locate, "count": count},
     merging: {"merge": merge, "add": add},
     spans: {"copy": copy},
 }

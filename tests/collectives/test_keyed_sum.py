@@ -1,14 +1,11 @@
 """Keyed sums that share their hops, and the screen however its work is cut."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from shoal.arrays import runs
-from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.keyed_sum import Agreement, Ask
 from shoal.collectives.threads import run_team
-from shoal.detector.index import tokens as indexing
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.screen.entries import screen
 from shoal.records.record import mixed
@@ -57,16 +54,27 @@ def test_blocks_never_part_keys_that_share_their_high_bits(size, monkeypatch):
     assert np.array_equal(results, np.bincount(family.ravel())[family])
 
 
-@pytest.mark.parametrize("part", [0, 3, 6])
-def test_all_seats_share_the_keys_of_one_part(part):
-    keys = hashes(4000) // 7 + np.uint64((part << 64) // 7)
-
+@pytest.mark.parametrize(("size", "cores"), [(19, 1), (36, 2)])
+def test_keys_are_shared_out_evenly_and_have_the_same_owners_by_either_way(size, cores):
     def work(team):
-        ask = Ask.of(keys, np.ones(len(keys), bool), lambda own, _: np.full(len(own), team.seat))
-        return team.ask(replace(ask, part=(part, 7)))[0]
+        ask = Ask.of(hashes(8000), np.ones(8000, bool), lambda own, _: np.full(len(own), team.seat))
+        return team.ask(ask)[0], team.ask(ask, in_all=1e12)[0]
 
-    owned = np.bincount(run_team(19, work)[0], minlength=19)
+    by_corners, direct = run_team(size, work, cores=cores)[0]
+    owned = np.bincount(direct, minlength=size)
+    assert np.array_equal(by_corners, direct)
     assert owned.min() > 0.7 * owned.mean()
+
+
+@pytest.mark.parametrize(("size", "cores"), [(1, 1), (5, 1), (19, 1), (38, 2)])
+def test_an_agreement_holds_each_part_once_and_adds_no_hop(size, cores):
+    def work(team):
+        agreement = Agreement([team.seat], lambda parts: sorted(seat for part in parts for seat in part))
+        team.ask(Ask.of(hashes(50), np.ones(50, bool), totals), agreement)
+        assert agreement.whole == list(range(size))
+        assert team.hops <= 4
+
+    run_team(size, work, cores=cores)
 
 
 def screened(table, seats):
@@ -81,13 +89,12 @@ def screened(table, seats):
     return [sorted(np.concatenate(rows).tolist()) for rows in zip(*run_team(seats, work), strict=True)]
 
 
-def test_the_screen_keeps_the_same_in_any_slices_and_blocks(monkeypatch):
+def test_the_screen_keeps_the_same_in_any_blocks(monkeypatch):
     table = Table.of(generated(Scenario(users=1000, seed=4))[0])
     monkeypatch.setattr(runs, "IN_CACHE", 1 << 30)
     whole = screened(table, 1)
     assert all(len(rows) > 1000 for rows in whole)
-    monkeypatch.setattr(runs, "IN_CACHE", 2000)
-    monkeypatch.setattr(indexing, "TOKENS_AT_ONCE", 8000)
+    monkeypatch.setattr(runs, "IN_CACHE", 200)
     assert screened(table, 1) == whole
     assert screened(table, 18) == whole
 

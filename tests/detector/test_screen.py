@@ -61,7 +61,6 @@ def test_a_short_run_of_common_words_is_not(planted):
 def test_lines_are_kept_in_a_network_too_large_to_search_whole(planted, monkeypatch):
     chat, people, _ = planted
     monkeypatch.setattr(tokens, "QUIET_WORDS", 100)
-    monkeypatch.setattr(tokens, "TOKENS_AT_ONCE", 50_000)
     assert Index.of(chat.table(), PERIOD, Team.solo()).totals.quiet == 1
     assert screened(chat).issuperset(people["common words in padding"])
 

@@ -9,16 +9,19 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shoal.collectives import codec, ranking
+from shoal.arrays.keyed_counts import Counts
+from shoal.collectives import codec
 from shoal.detector.chance import largest_means
 from shoal.detector.confirm.match import ID_BITS, LONGEST_ODDS, Matcher, id_of
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
-from shoal.detector.index.tokens import MESSAGE_BITS, Index
-from shoal.detector.screen import cells, phrases
+from shoal.detector.index.bins import Bins
+from shoal.detector.index.tokens import MESSAGE_BITS, WORD_BITS, Index
+from shoal.detector.screen import cells, marks, phrases
 from shoal.detector.screen.cells import Own
-from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Role, marks, places, room_codes
+from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, notices, places
 from shoal.native import merging, numbers, spans
 from tests.native.plain_marks import plain_marks
+from tests.native.postings import check_postings
 from tests.native.timing import check_ticks
 
 
@@ -30,13 +33,14 @@ def some_numbers(rng):
 
 
 def check_numbers(rng):
-    array = some_numbers(rng).astype(rng.choice(["u2", "i4", "u4", "i8", "u8"]))
+    array = some_numbers(rng).astype(rng.choice(["u1", "i1", "u2", "i4", "u4", "i8", "u8"]))
+    array = np.tile(array * (rng.random(len(array)) < rng.choice([0, 0.1, 0.25, 1, 1])), rng.choice([1, 1, 17]))
     for variant in array, np.sort(array):
         assert codec.decode(codec.encode(variant)).tobytes() == variant.tobytes()
-        *planes, shift, ascending, below = numbers.split(variant, variant.itemsize)
-        wrong = [rng.bytes(len(plane)) if rng.random() < 0.3 else plane[: rng.choice([None, -1])] for plane in planes]
+        packed = bytearray(numbers.pack(variant, variant.itemsize) + b"\0")
+        packed[rng.integers(min(len(packed), rng.choice([30, 9999])))] = rng.integers(256)
         with contextlib.suppress(ValueError):
-            numbers.join(*wrong, shift, ascending, below, np.empty_like(variant), variant.itemsize)
+            numbers.unpack(bytes(packed[: rng.choice([-1, -2, 20])]), np.empty_like(variant), variant.itemsize)
 
 
 def check_merging(rng):
@@ -51,11 +55,15 @@ def check_merging(rng):
 
 
 def some_index(rng):
-    size, users = int(rng.choice([1, 10, 300, 900])), int(rng.choice([1, 5, 100]))
+    size, users = int(rng.choice([1, 10, 300, 900, 2500], p=[0.3, 0.3, 0.2, 0.15, 0.05])), int(rng.choice([1, 5, 100]))
     user, room, bin_ = np.array(sorted(rng.integers(0, [users, 4, 3], (size, 3)).tolist())).T
     said = np.argwhere(rng.random((12, size)) < rng.random((12, 1)) ** 3).astype(np.uint64)
     words, activity = np.unique(said[:, 0]), np.bincount(user, minlength=users)
+    _, visits, in_room = np.unique(user * 4 + room, return_index=True, return_counts=True)
     return SimpleNamespace(
+        ahead=None,
+        visits=visits,
+        bins=Bins(int(rng.integers(9999)), 30.0, np.arange(3), np.ones(3)),
         tokens=said[:, 0] << np.uint64(MESSAGE_BITS) | said[:, 1],
         words=words,
         starts=np.append(np.searchsorted(said[:, 0], words), len(said)),
@@ -64,11 +72,11 @@ def some_index(rng):
         bin=bin_,
         room=rng.integers(0, 2**64, 4, np.uint64)[room],
         room_size=rng.choice([50, 5000, 90_000], 4)[room],
-        in_room=rng.integers(1, 40, (users, 4))[user, room],
+        in_room=np.repeat(in_room, in_room),
         copied=rng.random(size) < 0.2,
         activity=activity,
         volume=activity * rng.uniform(0.5, 2, users),
-        totals=SimpleNamespace(messages=1_000_000),
+        totals=SimpleNamespace(messages=1_000_000, length=10),
     )
 
 
@@ -78,15 +86,16 @@ def repeating(index, user, uses, times):
         return Own(0)
     if times >= max(cells.ALWAYS_TIMES, cells.ALWAYS_SHARE * index.activity[user]):
         return Own.HABIT | Own.REPEAT
-    if expected < largest_means(HABIT_CHANCE)[times]:
+    listed = min(times, 1024)
+    if expected * listed < largest_means(HABIT_CHANCE)[listed] * times:
         return Own.HABIT | Own.REPEAT
-    is_unlikely = expected < largest_means(cells.REPEAT_CHANCE)[times] and times >= cells.REPEAT_RATIO * expected
-    return Own.REPEAT if is_unlikely else Own(0)
+    is_unlikely = expected * listed < largest_means(cells.REPEAT_CHANCE)[listed] * times
+    return Own.REPEAT if is_unlikely and times >= cells.REPEAT_RATIO * expected else Own(0)
 
 
 def plain_cells(index):
     """For each token: its key or None, whether it counts, and its `Own`."""
-    code = room_codes(index.room, index.room_size, index.totals.messages)
+    code = places(index.room, index.room_size, index.totals.messages)
     uses_of = dict(zip(index.words.tolist(), index.uses.tolist(), strict=True))
     tokens = [divmod(token, 1 << MESSAGE_BITS) for token in index.tokens.tolist()]
     for (word, user), theirs in groupby(tokens, lambda token: (token[0], index.user[token[1]])):
@@ -99,24 +108,62 @@ def plain_cells(index):
                 role = Role.DEVOTED
             elif Own.HABIT in own and last is None:
                 role = Role.HABIT
-            is_large = uses <= cells.FREQUENT or index.room_size[message] >= cells.ROOM_FOR_ROOT * math.sqrt(uses)
-            place = int(places(code[message] * np.uint32(is_large or Own.HABIT in own), index.bin[message]))
+            size = index.totals.messages * 2 ** (0.5 - (int(code[message]) >> 23))
+            is_large = uses <= cells.FREQUENT or size >= cells.ROOM_FOR_ROOT * math.sqrt(uses)
+            place = (
+                int(code[message]) * (is_large or Own.HABIT in own) | int(index.bins.labels[index.bin[message]]) << 2
+            )
             counts, copy = new_room or index.bin[last] != index.bin[message], Own.COPY * int(index.copied[message])
-            yield (word << MESSAGE_BITS | place | role, counts, own | copy) if uses >= FEWEST_USERS else (None, 0, 0)
+            yield (
+                (word << MESSAGE_BITS | place | int(role), counts, own | copy) if uses >= FEWEST_USERS else (None, 0, 0)
+            )
 
 
 def check_cells(rng):
-    index = some_index(rng)
-    found, expected, counts = cells.CellCounter(index).count(index.tokens), list(plain_cells(index)), Counter()
-    keys = [*found.keys.tolist(), None]
-    assert [(keys[at], own) for at, own in zip(found.place, found.own, strict=True)] == [row[::2] for row in expected]
+    index, counts = some_index(rng), Counter()
+    counter, expected = cells.Cells(index), list(plain_cells(index))
     for key, counted, _ in expected:
         counts[key] += int(counted)
-    counts.pop(None, None)
-    assert list(zip(keys, found.counts.tolist(), strict=False)) == sorted(counts.items())
+    first = counter.deposit(None).change
+    assert as_dict(first) == +counts
+    check_marking(rng, index, counter, expected)
+    index.uses, index.volume = rng.permutation(index.uses), rng.permutation(index.volume)
+    assert as_dict(first.plus(counter.deposit(None).change)) == as_dict(cells.Cells(index).deposit(None).change)
     index.starts = index.starts + rng.integers(-1, 2, len(index.starts)) * rng.integers(2)
-    with contextlib.suppress(ValueError, IndexError):
-        cells.CellCounter(index).count(rng.permutation(index.tokens + np.uint64(rng.integers(3))))
+    index.tokens = rng.choice([rng.permutation, np.sort])(index.tokens + np.uint64(rng.integers(3)))
+    index.activity = index.activity * rng.integers(2)
+    for spoilt in (lambda: counter.deposit(None)), (lambda: counter.marked(rng.permutation(first.keys), [])):
+        with contextlib.suppress(ValueError, IndexError):
+            spoilt()
+
+
+def mark_of(key, told):
+    """`told` has the marks of each word and place."""
+    word, room = key >> MESSAGE_BITS << 20, key >> 8 & (1 << 20) - 1
+    in_room, mark = told.get(word | room, 0) * (room > 0), told.get(word | key >> 2 & 63, 0) | told.get(word | 64, 0)
+    return in_room | (mark & marks.IN_ANY_ROOM if in_room == Mark.TALK else mark)
+
+
+def check_marking(rng, index, counter, expected):
+    told = {}
+    for key in sorted({key for key, *_ in expected if key is not None and rng.random() < 0.02}):
+        word, of_room = key >> MESSAGE_BITS << 20, [(key >> 8, mark) for mark in (Mark.TALK, Mark.LOCAL_HABIT)]
+        kinds = [(word | key >> 2 & 63, 10), (word | 64, 33), *of_room * (key >> 8 > word)]
+        told.update([kinds[rng.integers(len(kinds))]])
+    also = np.flatnonzero(rng.random(len(expected)) < 0.1)
+    heard = np.array(sorted(place << 8 | int(mark) for place, mark in told.items()), np.uint64)
+    plain = [(0 if key is None else int(mark_of(key, told)), int(own)) for key, _, own in expected]
+    listed = [
+        (int(index.tokens[at]), mark | own << 8)
+        for at, ((mark, own), (key, *_)) in enumerate(zip(plain, expected, strict=True))
+        if at in also
+        or own & Own.COPY
+        or (own & Own.REPEAT and not mark & Mark.TALK)
+        or (key is not None and key >> MESSAGE_BITS << 20 | key >> 2 & 63 in told)
+    ]
+    tokens, marked, talk = counter.marked(heard, also)
+    assert list(zip(tokens.tolist(), marked.tolist(), strict=True)) == listed
+    assert talk.tolist() == [mark & Mark.TALK > 0 for mark, _ in plain]
 
 
 def check_adding(rng):
@@ -130,12 +177,30 @@ def check_adding(rng):
         merging.add(values, width + rng.integers(2), rng.integers(9), place - np.int32(rng.integers(-1, 2)), totals)
 
 
-def check_fields(rng):
-    keys, low, bits = np.sort(some_numbers(rng)), int(rng.choice([0, 8, 12])), int(rng.choice([0, 3, 20]))
-    ranked, values = ranking.ranked(keys, low, bits)
-    assert values.tolist() == sorted({key >> low & (1 << bits) - 1 for key in keys.tolist()})
-    assert (ranked[1:] >= ranked[:-1]).all()
-    assert (ranking.restored(ranked, low, bits, values) == keys).all()
+def as_dict(counts):
+    assert (counts.keys[1:] > counts.keys[:-1]).all()
+    return dict(zip(counts.keys.tolist(), counts.counts.tolist(), strict=True))
+
+
+def check_counts(rng):
+    keys = some_numbers(rng)
+    left, right = (np.repeat(keys, rng.poisson(rng.choice([0.05, 1]), len(keys))) for _ in range(2))
+    (expected := Counter(left.tolist())).subtract(right.tolist())
+    change = Counts.of(left).minus(Counts.of(right))
+    assert as_dict(change) == {key: count for key, count in expected.items() if count}
+
+    wide, narrow, by_topic = int(rng.choice([8, 28])), 8, Counter()
+    for key, count in expected.items():
+        by_topic.update({key >> bits << bits | 2: count for bits in (wide, narrow)})
+    held = Counts(np.empty(2 * len(change.keys), np.uint64), np.empty(2 * len(change.keys), np.int32))
+    held = held.take(slice(merging.by_topic(*change, wide, narrow, 2, *held)))
+    assert as_dict(held) == {key: count for key, count in by_topic.items() if count}
+
+    each = [(key, wide if key % 2**wide < 5000 else narrow) for key in sorted(keys.tolist())]
+    wanted = np.array([key for key, bits in each if by_topic[key >> bits << bits | 2]], np.uint64)
+    assert merging.deal(np.sort(keys), held.keys, wide, narrow, 5000, 3) == [b"", b"", wanted.tobytes()]
+    with contextlib.suppress(ValueError):
+        merging.deal(keys, rng.permutation(held.keys), wide, narrow, 5000, rng.integers(4))
 
 
 def check_spans(rng):
@@ -157,12 +222,11 @@ def check_pairs(rng):
         for right in range(left + 1, min(left + 1 + phrases.NEIGHBOURS, len(word))):
             if message[left] == message[right]:
                 uses[user[left], word[left], word[right]].append([left, right])
-    pair, is_first, halves = phrases._repeated_pairs(np.arange(len(word)), word, message, user)
-    repeated = [some for some in uses.values() if len(some) > 1]
-    assert sorted(halves.T.tolist()) == sorted(use for some in repeated for use in some)
-    first_uses = halves.T[is_first].tolist()
-    assert all(sum(use in first_uses for use in some) == 1 for some in repeated)
-    words = list(map(tuple, word[halves.T].tolist()))
+    pair, times, halves = phrases.repeated_pairs(message.astype(np.uint64) << WORD_BITS | word, user)
+    tokens = word << MESSAGE_BITS | message.astype(np.uint64)
+    found = [sorted(some.tolist()) for some in np.split(halves.T, np.cumsum(times))[:-1]]
+    assert sorted(found) == sorted(sorted(tokens[some].tolist()) for some in uses.values() if len(some) > 1)
+    words = [(left >> MESSAGE_BITS, right >> MESSAGE_BITS) for (left, right), *_ in found]
     assert len(set(words)) == len(set(pair)) == len(set(zip(words, pair, strict=True)))
 
 
@@ -170,9 +234,15 @@ def check_marks(rng):
     size, bins = int(rng.choice([0, 3, 100, 2000])), int(rng.choice([1, 2, 30, 64]))
     parts = [30, 12, 2, bins, 4] * rng.random((size, 5)) ** rng.choice([1, 3], 5)
     keys = np.unique(parts.astype(np.uint64) @ (1 << np.array([MESSAGE_BITS, 23, 8, 2, 0], np.uint64)))
-    counts, shares = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)), rng.dirichlet(np.full(bins, 9))
-    given = keys, counts, shares, rng.choice([1e-6, 1e-2])
-    assert marks(*given).tolist() == plain_marks(*given).tolist()
+    keys = np.unique(np.where(keys >> 23 & 31, keys, keys & ~np.uint64(1 << 8)))
+    counts = rng.geometric(rng.choice([0.9, 0.3, 0.02]), len(keys)).astype(np.int32)
+    bins, users = (
+        Bins(0, 30.0, np.arange(bins), rng.dirichlet(np.full(bins, rng.choice([0.5, 9])))),
+        rng.choice([2e6, 200]),
+    )
+    told = {notice >> 8: notice & 255 for notice in notices(Counts(keys, counts), bins, users).tolist()}
+    found = [mark_of(key, told) & ~Mark.LOCAL_HABIT for key in keys.tolist()]
+    assert found == plain_marks(keys, counts, bins.shares, marks.TALKATIVE / 2 / users).tolist()
 
 
 def plain_odds(index, talk, signature):
@@ -230,7 +300,7 @@ def check_matching(rng):
 
 def check_counting(seed):
     rng = np.random.default_rng(seed)
-    for check in check_numbers, check_fields, check_spans, check_merging, check_adding:
+    for check in check_numbers, check_counts, check_spans, check_merging, check_adding:
         check(rng)
-    for check in check_cells, check_marks, check_pairs, check_ticks, check_matching:
+    for check in check_cells, check_marks, check_pairs, check_ticks, check_matching, check_postings:
         check(rng)

@@ -28,13 +28,18 @@ def runs(column: Array) -> tuple[Array, Array]:
     return edges[:-1], edges[1:] - edges[:-1]
 
 
-def blocks(keys: Array, low_bits: int) -> list[slice]:
-    """Sorted keys in blocks that fit the cache. There is at least one, and some may be empty.
+def blocks(keys: Array, low_bits: int, caches: int = 1) -> list[slice]:
+    """Sorted keys in blocks of about `caches` times IN_CACHE. There is at least one, and some may be empty.
 
     Keys that differ only in `low_bits` stay together.
     """
-    parts, low = len(keys) // IN_CACHE + 1, np.uint64(low_bits)
-    cuts = np.searchsorted(keys, distinct(keys[np.arange(1, parts) * len(keys) // parts] >> low << low))
+    parts = len(keys) // (caches * IN_CACHE) + 1
+    return cut(keys, keys[np.arange(1, parts) * len(keys) // parts], low_bits)
+
+
+def cut(keys: Array, starts: Array, low_bits: int) -> list[slice]:
+    """Sorted keys, parted at `starts`. Keys that differ only in `low_bits` stay together."""
+    cuts = np.searchsorted(keys, starts >> low_bits << low_bits)
     return [slice(*ends) for ends in pairwise([0, *cuts.tolist(), len(keys)])]
 
 
@@ -43,6 +48,13 @@ def counts_of(values: Array) -> tuple[Array, Array]:
     ordered = np.sort(values)
     starts, lengths = runs(ordered)
     return ordered[starts], lengths
+
+
+def times_each(numbers: Array, below: int) -> Array:
+    """How often each item's number occurs, which must be under 65,536. So narrow a table stays in the cache."""
+    times = np.zeros(below, np.uint16)
+    np.add.at(times, numbers, np.uint16(1))
+    return times.take(numbers)
 
 
 def distinct(values: Array) -> Array:

@@ -5,8 +5,6 @@ on the other machines, so a key leaves a machine once.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
-from itertools import pairwise
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -14,13 +12,12 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives import codec
-from shoal.collectives.keyed_sum import Ask
+from shoal.collectives.keyed_sum import Request
 from shoal.collectives.wire import Wire
 from shoal.runtime.grid import Grid
 
 T = TypeVar("T")
 
-_Resolve = Callable[[Sequence[Ask]], list[Array]]
 _Parcel = tuple[int, int, bytes]
 """The source, the target and the encoded items."""
 
@@ -46,7 +43,9 @@ class AllToAll:
         self._row = Hop(before[1:-1], wire.likes(grid.corners(seat)), wire.likes(grid.feeders(seat)))
         self._column = Hop(range(first + 1, last), column, column)
         self._machine = Hop(range(grid.size, self._size, grid.size), wire.siblings, wire.siblings)
-        self._hops = [self._machine, self._row, self._column]
+        owners = wire.likes(place for column in range(grid.width) for place in grid.column(column))
+        self._direct = Hop(range(base + 1, base + grid.size), owners, owners)
+        self._by_corners = [self._row, self._column]
 
     def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
         """Each seat has one corner in a column, so a column's seats hold every part between them.
@@ -101,44 +100,32 @@ class AllToAll:
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]], note
 
-    def keyed(self, asks: Sequence[Ask]) -> list[Array]:
-        """Members own ranges of the keys in the order of the hops, so sorted keys are cut and never regrouped."""
+    def keyed(self, requests: Sequence[Request], is_direct: bool) -> list[Array]:
+        """Members own ranges of the keys in the order of the hops, so sorted keys are cut and never regrouped.
 
-        def resolve(hops: Sequence[Hop], merged: Sequence[Ask]) -> list[Array]:
-            if not hops:
-                return [ask.answered() for ask in merged]
-            return self._hop(merged, *hops[0], partial(resolve, hops[1:]))
-
-        return resolve(self._hops, asks)
-
-    def _hop(
-        self, asks: Sequence[Ask], ranks: Sequence[int], targets: Sequence[int], askers: Sequence[int], then: _Resolve
-    ) -> list[Array]:
-        """There and back: hand each target its range of our keys, and answer those who ask us.
-
-        A range ends where that of the seat with the next of `ranks` starts.
+        The direct way skips the corners, and leads to the same owners.
         """
-        if len(targets) == len(askers) == 1:
-            return then(asks)
-        asked = self._swap(targets, [self._cut(ask, ranks) for ask in asks], askers)
-        lengths = [[len(keys) for keys, *_ in parts] for parts in asked]
-        merged = [ask.merged(asked.pop(0)) for ask in asks]
-        rows = [_split(result, np.cumsum(each[:-1])) for result, each in zip(then(merged), lengths, strict=True)]
-        del merged
-        answers = self._swap(askers, rows, targets)
-        return [ask.finish(np.concatenate(parts)) for ask, parts in zip(asks, answers, strict=True)]
+        return self._there_and_back(requests, [self._machine, *([self._direct] if is_direct else self._by_corners)])
 
-    def _cut(self, ask: Ask, ranks: Sequence[int]) -> list[list[Array]]:
-        (part, parts), seats = ask.part, self._size
-        starts = np.array([(part * seats + rank << 64) // (parts * seats) for rank in ranks], np.uint64)
-        cuts = np.searchsorted(ask.keys, starts >> np.uint64(ask.route_shift) << np.uint64(ask.route_shift))
-        return [ask.piece(slice(*ends)) for ends in pairwise([0, *cuts.tolist(), len(ask.keys)])]
+    def _there_and_back(self, requests: Sequence[Request], hops: Sequence[Hop]) -> list[Array]:
+        """Hands each target of the first hop its range of our keys, and replies to those who ask us."""
+        if not hops:
+            return [request.answered() for request in requests]
+        ranks, targets, askers = hops[0]
+        if len(targets) == len(askers) == 1:  # other members may take this hop's two steps
+            self._wire.next_step()
+            results = self._there_and_back(requests, hops[1:])
+            self._wire.next_step()
+            return results
+        starts = np.array([(rank << 64) // self._size for rank in ranks], np.uint64)
+        asked = self._swap(targets, [request.pieces(starts) for request in requests], askers)
+        merged, replies = zip(*(request.merged(asked.pop(0)) for request in requests), strict=True)
+        results = self._there_and_back(merged, hops[1:])
+        del merged
+        answers = self._swap(askers, [reply(each) for reply, each in zip(replies, results, strict=True)], targets)
+        return [request.result(parts) for request, parts in zip(requests, answers, strict=True)]
 
     def _swap(self, targets: Sequence[int], parts: Sequence[Sequence[Any]], sources: Sequence[int]) -> list[Any]:
         """`parts[ask][target]` out, in one payload for each target, and `parts[ask][source]` back."""
         arrived = self._wire.swap(targets, map(list, zip(*parts, strict=True)), sources, with_seat=True)
         return list(zip(*arrived, strict=True))
-
-
-def _split(array: Array, cuts: Array) -> list[Array]:
-    return [array[start:end] for start, end in pairwise([0, *cuts.tolist(), len(array)])]

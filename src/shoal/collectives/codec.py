@@ -9,7 +9,7 @@ from msgspec.msgpack import Ext
 
 from shoal.collectives import packing
 
-FORMAT = b"\x05"
+FORMAT = b"\x06"
 _ARRAY, _SCALAR, _TUPLE, _LONG, _PACKED = range(5)
 _PLAIN = {type(None), bool, float, str, bytes}
 

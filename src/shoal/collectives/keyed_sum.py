@@ -3,19 +3,41 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys, in_order
-from shoal.arrays.runs import blocks, firsts
-from shoal.collectives.ranking import ranked, restored
+from shoal.arrays.runs import blocks, cut, firsts
+from shoal.collectives import codec
 from shoal.native import merging
 
+T = TypeVar("T")
+
 Answer = Callable[[Keys, Array], Array]
+Piece = list[Any]
+Reply = Callable[[Array], list[Array]]
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _UNDO_GOLDEN = pow(_GOLDEN, -1, 2**64)
+
+
+class Request(Protocol):
+    """What travels to the owners of its keys, merging with others on the way, and is answered by the same way back."""
+
+    def pieces(self, starts: Keys) -> list[Piece]:
+        """What goes to each target. Every target's range of keys but the first begins at one of `starts`."""
+
+    def merged(self, pieces: Sequence[Piece]) -> tuple["Request", Reply]:
+        """One request for several seats' pieces, and how to turn its result into a reply to each."""
+
+    def result(self, replies: Sequence[Array]) -> Array:
+        """From each target's reply."""
+
+    def answered(self) -> Array:
+        """The result, on the seat that owns all of its keys."""
 
 
 @dataclass(frozen=True)
@@ -24,11 +46,6 @@ class Ask:
 
     Keys with equal `key >> route_shift` meet in one call of `answer(distinct sorted keys, the team's totals)`, which
     gives a row for each key. `finish` turns the rows for our keys into the result.
-
-    `part` is (i, n) if every seat's keys lie in the ith of n equal ranges. The seats then share out just that range.
-
-    `field` is (low, bits) if the keys' `bits` above their `low` ones take few values. Each payload lists those once.
-    The field must lie in the lowest 32 bits.
     """
 
     keys: Keys
@@ -36,8 +53,6 @@ class Ask:
     answer: Answer
     route_shift: int = 0
     finish: Callable[[Array], Array] = np.asarray
-    part: tuple[int, int] = (0, 1)
-    field: tuple[int, int] | None = None
 
     @classmethod
     def of(cls, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> "Ask":
@@ -60,22 +75,18 @@ class Ask:
 
         return cls.of(_multiply(keys, _GOLDEN, route_shift), values, unscrambled, route_shift)
 
-    def piece(self, at: slice) -> list[Array]:
-        """Some keys and their totals, as they travel."""
-        keys, totals = self.keys[at], self.totals[at]
-        if self.field is None:
-            return [keys, totals]
-        keys, values = ranked(keys, *self.field)
-        return [keys, totals, values]
+    def pieces(self, starts: Keys) -> list[Piece]:
+        return [[self.keys[at], self.totals[at]] for at in cut(self.keys, starts, self.route_shift)]
 
-    def merged(self, pieces: Sequence[Sequence[Array]]) -> "Ask":
-        """The same sum for several seats' pieces, in place of ours. The result is their rows end to end."""
-        keys, totals, *values = zip(*pieces, strict=True)
+    def merged(self, pieces: Sequence[Piece]) -> tuple["Ask", Reply]:
+        keys, totals = zip(*pieces, strict=True)
         ends = np.cumsum(list(map(len, keys)))
-        if self.field is not None:
-            keys = tuple(restored(some, *self.field, own) for some, own in zip(keys, values[0], strict=True))
         distinct, sums, place = merge_runs(np.concatenate(keys), ends, np.concatenate(totals))
-        return replace(self, keys=distinct, totals=narrowed(sums), finish=lambda rows: rows.take(place, axis=0))
+        whole = replace(self, keys=distinct, totals=narrowed(sums), finish=lambda rows: rows.take(place, axis=0))
+        return whole, lambda rows: [rows[start:end] for start, end in pairwise([0, *ends.tolist()])]
+
+    def result(self, replies: Sequence[Array]) -> Array:
+        return self.finish(np.concatenate(replies))
 
     def then(self, step: Callable[[Array], Array]) -> "Ask":
         """The same ask, with `step` applied to its result."""
@@ -83,10 +94,29 @@ class Ask:
         return replace(self, finish=lambda rows: step(finish(rows)))
 
     def answered(self) -> Array:
-        """The result, if our totals are the whole team's."""
         wide = _wide(self.totals)
         spans = blocks(self.keys, self.route_shift)
         return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
+
+
+class Agreement(Generic[T]):
+    """Does what `Team.agree` does, on the way of other requests. Afterwards, `whole` is all seats' parts merged."""
+
+    def __init__(self, part: T, merge: Callable[[list[T]], T]) -> None:
+        self.whole, self._merge = merge([part]), merge
+
+    def pieces(self, starts: Keys) -> list[Piece]:
+        return [[codec.encode(self.whole, packed=False)]] * (len(starts) + 1)
+
+    def merged(self, pieces: Sequence[Piece]) -> tuple["Agreement[T]", Reply]:
+        self.whole, askers = self._merge([codec.decode(part) for [part] in pieces]), len(pieces)
+        return self, lambda nothing: [nothing] * askers
+
+    def result(self, replies: Sequence[Array]) -> Array:
+        return replies[0]
+
+    def answered(self) -> Array:
+        return np.zeros(0, np.uint8)
 
 
 def merge_runs(keys: Keys, ends: Array, values: Array) -> tuple[Keys, Array, Array]:
@@ -124,9 +154,10 @@ def _wide(values: Array) -> np.dtype[np.generic]:
 
 
 def narrowed(totals: Array) -> Array:
-    if totals.dtype.kind == "f" or totals.min(initial=0) < 0 or (most := totals.max(initial=0)) >> 32:
+    if totals.dtype.kind == "f":
         return totals
-    return totals.astype(np.min_scalar_type(most))
+    least, most = int(totals.min(initial=0)), int(totals.max(initial=0))
+    return totals if most >> 32 else totals.astype(np.min_scalar_type(min(least, ~most) if least else most))
 
 
 def _multiply(keys: Keys, odd: int, route_shift: int) -> Keys:

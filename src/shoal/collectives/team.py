@@ -12,7 +12,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import Keys
 from shoal.collectives import codec
 from shoal.collectives.all_to_all import AllToAll
-from shoal.collectives.keyed_sum import Answer, Ask
+from shoal.collectives.keyed_sum import Answer, Ask, Request
 from shoal.collectives.shares import Split, shared
 from shoal.collectives.tree import Branch
 from shoal.collectives.wire import Kind, Post, Wire
@@ -74,6 +74,11 @@ class Team:
     def hops(self) -> int:
         """The longest chain of payloads, each waiting for the last, that has reached this seat."""
         return self._wire.hops
+
+    @property
+    def ownership(self) -> tuple[int, ...]:
+        """All that decides which keys this seat owns."""
+        return self.seat, self.size, self._grid.size, self._grid.width
 
     def seat_of(self, name_hash: int) -> int:
         return self.lanes[int(name_hash) % len(self.lanes)]
@@ -156,14 +161,12 @@ class Team:
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
 
-    def ask(self, *asks: Ask, in_all: float = 0) -> list[Array]:
-        """The results of several keyed sums, for the hops and payloads of one.
+    def ask(self, *asks: Request, in_all: float = 0) -> list[Array]:
+        """The results of several keyed sums, for the hops and payloads of one. An owner answers them in turn.
 
         `in_all` is about how many keys the seats hold between them, and must be the same on each.
         """
-        if in_all >= DIRECT_FROM_KEYS * self.size * self._grid.size:
-            return AllToAll(self._wire, Grid(self._grid.size, self._grid.size)).keyed(asks)
-        return self._hops.keyed(asks)
+        return self._hops.keyed(asks, is_direct=in_all >= DIRECT_FROM_KEYS * self.size * self._grid.size)
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
         """Hand each list to its seat, and return the items handed to us, in the order of their senders."""

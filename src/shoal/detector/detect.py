@@ -16,6 +16,7 @@ from shoal.detector.findings import Findings
 from shoal.detector.floods import MOST_SEARCHES, beside, drowning
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.model import judge
+from shoal.detector.screen.entries import count_ahead
 from shoal.records.question import Question
 from shoal.records.table import Table
 
@@ -38,19 +39,21 @@ class _Candidates(NamedTuple):
 
 def prepare(table: Table, question: Question, team: Team, ahead: Ahead) -> None:
     """A collective operation on the range's messages so far, which leaves less for `detect` to do."""
-    index_of(table, question, team)
+    index = index_of(table, question, team, ahead)
+    with team.phase("screen", "counts"):
+        count_ahead(index, team)
 
 
 def detect(
     table: Table, question: Question, team: Team, members: set[str] | None = None, ahead: Ahead | None = None
 ) -> Findings | None:
     """A collective operation. None except on the root. Each seat adds its own people in any group to `members`."""
-    return search(index_of(table, question, team), question, team, members).findings
+    return search(index_of(table, question, team, ahead), question, team, members).findings
 
 
-def index_of(table: Table, question: Question, team: Team) -> Index:
+def index_of(table: Table, question: Question, team: Team, ahead: Ahead | None = None) -> Index:
     with team.phase("index", "counts"):
-        return Index.of(table, question, team)
+        return Index.of(table, question, team, ahead)
 
 
 def search(index: Index, question: Question, team: Team, members: set[str] | None) -> Searched:

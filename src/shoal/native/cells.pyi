@@ -1,40 +1,53 @@
 from shoal.arrays import Array
 
-def locate(
+def recount(
     tokens: Array,
     starts: Array,
-    messages: Array,
-    least_rooms: Array,
-    message_mask: int,
-    below_room: int,
     cells: Array,
-    in_own_rooms: Array,
-    counted: Array,
-    tags: Array,
-    runs: Array,
+    words: Array,
+    messages: Array,
+    users: Array,
+    limits: Array,
+    repeat_ratio: float,
+    longest_run: int,
+    came: Array,
+    went: Array,
     /,
-) -> int:
-    """Looks up each token's message, a row of user, cell, room size and tag, and fills the last five arrays.
+) -> tuple[int, int]:
+    """Overwrites the tokens' `cells` (uint32), and lists the keys that they count for now and did not, and the reverse.
 
-    `in_own_rooms` has the message's cell, plus 1 for a user's first token of the word in that room. `cells` is the
-    same, but with no room if that is smaller than the word's `least_rooms`. A token is `counted` if it is its user's
-    first of the word in that cell. Returns how many `runs` there are in which one user has several tokens of a word.
-    Each is a row of first token, length, user and word.
+    It returns how many of each. `starts` (int64) cuts the tokens into words. A message (uint64) is its user, the times
+    that make them devoted in its room, its room and bin, and whether it is copied.
+
+    The other tables have two floats in a row. A word has its rate (0 to pass it over) and the first place that is
+    pooled, and a user their volume and the times that are always a habit. `limits` has the most that may be expected
+    of a habit and of a repeat, by its times.
     """
 
-def count(
-    words: Array,
+def sums(keys: Array, counts: Array, fewest: int, words: Array, rooms: Array, /) -> tuple[int, int]:
+    """Adds up int32 counts by word, and by word and room where that has the `fewest` users. Returns how many of each.
+
+    A row of 7 int32 is the first key, the end, the word's row, all counts, and the counts of at least each role.
+    """
+
+def by_bin(keys: Array, counts: Array, spans: Array, columns: Array, width: int, table: Array, /) -> None:
+    """Adds each span's counts to its row of the int32 table, in each bin's column. A span is (start, end, row)."""
+
+def mark(
+    tokens: Array,
     starts: Array,
-    wanted: Array,
     cells: Array,
-    counted: Array,
-    found: int,
-    keys: Array,
-    counts: Array,
-    places: Array,
+    notices: Array,
+    board: Array,
+    is_talk: int,
+    in_any_room: int,
+    talk: Array,
+    listed: Array,
+    marks: Array,
     /,
 ) -> int:
-    """Appends each wanted `word | cell` in order to the `found` keys, with its counted tokens. Returns the new length.
+    """Lists the tokens that `Cells.marked` does, with their marks. Those to list in any case have their `talk` set.
 
-    `places` gets each token's key, or -1 if its word is not wanted.
+    It returns how many. `talk` then says which tokens have a room whose mark `is_talk`. Those keep only the marks that
+    hold `in_any_room`. `board` is scratch space: a zero byte for each room code.
     """

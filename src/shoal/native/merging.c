@@ -1,6 +1,7 @@
 /* Merges sorted runs of keys through a tree of losers, with no branch that depends on a key, and adds
  * up their values. */
-#include "module.h"
+#include "buffer.h"
+#include "sorted.h"
 
 enum { KEYS, ENDS, DISTINCT, PLACES, BUFFERS };
 
@@ -103,4 +104,120 @@ HOT static PyObject *add(PyObject *module, PyObject *args) {
     return released(b, ADDING_BUFFERS, fits ? Py_NewRef(Py_None) : NULL, "the values do not fit their places");
 }
 
-MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add))
+enum { LEFT_KEYS, LEFT_COUNTS, RIGHT_KEYS, RIGHT_COUNTS, SUM_KEYS, SUM_COUNTS, PLUS_BUFFERS };
+
+HOT static size_t add_counts(const Py_buffer *b) {
+    const uint64_t *left = b[LEFT_KEYS].buf, *right = b[RIGHT_KEYS].buf;
+    const uint32_t *left_counts = b[LEFT_COUNTS].buf, *right_counts = b[RIGHT_COUNTS].buf;
+    uint64_t *restrict keys = b[SUM_KEYS].buf;
+    uint32_t *restrict counts = b[SUM_COUNTS].buf;
+    size_t lefts = ITEMS(b[LEFT_KEYS], uint64_t), rights = ITEMS(b[RIGHT_KEYS], uint64_t), l = 0, r = 0, found = 0;
+    for (size_t strides_until = lefts > 2 * rights ? lefts - Py_MIN(lefts, STRIDE) : 0; l < lefts && r < rights;) {
+        if (l < strides_until) {
+            size_t below = how_many_below(left + l, right[r]);
+            memcpy(keys + found, left + l, STRIDE * sizeof *keys), memcpy(counts + found, left_counts + l, STRIDE * sizeof *counts);
+            found += below, l += below;
+        }
+        uint64_t one = left[l], other = right[r];
+        uint32_t takes_left = one <= other, takes_right = other <= one;
+        uint32_t count = (left_counts[l] & -takes_left) + (right_counts[r] & -takes_right);
+        keys[found] = Py_MIN(one, other), counts[found] = count;
+        found += count != 0, l += takes_left, r += takes_right;
+    }
+    for (; l < lefts; l++, found++) keys[found] = left[l], counts[found] = left_counts[l];
+    for (; r < rights; r++, found++) keys[found] = right[r], counts[found] = right_counts[r];
+    return found;
+}
+
+static PyObject *plus(PyObject *module, PyObject *args) {
+    Py_buffer b[PLUS_BUFFERS];
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*", b, b + 1, b + 2, b + 3, b + 4, b + 5)) return NULL;
+    bool fits = b[SUM_KEYS].len == b[LEFT_KEYS].len + b[RIGHT_KEYS].len;
+    for (int keys = 0; keys < PLUS_BUFFERS; keys += 2) fits &= ITEMS(b[keys], uint64_t) == ITEMS(b[keys + 1], uint32_t);
+    PyThreadState *state = release_gil(b[SUM_KEYS].len);
+    size_t found = fits ? add_counts(b) : 0;
+    take_gil(state);
+    return released(b, PLUS_BUFFERS, fits ? PyLong_FromSize_t(found) : NULL, "the counts do not fit the keys");
+}
+
+HOT static PyObject *count(PyObject *module, PyObject *args) {
+    Py_buffer b[2];
+    if (!PyArg_ParseTuple(args, "w*w*", b, b + 1)) return NULL;
+    uint64_t *keys = b[0].buf;
+    uint32_t *counts = b[1].buf, times = 0;
+    size_t size = ITEMS(b[0], uint64_t), found = 0;
+    if (ITEMS(b[1], uint32_t) != size) return released(b, 2, NULL, "the counts do not fit the keys");
+    for (uint64_t at = 0, last = size ? ~keys[0] : 0; at < size; at++) {
+        bool is_new = keys[at] != last;
+        found += is_new;
+        keys[found - 1] = last = keys[at];
+        counts[found - 1] = times = (times & (is_new - 1U)) + 1;
+    }
+    return released(b, 2, PyLong_FromSize_t(found), NULL);
+}
+
+enum { TOPIC_KEYS = RIGHT_KEYS, TOPIC_COUNTS, TOPIC_BUFFERS };
+
+/* A wide topic comes before its narrow ones, of which the lowest is the wide one itself. */
+HOT static PyObject *by_topic(PyObject *module, PyObject *args) {
+    Py_buffer b[TOPIC_BUFFERS];
+    unsigned char wide_bits, narrow_bits;
+    unsigned tag;
+    if (!PyArg_ParseTuple(args, "y*y*bbIw*w*", b, b + 1, &wide_bits, &narrow_bits, &tag, b + 2, b + 3)) return NULL;
+    const uint64_t *keys = b[LEFT_KEYS].buf, wide = UINT64_MAX << (wide_bits & 63), narrow = UINT64_MAX << (narrow_bits & 63) | wide;
+    const uint32_t *counts = b[LEFT_COUNTS].buf;
+    uint64_t *restrict topics = b[TOPIC_KEYS].buf;
+    uint32_t *restrict totals = b[TOPIC_COUNTS].buf;
+    size_t size = ITEMS(b[LEFT_KEYS], uint64_t), room = size << (wide != narrow), found = 0;
+    if (ITEMS(b[LEFT_COUNTS], uint32_t) != size || ITEMS(b[TOPIC_KEYS], uint64_t) < room || ITEMS(b[TOPIC_COUNTS], uint32_t) < room)
+        return released(b, TOPIC_BUFFERS, NULL, "the counts do not fit the keys");
+    for (size_t at = 0; at < size; found++) {
+        uint64_t whole = keys[at] & wide, last = whole;
+        uint32_t in_all = 0, total = 0;
+        size_t first = found;
+        for (; at < size && (keys[at] & wide) == whole; at++) {
+            bool is_new = (keys[at] & narrow) != last;
+            found += is_new, in_all += counts[at];
+            topics[found] = (last = keys[at] & narrow) | tag;
+            totals[found] = total = (total & (is_new - 1U)) + counts[at];
+        }
+        topics[first] = whole | tag, totals[first] = in_all;
+    }
+    size_t kept = 0;
+    for (size_t at = 0; at < found; at++) {
+        uint32_t total = totals[at];
+        topics[kept] = topics[at], totals[kept] = total;
+        kept += total != 0;
+    }
+    return released(b, TOPIC_BUFFERS, PyLong_FromSize_t(kept), NULL);
+}
+
+static PyObject *deal(PyObject *module, PyObject *args) {
+    Py_buffer b[2];
+    unsigned char wide_bits, narrow_bits;
+    unsigned long long least_narrow;
+    unsigned short askers;
+    if (!PyArg_ParseTuple(args, "y*y*bbKH", b, b + 1, &wide_bits, &narrow_bits, &least_narrow, &askers)) return NULL;
+    const uint64_t *notices = b[0].buf, *held = b[1].buf, *end = held + ITEMS(b[1], uint64_t);
+    uint64_t wide = UINT64_MAX << (wide_bits & 63), narrow = UINT64_MAX << (narrow_bits & 63);
+    Buffer *hands = PyMem_Calloc(askers, sizeof *hands);
+    if (!hands) return released(b, 2, PyErr_NoMemory(), NULL);
+    bool fits = true;
+    for (size_t at = 0; fits && at < ITEMS(b[0], uint64_t); at++) {
+        uint64_t topic = notices[at] & ((notices[at] & ~wide) < least_narrow ? wide : narrow);
+        for (size_t below = STRIDE; below == STRIDE && end - held >= STRIDE; held += below) below = how_many_below(held, topic);
+        while (held < end && *held < topic) held++;
+        for (const uint64_t *one = held; fits && one < end && (*one & narrow) == topic; one++)
+            fits = (*one & ~narrow) < askers && append(hands + (*one & ~narrow), notices + at, sizeof *notices);
+    }
+    PyObject *each = fits ? PyList_New(askers) : NULL;
+    for (size_t asker = 0; asker < askers; PyMem_Free(hands[asker++].at)) {
+        PyObject *hand = each ? bytes_of(hands + asker) : NULL;
+        if (hand) PyList_SET_ITEM(each, asker, hand);
+        else Py_CLEAR(each);
+    }
+    PyMem_Free(hands);
+    return released(b, 2, each, "a topic is held by no asker");
+}
+
+MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add), FUNCTION(plus), FUNCTION(count), FUNCTION(by_topic), FUNCTION(deal))

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import counts_of, runs
+from shoal.arrays.runs import runs
 from shoal.records.question import Question
 
 BIN_BITS = 6
@@ -27,26 +27,49 @@ class Bins:
     numbers: Array
     messages: Array
 
-    @staticmethod
-    def ticks(ts: Array, question: Question) -> Ticks:
-        numbers, messages = counts_of(_ticks(ts, question.start, _finest_s(question)))
-        return numbers, messages, numbers[:, None][:, :0]
-
-    @staticmethod
-    def widened(ticks: Ticks, question: Question) -> tuple[int, float, Array, Array]:
-        """The fields of the finest bins of which at most MAX_BINS are in use, so that a stray message blurs nothing."""
+    @classmethod
+    def holding(cls, ticks: Ticks, question: Question) -> "Bins":
+        """The finest bins of which at most MAX_BINS are in use, so that a stray message blurs nothing."""
         numbers, messages, _ = ticks
         doublings = 0
         while len(starts := runs(numbers >> doublings)[0]) > MAX_BINS:
             doublings += 1
         length_s = _finest_s(question) * 2**doublings
-        return question.start, length_s, numbers[starts] >> doublings, np.add.reduceat(messages, starts)
+        return cls(question.start, length_s, numbers[starts] >> doublings, np.add.reduceat(messages, starts))
+
+    @classmethod
+    def of_seat(cls, ts: Array, keep: Array, question: Question) -> tuple[Ticks, "Bins", Array]:
+        """The ticks of the times to `keep`, the bins that those alone would have, and each of their bins.
+
+        Each of these bins lies within one of the team's.
+        """
+        tick = _ticks(ts, question.start, _finest_s(question))
+        first, last = (int(tick.min()), int(tick.max())) if len(tick) else (0, 0)
+        if last - first <= len(tick):
+            numbers = np.arange(first, last + 1)
+            tick -= first
+        else:
+            numbers, tick = np.unique(tick, return_inverse=True)
+        messages = np.bincount(tick, minlength=len(numbers)) - np.bincount(tick[~keep], minlength=len(numbers))
+        used = numbers[messages > 0]
+        ticks = used, messages[messages > 0], used[:, None][:, :0]
+        bins = cls.holding(ticks, question)
+        return ticks, bins, bins.of(question.start + (numbers + 0.5) * _finest_s(question)).take(tick)
 
     def of(self, ts: Array) -> Array:
-        ticks = _ticks(ts, self.start, self.length_s)
-        if len(self) and self.numbers[-1] - self.numbers[0] == len(self) - 1:
-            return np.asarray(ticks - self.numbers[0]).astype(np.uint8)
-        return np.searchsorted(self.numbers, ticks).astype(np.uint8)
+        return np.searchsorted(self.numbers, _ticks(ts, self.start, self.length_s)).astype(np.uint8)
+
+    @property
+    def times(self) -> Array:
+        """When each bin starts."""
+        return np.asarray(self.start + self.numbers * self.length_s)
+
+    @property
+    def labels(self) -> Array:
+        """A different number below MAX_BINS for each bin. Where it can, a bin keeps its own as the range slides."""
+        if len(self) and self.numbers[-1] - self.numbers[0] >= MAX_BINS:
+            return np.arange(len(self), dtype=np.uint8)
+        return np.asarray((int(self.start // self.length_s) + self.numbers) % MAX_BINS, np.uint8)
 
     @property
     def shares(self) -> Array:

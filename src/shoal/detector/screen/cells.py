@@ -4,29 +4,45 @@ A user counts once in a room's bin. They are FIRST in each room's first, or DEVO
 and in much of what they say in that room. Any other habit gives its very first token the role of HABIT.
 """
 
+from collections.abc import Callable, Iterator
 from enum import IntFlag
-from typing import NamedTuple
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import blocks, ranges
+from shoal.arrays.keyed_counts import Counts
+from shoal.arrays.runs import blocks
+from shoal.collectives.standing import Deposit, StandingSum
+from shoal.detector.ahead import Ahead
 from shoal.detector.chance import largest_means
-from shoal.detector.index.tokens import MESSAGE_BITS, Index, key_of, word_of
-from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, ROOM_FIELD, Role, places, room_codes
+from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK, key_of
+from shoal.detector.index.tokens import Index
+from shoal.detector.screen.marks import (
+    FEWEST_USERS,
+    HABIT_CHANCE,
+    IN_ANY_ROOM,
+    LAYOUT,
+    ROLE_BITS,
+    Mark,
+    first_place_below,
+    places,
+)
 from shoal.native import cells
 
 FREQUENT, ROOM_FOR_ROOT = 10_000, 30
 """Above this many uses, a word is counted by room only for a habit, or in rooms large enough to move its count: those
-with this many messages for each square root of its uses."""
+with about this many messages for each square root of its uses."""
 ALWAYS_TIMES, ALWAYS_SHARE = 3, 0.75
 """A word that is said this often, and in this share of its user's messages, is a habit however common it is."""
 REPEAT_CHANCE, REPEAT_RATIO = 0.25, 4.0
 """Short of a habit, a repeat is at most this likely, and this many times what is expected of the user."""
 DEVOTED_SHARE = 0.3
+ALWAYS_DEVOTED = 255
+"""A habit is devotion if it is in this share of its user's messages in a room, or is said this many times."""
+MARK_BITS = 8
 
-_MASKS = (1 << MESSAGE_BITS) - 1, (1 << ROOM_FIELD[0]) - 1
-"""A token's message, and the bits of a cell below its room."""
+_TOKENS_A_KEY = 2
+_CACHES_A_BLOCK = 8
 
 
 class Own(IntFlag):
@@ -37,72 +53,83 @@ class Own(IntFlag):
     COPY = 4
 
 
-class Cells(NamedTuple):
-    """Sorted `keys` and their `counts`. Each token has its key's place (-1 for too rare a word) and its `Own`."""
-
-    keys: Array
-    counts: Array
-    place: Array
-    own: Array
-
-
 def repeat_limits() -> tuple[Array, Array]:
     """By how often a user says a word: the most that may be expected of them for it to be a habit, and a repeat."""
     return largest_means(HABIT_CHANCE), largest_means(REPEAT_CHANCE)
 
 
-class CellCounter:
+class Cells:
+    """Gives every token its cell afresh, since a habit or a room's size may have changed for any of them.
+
+    Only the tokens whose cell is not the one that they were last counted for change the owners' counts. `in_all` is
+    about how many keys the team has.
+    """
+
     def __init__(self, index: Index) -> None:
-        self._index = index
-        place = places(room_codes(index.room, index.room_size, index.totals.messages), index.bin)
-        columns = index.user, place, index.room_size, index.in_room << 1 | index.copied
-        self._messages = np.stack(columns, 1, dtype=np.uint32, casting="unsafe")  # together, to be fetched at once
-        self._always_from = np.maximum(ALWAYS_TIMES, ALWAYS_SHARE * index.activity)
+        ahead = index.ahead or Ahead(lasts=False)
+        ahead.cells = ahead.cells or (StandingSum(LAYOUT), index.totals.messages * index.totals.length / _TOKENS_A_KEY)
+        self._index, (self._sum, self.in_all) = index, ahead.cells
+        self._cells = ahead.postings.cells if ahead.postings else np.zeros(len(index.tokens), np.uint32)
+        self._went = ahead.postings.went if ahead.postings else []
 
-    def count(self, tokens: Array) -> Cells:
-        """For a slice of the index's tokens that cuts no word."""
-        index, size = self._index, len(tokens)
-        keys, own = np.empty(size, np.uint64), np.empty(size, np.uint8)
-        counts, place = np.empty(size, np.int32), np.empty(size, np.int32)
-        found = 0
-        for at in blocks(tokens, MESSAGE_BITS):
-            if at.start == at.stop:
-                continue
-            first, last = np.searchsorted(index.words, word_of(tokens[[at.start, at.stop - 1]]))
-            starts, uses = index.starts[first : last + 2] - index.starts[first], index.uses[first : last + 1]
-            cell, counted, own[at] = self._cells(tokens[at], starts, uses)
-            words, wanted = key_of(tokens[at].take(starts[:-1])), uses >= FEWEST_USERS
-            found = cells.count(words, starts, wanted, cell, counted, found, keys, counts, place[at])
-        own *= place >= 0
-        return Cells(keys[:found], counts[:found], place, own)
+    def deposit(self, publish: Callable[[Counts], Array]) -> Deposit:
+        went = np.sort(self._went.pop()) if self._went else Counts.none().keys
+        return Deposit(self._sum, Counts.joined(list(self._changes(went))), publish)
 
-    def _cells(self, tokens: Array, starts: Array, uses: Array) -> tuple[Array, Array, Array]:
-        """For the tokens of some words: each one's room, bin and role; whether it counts there; and its `Own`."""
-        least_rooms = (uses > FREQUENT) * np.ceil(ROOM_FOR_ROOT * np.sqrt(uses, dtype=np.float32)).astype(np.uint32)
-        (cell, in_own_room, tag), counted = np.empty((3, len(tokens)), np.uint32), np.empty(len(tokens), bool)
-        runs = np.empty((len(tokens) // 2 + 1, 4), np.int32)
-        found = cells.locate(
-            tokens, starts, self._messages, least_rooms, *_MASKS, cell, in_own_room, counted, tag, runs
+    def marked(self, notices: Array, also: Array) -> tuple[Array, Array, Array]:
+        """Some tokens and their marks, and for all tokens, whether they are their room's own talk.
+
+        A mark is a `Mark`, below an `Own`. A token is listed if it is in a copy or a burst, if it is repeated and is
+        not talk, or if its place is in `also`.
+        """
+        tokens, board = self._index.tokens, np.zeros(1 << LAYOUT.field, np.uint8)
+        talk, listed, marks = np.zeros(len(tokens), bool), [], []
+        talk[also] = True
+        for at, _, starts in self._blocks():
+            some, mark = np.empty(starts[-1], np.uint64), np.empty(starts[-1], np.uint16)
+            given = (
+                tokens[at],
+                starts,
+                self._cells[at],
+                notices[np.searchsorted(notices, key_of(tokens[at][:1])).sum() :],
+            )
+            found = cells.mark(*given, board, Mark.TALK, IN_ANY_ROOM, talk[at], some, mark)
+            listed.append(some[:found].copy())
+            marks.append(mark[:found].copy())
+        return np.concatenate(listed), np.concatenate(marks), talk
+
+    def _blocks(self) -> Iterator[tuple[slice, slice, Array]]:
+        """A few words at a time: their tokens, their places among the words, and where each starts among those."""
+        index = self._index
+        for at in blocks(index.tokens, MESSAGE_BITS, _CACHES_A_BLOCK):
+            first, end = np.searchsorted(index.starts, [at.start, at.stop])
+            yield at, slice(first, end), index.starts[first : end + 1] - at.start
+
+    def _changes(self, dropped: Array) -> Iterator[Counts]:
+        """`dropped` has the sorted keys of tokens that are no more."""
+        index, (words, messages, users, limits) = self._index, self._tables()
+        longest_run = int(index.activity.max(initial=0))
+        for at, some, starts in self._blocks():
+            if len(tokens := index.tokens[at]):
+                came, went = np.empty((2, len(tokens)), np.uint64)
+                given = tokens, starts, self._cells[at], words[some], messages, users, limits
+                come, gone = cells.recount(*given, REPEAT_RATIO, longest_run, came, went)
+                here, dropped = np.split(dropped, [np.searchsorted(dropped, tokens[-1] | MESSAGE_MASK, "right")])
+                yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
+        yield Counts.none().minus(Counts.of(dropped))
+
+    def _tables(self) -> tuple[Array, ...]:
+        """What `cells.recount` needs to know of each word, message and user, and of each number of times."""
+        index, first, uses, total = self._index, self._index.visits, self._index.uses, self._index.totals.messages
+        pooled = np.zeros(len(uses))
+        pooled[uses > FREQUENT] = first_place_below(ROOM_FOR_ROOT * np.sqrt(uses[uses > FREQUENT]), total)
+        devoted_from = np.minimum(np.ceil(DEVOTED_SHARE * index.in_room[first]), ALWAYS_DEVOTED).astype(np.int64)
+        visits = (index.user[first].astype(np.int64) << ALWAYS_DEVOTED.bit_length() | devoted_from) << MESSAGE_BITS
+        messages = np.repeat(visits | places(index.room[first], index.room_size[first], total), index.in_room[first])
+        messages.view(np.uint8)[::8] = (index.bins.labels << ROLE_BITS).take(index.bin) | index.copied
+        return (
+            np.column_stack([(uses >= FEWEST_USERS) * uses / max(total, 1), pooled]),
+            messages,
+            np.column_stack([index.volume, np.maximum(ALWAYS_TIMES, ALWAYS_SHARE * index.activity)]),
+            np.column_stack(repeat_limits()),
         )
-        first, times, user, word = runs[:found].T.astype(np.intp, order="C")
-        habit, repeat = self._repeats(user, times, uses.take(word))
-
-        own = (tag.astype(np.uint8) & 1) * np.uint8(Own.COPY)
-        own[ranges(first.compress(habit | repeat), times.compress(habit | repeat))] |= Own.REPEAT.value
-        first, times = first.compress(habit), times.compress(habit)
-        at = ranges(first, times)
-        own[at] |= Own.HABIT.value
-        cell[at] = of_habits = in_own_room.take(at)
-        cell[first] += Role.HABIT - Role.FIRST
-        is_devoted = np.repeat(times, times) >= DEVOTED_SHARE * (tag.take(at) >> 1)
-        cell[at.compress(is_devoted & (of_habits & Role.FIRST.value > 0))] |= Role.DEVOTED.value
-        return cell, counted, own
-
-    def _repeats(self, user: Array, times: Array, uses: Array) -> tuple[Array, Array]:
-        """Whether it is a habit, and whether a repeat, for a user to say a word with these uses so many times."""
-        habit_means, repeat_means = repeat_limits()
-        expected = self._index.volume.take(user) * (uses / self._index.totals.messages)
-        listed = np.minimum(times, len(habit_means) - 1)
-        scaled = expected * listed
-        habit = (times >= self._always_from.take(user)) | (scaled < habit_means.take(listed) * times)
-        return habit, (scaled < repeat_means.take(listed) * times) & (times >= REPEAT_RATIO * expected)

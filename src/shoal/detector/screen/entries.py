@@ -1,12 +1,14 @@
 """The screen: keep the tokens that ordinary talk does not explain, so that Tucker3 spends no component on a room."""
 
-import functools
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, firsts, runs
+from shoal.arrays.keyed_counts import Counts
+from shoal.arrays.runs import firsts, times_each
 from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
@@ -15,30 +17,31 @@ from shoal.detector.index.tokens import (
     WORD_BITS,
     Index,
     is_address,
+    key_of,
     message_of,
-    sliced,
     word_of,
 )
-from shoal.detector.screen.cells import CellCounter, Cells, Own
+from shoal.detector.screen.cells import MARK_BITS, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
-from shoal.detector.screen.marks import FEWEST_USERS, ROOM_FIELD, Mark, marks
-from shoal.detector.screen.phrases import Phrase, in_shared_phrases
+from shoal.detector.screen.marks import FEWEST_USERS, Mark, notices
+from shoal.detector.screen.phrases import Phrases
 from shoal.detector.screen.strongest import within_bounds
 from shoal.detector.screen.visitors import Visitors
 
-TALKATIVE = 4.0
-"""Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
 FULL_WEIGHT = 16
 FAINT = 0.2
 """An entry with this share of the full weight would have under a five-hundredth of its energy."""
+CLEAR = 0.8
+"""The least share of the full weight, for a clear habit, a clear burst or a fixed line."""
+REGULAR = 0.4
+"""A local habit weighs this much less from one of its room's regulars, most of whose messages there are ordinary."""
 ERRAND = 0.75
 SWEPT_ROOMS = 3
 """Whoever says a word in this many rooms within one bin makes a burst alone, and its time links them to nobody."""
 
-_ROOM_BITS = MESSAGE_BITS - BIN_BITS - 1
-_MARK_BITS = 8
-_TOKENS_A_CELL = 2
-_HABIT, _REPEAT, _COPY, _FIXED = (int(flag) << _MARK_BITS for flag in (Own.HABIT, Own.REPEAT, Own.COPY, 2 * max(Own)))
+_HABIT, _REPEAT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.REPEAT, Own.COPY))
+_FIXED, _SCRIPTED, _IN_COMPANY, _PHRASED = (_COPY << step for step in range(1, 5))
+"""A token is in company if it is half of a shared phrase, or its message has another word in a burst."""
 
 
 @dataclass(frozen=True)
@@ -73,40 +76,86 @@ class Entries:
 
 def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
-    at, mark, talk = _wanted(index, team)
-    message, word = message_of(index.tokens.take(at)).astype(np.int32), word_of(index.tokens.take(at))
-
-    habit = _has(mark, _HABIT) & _has(mark, Mark.SHARED_HABIT)
-    burst = _has(mark, Mark.BURST)
-    phrase, scripted = team.ask(
-        in_shared_phrases(index, word, message, _is_own_repeat(mark)),
-        _scripted(index, word, message, _has(mark, Mark.ANY_BURST)),
+    tokens, mark, talk = _shortlist(index, team)
+    bursting = np.flatnonzero(_has(mark, Mark.ANY_BURST))
+    in_bursts, phrases = tokens.take(bursting), Phrases(index, tokens.compress(_is_own_repeat(mark)))
+    of_pairs, scripted = team.ask(phrases.ask, _scripted(index, in_bursts))
+    is_clear = _has(mark.take(bursting), Mark.CLEAR_ANY_BURST)
+    scripted[is_clear] |= _on_errand(index, message_of(in_bursts[is_clear]))
+    talk[np.searchsorted(index.tokens, in_bursts[scripted])] = False
+    mark[bursting[scripted]] |= _SCRIPTED
+    for flag, halves in zip((_IN_COMPANY, _PHRASED), phrases.tokens(of_pairs), strict=True):
+        mark[np.searchsorted(tokens, halves)] |= flag
+    burst = np.flatnonzero(_has(mark, Mark.BURST))
+    mark[burst[times_each(message_of(tokens[burst]), len(index.row)) >= 2]] |= _IN_COMPANY
+    kept = np.flatnonzero(
+        _is_habit(mark) | _has(mark, int(Mark.CLEAR_BURST) | _FIXED | _COPY | _SCRIPTED | _IN_COMPANY)
     )
-    scripted |= _on_errand(index, message, _has(mark, Mark.CLEAR_ANY_BURST))
-    talk[at[scripted]] = False
-    company = (np.bincount(message[burst], minlength=len(index.row)) >= 2)[message]
-    clear = (habit & (_has(mark, Mark.CLEAR_HABIT) | burst)) | _has(mark, Mark.CLEAR_BURST | _FIXED)
-    kept = np.flatnonzero(habit | clear | _has(mark, _COPY) | (phrase > Phrase.NONE) | scripted | (burst & company))
-    prominence = _prominence(index, message[kept], clear[kept])
-    prominence[_has(mark[kept], _FIXED) & is_address(word[kept])] = 1  # padding does not dilute a link
-    kept, prominence = kept[prominence > FAINT], prominence[prominence > FAINT]
-    word, message, timed = word[kept], message[kept].astype(np.int64), (burst | scripted)[kept]
-    timed[timed] = ~_swept(index, word[timed], message[timed])
-    weight = prominence * _beyond_room(index, word, message, timed, team)
-    phrased = (phrase[kept] == Phrase.CLEAR) & ~timed
-    entries = Entries(word, message, np.ceil(FULL_WEIGHT * weight).astype(np.uint8), timed, phrased)
-    entries = entries.take(weight > FAINT)
-    entries = entries.take(within_bounds(entries.word, entries.message, index.user[entries.message], entries.weight))
-    return entries.take(np.argsort(entries.phrased, kind="stable")), talk
+    return _weighed(index, tokens.take(kept), mark.take(kept)), talk
 
 
-def _on_errand(index: Index, message: Array, bursting: Array) -> Array:
+def count_ahead(index: Index, team: Team) -> None:
+    """The part of the screen that a later one can build on."""
+    _counted(index, Cells(index), lambda totals: totals.keys[:0], [], team)
+
+
+def _counted(
+    index: Index, cells: Cells, publish: Callable[[Counts], Array], along: Sequence[Ask], team: Team
+) -> list[Array]:
+    results = team.ask(cells.deposit(publish), *along, in_all=cells.in_all)
+    if index.ahead:
+        index.ahead.settle()
+    return results
+
+
+def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
+    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
+    cells, visitors, publish = (
+        Cells(index),
+        Visitors(index),
+        partial(notices, bins=index.bins, users=index.totals.users),
+    )
+    heard, lines, *of_visitors = _counted(index, cells, publish, [in_fixed_lines(index), *visitors.asks], team)
+    fixed, links = np.append(lines, visitors.tokens(*of_visitors)), np.searchsorted(index.tokens, visitors.links)
+    tokens, mark, talk = cells.marked(heard, np.append(np.searchsorted(index.tokens, fixed), links))
+    dropped = visitors.links[~talk[links]]  # in a room that is not talking of the link
+    mark[np.searchsorted(tokens, np.append(fixed, dropped))] |= _FIXED
+    return tokens, mark, talk
+
+
+def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
+    """Those of the kept tokens that weigh enough."""
+    message = message_of(tokens)
+    user = index.user.take(message)
+    clear = _is_habit(mark) & _has(mark, Mark.CLEAR_HABIT | Mark.BURST) | _has(mark, int(Mark.CLEAR_BURST) | _FIXED)
+    weight = np.maximum(_prominence(index, message, user), clear * _weight_of(CLEAR))
+    fixed = np.flatnonzero(_has(mark, _FIXED))
+    weight[fixed[is_address(word_of(tokens[fixed]))]] = FULL_WEIGHT  # padding does not dilute a link
+    local = np.flatnonzero(mark & (int(Mark.LOCAL_HABIT | Mark.BURST) | _SCRIPTED) == Mark.LOCAL_HABIT.value)
+    local = local[2 * _in_same_visit(index, message[local], message[weight > 0]) < index.in_room[message[local]]]
+    weight[local] = _weight_of(REGULAR * weight[local] / FULL_WEIGHT)
+    kept = np.flatnonzero(weight > 0)
+    tokens, mark, user, weight = (column.take(kept) for column in (tokens, mark, user, weight))
+    word, message, timed = word_of(tokens), message_of(tokens), _has(mark, int(Mark.BURST) | _SCRIPTED)
+    at = np.flatnonzero(timed)
+    timed[at] = ~_swept(index, word[at], message[at])
+    phrased, is_kept = _has(mark, _PHRASED) & ~timed, within_bounds(word, message, user, weight)
+    order = np.append(np.flatnonzero(is_kept & ~phrased), np.flatnonzero(is_kept & phrased))
+    return Entries(word, message, weight, timed, phrased).take(order)
+
+
+def _on_errand(index: Index, message: Array) -> Array:
     """Tokens of bursts, from someone who is in the room for nothing else. Its regulars take up a topic among others."""
-    visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
-    said, on_errand = message[bursting], np.zeros(len(message), bool)
-    errands = np.bincount(visit[distinct(said)])[visit[said]]
-    on_errand[bursting] = (errands >= 2) & (errands >= ERRAND * index.in_room[said])
-    return on_errand
+    errands = _in_same_visit(index, message, message)
+    return np.asarray((errands >= 2) & (errands >= ERRAND * index.in_room.take(message)))
+
+
+def _in_same_visit(index: Index, messages: Array, counted: Array) -> Array:
+    """For each of the `messages`: how many different ones of the `counted` its user sent in its room."""
+    is_counted = np.zeros(len(index.row), np.uint8)
+    is_counted[counted] = 1
+    by_visit = np.add.reduceat(is_counted, index.visits, dtype=np.int32)
+    return np.repeat(by_visit, index.in_room.take(index.visits)).take(messages)
 
 
 def _swept(index: Index, word: Array, message: Array) -> Array:
@@ -118,27 +167,18 @@ def _swept(index: Index, word: Array, message: Array) -> Array:
     return np.asarray(rooms[spell] >= SWEPT_ROOMS)
 
 
-def _prominence(index: Index, message: Array, clear: Array) -> Array:
-    """From 0 to 1: how much of the entry's message, or of all that its user says, the screen kept."""
-    user = index.user[message]
-    in_message = 2 * np.bincount(message)[message] / np.maximum(index.length[message], 4)
-    in_user = np.bincount(user)[user] / (index.volume[user] * index.totals.length)
-    return np.asarray(np.maximum(in_message, in_user).clip(0.8 * clear, 1))
+def _weight_of(share: Array | float) -> Array:
+    """0 for a share of the full weight that is too faint."""
+    return np.asarray(np.ceil(FULL_WEIGHT * np.minimum(share, 1)) * (np.asarray(share) > FAINT), np.uint8)
 
 
-def _beyond_room(index: Index, word: Array, message: Array, timed: Array, team: Team) -> Array:
-    """From 0.4 to 1: lower for a room's regular, when the word's entries, or its burst's, are mostly in that room."""
-
-    def elsewhere(keys: Array, entries: Array) -> Array:
-        starts, lengths = runs(keys >> np.uint64(_ROOM_BITS))
-        return np.asarray(100 - 100 * entries // np.repeat(np.add.reduceat(entries, starts), lengths), np.uint8)
-
-    when = (index.bin[message] + np.uint64(1)) * timed << np.uint64(_ROOM_BITS)
-    keys = word << np.uint64(MESSAGE_BITS) | when | index.room[message] >> np.uint64(64 - _ROOM_BITS)
-    spread = team.ask(Ask.of(keys, np.ones(len(keys), np.uint8), elsewhere, _ROOM_BITS))[0] / 100
-    visit = np.cumsum(firsts(index.user) | firsts(index.room), dtype=np.int32)
-    regular = np.bincount(visit[distinct(message)])[visit[message]] < 0.5 * index.in_room[message]
-    return np.where(regular, np.clip(1.5 * spread + index.room_size[message] / index.totals.messages, 0.4, 1), 1)
+def _prominence(index: Index, message: Array, user: Array) -> Array:
+    """The weight for how much of the entry's message, or of all that its user says, the screen kept."""
+    kept, longest = times_each(message, len(index.row)), int(index.length.max(initial=0))
+    in_message = _weight_of(2 * np.arange(int(kept.max(initial=0)) + 1)[:, None] / np.arange(longest + 1).clip(4))
+    in_user = np.bincount(user, minlength=len(index.volume)) / (index.volume * index.totals.length).clip(1e-9)
+    by_length = in_message.take(kept * np.int32(longest + 1) + index.length.take(message))
+    return np.asarray(np.maximum(by_length, _weight_of(in_user).take(user)))
 
 
 def _has(mark: Array, flags: int) -> Array:
@@ -149,58 +189,27 @@ def _is_own_repeat(mark: Array) -> Array:
     return np.asarray(mark & int(_REPEAT | Mark.TALK) == _REPEAT)
 
 
-def _wanted(index: Index, team: Team) -> tuple[Array, Array, Array]:
-    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
-    counter = CellCounter(index)
-    visitors = Visitors(index)
-    links, totals = sliced(visitors.links, index.totals.slices), index.totals
-    cells = totals.messages * totals.length / _TOKENS_A_CELL / totals.slices
-    at, mark, talk, before, along = [], [], [], 0, [in_fixed_lines(index), *visitors.asks]
-    for part, tokens in enumerate(sliced(index.tokens, index.totals.slices)):
-        marked, *lines = team.ask(_marked(index, counter.count(tokens), part), *along, in_all=cells)
-        if lines:
-            along, in_lines = (
-                [],
-                sliced(distinct(np.concatenate([lines[0], visitors.tokens(*lines[1:])])), index.totals.slices),
-            )
-        marked[np.searchsorted(tokens, in_lines[part])] |= _FIXED
-        dropped = np.searchsorted(tokens, links[part])
-        marked[dropped[~_has(marked[dropped], Mark.TALK)]] |= _FIXED  # in a room that is not talking of the link
-        wanted = np.flatnonzero(
-            _is_own_repeat(marked) | _has(marked, int(Mark.BURST | Mark.ANY_BURST) | _COPY | _FIXED)
-        )
-        at.append((before + wanted).astype(np.min_scalar_type(len(index.tokens))))
-        mark.append(marked.take(wanted))
-        talk.append(_has(marked, Mark.TALK))
-        before += len(tokens)
-    return np.concatenate(at), np.concatenate(mark), np.concatenate(talk)
+def _is_habit(mark: Array) -> Array:
+    return np.asarray(mark & int(_HABIT | Mark.SHARED_HABIT) == int(_HABIT | Mark.SHARED_HABIT))
 
 
-def _marked(index: Index, cells: Cells, part: int) -> Ask:
-    """Each token's marks, below what its seat knows of it."""
-    keys, counts, place, own = cells
-
-    def by_token(mark: Array) -> Array:
-        return np.asarray(np.append(mark, np.uint8(0)).take(place) | own.astype(np.uint16) << _MARK_BITS)
-
-    answer = functools.partial(marks, bin_shares=index.bins.shares, second_use=TALKATIVE / 2 / index.totals.users)
-    return Ask(keys, narrowed(counts), answer, MESSAGE_BITS, by_token, (part, index.totals.slices), ROOM_FIELD)
-
-
-def _scripted(index: Index, word: Array, message: Array, bursting: Array) -> Ask:
+def _scripted(index: Index, bursting: Array) -> Ask:
     """Tokens of bursts that come mostly from messages made of little else. A room's topic is mixed with other talk."""
-    at = np.flatnonzero(bursting)
-    said = message[at]
-    together = np.bincount(said, minlength=len(index.row))[said]
-    dense = (together >= 3) & (2.5 * together >= index.length[said])
-    cells = (word[at] << np.uint64(BIN_BITS) | index.bin[said]) << np.uint64(MESSAGE_BITS - BIN_BITS)
+    said = message_of(bursting)
+    together = times_each(said, len(index.row))
+    dense = together >= 3
+    dense[dense] = 2.5 * together[dense] >= index.length[said[dense]]
+    cells = key_of(bursting) | index.bin.take(said).astype(np.uint64) << MESSAGE_BITS - BIN_BITS
+    of_dense, (keys, in_all) = cells[dense], Counts.of(cells)
+    place = np.searchsorted(keys, of_dense)
 
     def answer(_: Array, totals: Array) -> Array:
-        return np.asarray((totals[:, 0] >= FEWEST_USERS - 1) & (totals[:, 0] >= totals[:, 1]))
+        return np.asarray((totals[:, 0] >= FEWEST_USERS - 1) & (2 * totals[:, 0] >= totals[:, 1]))
 
     def by_token(is_scripted: Array) -> Array:
-        scripted = np.zeros(len(word), bool)
-        scripted[at] = dense & is_scripted
-        return scripted
+        scripted = dense.copy()
+        scripted[dense] = is_scripted[place]
+        return np.asarray(scripted)
 
-    return Ask.of(cells, np.stack([dense, ~dense], 1), answer).then(by_token)
+    totals = np.column_stack([np.bincount(place, minlength=len(keys)), in_all])
+    return Ask(keys, narrowed(totals), answer, finish=by_token)

@@ -1,17 +1,22 @@
 """The screen's judgement of a word, made at the one seat that adds up its counts by room and bin.
 
 A key is a word, a room code, a bin and a role. Its count is how many users said the word there and then.
+A notice is a word, a place and its marks. The place is a bin's label, every bin, or the code of a room that talks so.
 """
 
 from enum import IntEnum, IntFlag
+from typing import NamedTuple
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import ranges, runs
+from shoal.arrays.keyed_counts import Counts
+from shoal.arrays.runs import firsts
+from shoal.collectives.standing import Layout
 from shoal.detector.chance import sigmas
-from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import MESSAGE_BITS
+from shoal.detector.index.bins import BIN_BITS, MAX_BINS, Bins
+from shoal.detector.index.packed import MESSAGE_BITS, key_of
+from shoal.native import cells
 
 HABIT_CHANCE = 0.03
 SUBJECT_REPEATS = 0.2
@@ -25,12 +30,16 @@ DENSE = 3
 """A word can be a room's own talk only if the room says it at this many times the other rooms' rate."""
 MOST_DEVOTED = 0.4
 """Nor is it talk if this share of those who say it there say little else."""
+LOCAL_SHARE = 0.6
+TALKATIVE = 4.0
+"""Whoever says a given word tends to be talkative: about this many times the mean user, in real chat."""
 
-_ROLE_BITS = 2
+ROLE_BITS = 2
 _SIZE_BITS = 5
-_ROOM_SHIFT = BIN_BITS + _ROLE_BITS
+_ROOM_SHIFT = BIN_BITS + ROLE_BITS
 _HASH_BITS = MESSAGE_BITS - _ROOM_SHIFT - _SIZE_BITS
-ROOM_FIELD = _ROOM_SHIFT, _SIZE_BITS + _HASH_BITS
+_EVERY_BIN = MAX_BINS
+LAYOUT = Layout(MESSAGE_BITS, _SIZE_BITS + _HASH_BITS, least_field=_EVERY_BIN + 1)
 
 
 class Role(IntEnum):
@@ -55,46 +64,83 @@ class Mark(IntFlag):
     """More of those who say the word repeat it than for any subject of real chat."""
     TALK = 16
     """The room says the word far more than other rooms do, among other things."""
+    LOCAL_HABIT = 128
+    """It is not talk, but most of those who share the habit are in this room, which is a small part of all chat."""
 
 
-def room_codes(room: Array, room_size: Array, messages: int) -> Array:
-    """The room's share of all messages as a power of two, rounded up, above part of its hash. Never 0."""
+IN_ANY_ROOM = int(Mark.ANY_BURST | Mark.CLEAR_ANY_BURST)
+"""The marks of a word and a bin that hold in a room whose talk it is, too."""
+
+
+class _Sums(NamedTuple):
+    """Of each word, or each word in a room: its keys, its word's number, its counts, and its users by role."""
+
+    start: Array
+    end: Array
+    word: Array
+    said: Array
+    users: Array
+    repeaters: Array
+    devoted: Array
+
+
+def places(room: Array, room_size: Array, messages: int) -> Array:
+    """The room's part of a key. Its code is its share of all messages as a power of two, above part of its hash."""
     halvings = np.frexp(messages / room_size)[1].clip(1, (1 << _SIZE_BITS) - 1).astype(np.uint32)
-    return np.asarray(halvings << _HASH_BITS | (room >> np.uint64(64 - _HASH_BITS)).astype(np.uint32))
+    return np.asarray((halvings << _HASH_BITS | (room >> np.uint64(64 - _HASH_BITS)).astype(np.uint32)) << _ROOM_SHIFT)
 
 
-def places(room_code: Array, bin_: Array) -> Array:
-    """The part of a key that depends only on the message."""
-    return np.asarray(room_code << _ROOM_SHIFT | bin_.astype(np.uint32) << _ROLE_BITS)
+def first_place_below(room_size: Array, messages: int) -> Array:
+    """The first of the `places` whose power of two is mostly of smaller rooms."""
+    halvings = np.frexp(messages / room_size * 2**0.5)[1].clip(1, 1 << _SIZE_BITS)
+    return np.asarray(halvings << _HASH_BITS + _ROOM_SHIFT)
 
 
-def marks(keys: Array, counts: Array, bin_shares: Array, second_use: float) -> Array:
-    """Each sorted key's `Mark`. `second_use` times a word's uses is the chance that its user says it again."""
-    if not len(keys):
-        return np.zeros(0, np.uint8)
-    low = keys.astype(np.uint8)
-    role, keys_of_word = low & (1 << _ROLE_BITS) - 1, runs(keys >> np.uint64(MESSAGE_BITS))[1]
-    words, bins = len(keys_of_word), len(bin_shares)
-    word = np.repeat(np.arange(words), keys_of_word)
-    cell = word * bins + (low >> _ROLE_BITS)
-    everywhere = np.bincount(cell, counts, words * bins).reshape(words, bins)
-    talk, sayers = _room_talk(keys, word, role, counts)
+def notices(counts: Counts, bins: Bins, users: int) -> Array:
+    """The sorted notices for some words, in a range with so many `users`."""
+    if not len(counts.keys):
+        return counts.keys
+    of_words, of_rooms = np.empty((2, len(counts.keys), len(_Sums._fields)), np.int32)
+    word_count, room_count = cells.sums(*counts, 2, of_words, of_rooms)
+    words, rooms = _Sums(*of_words[:word_count].T), _Sums(*of_rooms[:room_count].T)
+    at, sayers = _room_talk(counts.keys, rooms, words.users.astype(np.int64))
+    talk = _Sums(*of_rooms.take(at, axis=0).T)
+    repeaters = words.repeaters - np.bincount(talk.word, talk.repeaters, word_count)
+    habits = _habits(repeaters, sayers, np.minimum(HABIT_CHANCE, TALKATIVE / 2 / users * words.said))
+    is_local = rooms.repeaters >= np.where(habits, LOCAL_SHARE * repeaters, np.inf).take(rooms.word)
+    is_local[at] = False
+    local = counts.keys[rooms.start[is_local]]
 
-    is_habit = role >= Role.HABIT.value
-    is_habit[talk] = False
-    repeating = np.flatnonzero(is_habit)
-    repeaters = np.bincount(word[repeating], counts[repeating], words)
-    habits = _habits(repeaters, sayers, np.minimum(HABIT_CHANCE, second_use * everywhere.sum(1)))
+    everywhere, talked = _by_bin(counts, words, bins), firsts(talk.word)
+    in_any_room = _bursts(everywhere, words.said, bins.shares)
+    everywhere[talk.word[talked]] -= _by_bin(counts, talk, bins)
+    elsewhere = _bursts(everywhere, words.said - np.bincount(talk.word, talk.said, word_count), bins.shares)
+    at = np.flatnonzero((in_any_room | elsewhere) > 0)
+    marks = _flags(Mark.ANY_BURST, Mark.CLEAR_ANY_BURST)[in_any_room[at]]
+    marks |= _flags(Mark.BURST, Mark.CLEAR_BURST)[elsewhere[at]]
 
-    bursts = _bursts(everywhere, bin_shares)
-    in_any_room = _flags(Mark.ANY_BURST, Mark.CLEAR_ANY_BURST).take(bursts)
-    talked = np.flatnonzero(np.bincount(word[talk], minlength=words))
-    in_talk = np.bincount(cell[talk], counts[talk], words * bins).reshape(words, bins)
-    bursts[talked] = _bursts(everywhere[talked] - in_talk[talked], bin_shares)
+    def of(word: Array, place: Array | int, mark: Array) -> Array:
+        return np.asarray(key_of(counts.keys[words.start[word]]) | np.uint64(place) << _ROOM_SHIFT | mark)
 
-    marked = (in_any_room | _flags(Mark.BURST, Mark.CLEAR_BURST).take(bursts) | habits[:, None]).take(cell)
-    marked[talk] = in_any_room.take(cell[talk]) | Mark.TALK.value
-    return np.asarray(marked)
+    (word, bin_), habitual = np.divmod(at, len(bins)), np.flatnonzero(habits)
+    of_talk = counts.keys[talk.start] >> _ROOM_SHIFT << _ROOM_SHIFT | Mark.TALK.value
+    of_local = local[_halvings(local) > 2] >> _ROOM_SHIFT << _ROOM_SHIFT | Mark.LOCAL_HABIT.value
+    each = of(word, bins.labels[bin_], marks), of(habitual, _EVERY_BIN, habits[habitual]), of_talk, of_local
+    return np.sort(np.concatenate(each))
+
+
+def _by_bin(counts: Counts, some: _Sums, bins: Bins) -> Array:
+    """Their words x bins."""
+    is_new, columns = firsts(some.word), np.zeros(MAX_BINS, np.uint8)
+    columns[bins.labels] = np.arange(len(bins))
+    table = np.zeros((np.count_nonzero(is_new), len(bins)), np.int32)
+    spans = np.column_stack([some.start, some.end, np.cumsum(is_new, dtype=np.int32) - 1])
+    cells.by_bin(*counts, spans, columns, len(bins), table)
+    return table
+
+
+def _halvings(keys: Array) -> Array:
+    return np.asarray((keys >> _ROOM_SHIFT + _HASH_BITS).view(np.int64) & (1 << _SIZE_BITS) - 1)
 
 
 def _flags(plain: Mark, clear: Mark) -> Array:
@@ -102,31 +148,23 @@ def _flags(plain: Mark, clear: Mark) -> Array:
     return np.array([0, plain, plain | clear], np.uint8)
 
 
-def _room_talk(keys: Array, word: Array, role: Array, counts: Array) -> tuple[Array, Array]:
-    """The keys of the rooms that say a word far more than others do, and each word's users in the other rooms.
+def _room_talk(keys: Array, rooms: _Sums, sayers: Array) -> tuple[Array, Array]:
+    """The rooms that say a word far more than others do, and each word's users in the other rooms.
 
     The second pass sets aside the rooms that the first found, so that a large room's jargon hides no small one's.
     """
-    starts, lengths = runs(keys >> np.uint64(_ROOM_SHIFT))
-    users_before = np.cumulative_sum(counts * (role >= Role.FIRST.value), include_initial=True)
-    users = np.diff(users_before.take(starts), append=users_before[-1])
-    sayers = np.diff(users_before.take(runs(word)[0]), append=users_before[-1])
-    rooms = np.flatnonzero(users >= 2)
-    starts, lengths, users = starts.take(rooms), lengths.take(rooms), users.take(rooms)
-    halvings = (keys.take(starts) >> np.uint64(_ROOM_SHIFT + _HASH_BITS)).astype(np.int32) & (1 << _SIZE_BITS) - 1
-    word, share, is_talk = word.take(starts), np.ldexp(2.0, -halvings), np.zeros(len(rooms), bool)
+    word, users = rooms.word.astype(np.intp), rooms.users.astype(np.int64)
+    halvings = _halvings(keys.take(rooms.start))
+    share, is_talk = np.ldexp(2.0, -np.arange(1 << _SIZE_BITS)).take(halvings), np.zeros(len(word), bool)
+    may_be = (halvings > 1) & (rooms.devoted < MOST_DEVOTED * users)
+    here, elsewhere = (users - 1) * (1 - share), DENSE * share
     for _ in range(2):
         total = sayers.take(word)
-        at = np.flatnonzero(((users - 1) * (1 - share) > DENSE * share * (total - users)) & (halvings > 1) & ~is_talk)
+        at = np.flatnonzero((here > elsewhere * (total - users)) & may_be & ~is_talk)
         at = at[sigmas(users[at] - 1, total[at] - 1, share[at]) > ROOM_SIGMAS]
-        if not len(at):
-            break
-        own = ranges(starts[at], lengths[at])
-        devoted = np.add.reduceat(counts[own] * (role[own] == Role.DEVOTED.value), lengths[at].cumsum() - lengths[at])
-        at = at[devoted < MOST_DEVOTED * users[at]]
         is_talk[at] = True
         np.subtract.at(sayers, word[at], users[at])
-    return ranges(starts[is_talk], lengths[is_talk]), sayers
+    return np.flatnonzero(is_talk), sayers
 
 
 def _habits(repeaters: Array, sayers: Array, chance: Array) -> Array:
@@ -138,22 +176,27 @@ def _habits(repeaters: Array, sayers: Array, chance: Array) -> Array:
     return _flags(Mark.SHARED_HABIT, Mark.CLEAR_HABIT).take(strength)
 
 
-def _bursts(counts: Array, shares: Array) -> Array:
-    """Words x bins: 1 for a burst, and 2 for a clear one, in the bin alone or with a neighbour."""
-    total = counts.sum(1)
-    strength = _above(counts, total, shares)
-    paired = _above(counts[:, :-1] + counts[:, 1:], total, shares[:-1] + shares[1:])
-    word, first = np.divmod(np.flatnonzero(paired), paired.shape[1])
+def _bursts(counts: Array, total: Array, shares: Array) -> Array:
+    """For words x bins, end to end: 1 for a burst, and 2 for a clear one, in the bin alone or with a neighbour."""
+    strength, bins = np.zeros(counts.size, np.uint8), len(shares)
+    word, bin_, alone = _above(counts, total, shares)
+    strength[word * bins + bin_] = alone
+    word, first, paired = _above(counts[:, :-1] + counts[:, 1:], total, shares[:-1] + shares[1:])
     for bin_ in first, first + 1:
-        raised = counts[word, bin_] > RAISED * total[word] * shares[bin_]
-        strength[word, bin_] = np.maximum(strength[word, bin_], paired[word, first] * raised)
+        at = word * bins + bin_
+        strength[at] = np.maximum(strength[at], paired * (counts.take(at) > RAISED * total[word] * shares[bin_]))
     return strength
 
 
-def _above(counts: Array, total: Array, shares: Array) -> Array:
-    strength = np.zeros(counts.shape, np.uint8)
-    at = np.flatnonzero((counts >= FEWEST_USERS - 1) & (counts > RAISED * total[:, None] * shares))
-    word, bin_ = np.divmod(at, len(shares))
-    surprise = sigmas(counts.take(at), total.take(word), shares.take(bin_))
-    strength.put(at, np.add(surprise > BURST_SIGMAS, surprise > CLEAR_SIGMAS, dtype=np.uint8))
-    return strength
+def _above(counts: Array, total: Array, shares: Array) -> tuple[Array, Array, Array]:
+    """The words, columns and strengths of the counts that may be far above their `shares`.
+
+    A deviance is at most twice the squared excess over the mean, which rules out most counts at once.
+    """
+    mean = total * shares.min(initial=1)
+    least = np.maximum(RAISED * mean, mean + BURST_SIGMAS * np.sqrt(mean * (1 - shares.max(initial=0)).clip(0) / 2))
+    at = np.flatnonzero(counts >= least.clip(FEWEST_USERS - 1).astype(np.int32)[:, None])
+    word, column = np.divmod(at, max(len(shares), 1))
+    count, total, share = counts.take(at), total.take(word), shares.take(column)
+    surprise = sigmas(count, total, share) * (count > RAISED * total * share)
+    return word, column, np.add(surprise > BURST_SIGMAS, surprise > CLEAR_SIGMAS, dtype=np.uint8)
