@@ -101,6 +101,7 @@ def plain_cells(index):
     for (word, user), theirs in groupby(tokens, lambda token: (token[0], index.user[token[1]])):
         messages, uses = [message for _, message in theirs], uses_of[word]
         own = repeating(index, user, uses, len(messages))
+        own &= Own.HABIT | Own.REPEAT * bool(len(messages) >= cells.REPEAT_SHARE * index.activity[user])
         for last, message in zip([None, *messages], messages, strict=False):
             new_room = last is None or code[last] != code[message]
             role = Role.FIRST if new_room else Role.AGAIN
@@ -124,15 +125,17 @@ def check_cells(rng):
     counter, expected = cells.Cells(index), list(plain_cells(index))
     for key, counted, _ in expected:
         counts[key] += int(counted)
-    first = counter.deposit(None).change
+    first = counter.change()
     assert as_dict(first) == +counts
+    repeats = index.tokens[np.array([bool(own & Own.REPEAT) for *_, own in expected], bool)]
+    assert counter.take_repeats().tolist() == (repeats << WORD_BITS | repeats >> MESSAGE_BITS).tolist()
     check_marking(rng, index, counter, expected)
     index.uses, index.volume = rng.permutation(index.uses), rng.permutation(index.volume)
-    assert as_dict(first.plus(counter.deposit(None).change)) == as_dict(cells.Cells(index).deposit(None).change)
+    assert as_dict(first.plus(counter.change())) == as_dict(cells.Cells(index).change())
     index.starts = index.starts + rng.integers(-1, 2, len(index.starts)) * rng.integers(2)
     index.tokens = rng.choice([rng.permutation, np.sort])(index.tokens + np.uint64(rng.integers(3)))
     index.activity = index.activity * rng.integers(2)
-    for spoilt in (lambda: counter.deposit(None)), (lambda: counter.marked(rng.permutation(first.keys), [])):
+    for spoilt in (lambda: counter.change()), (lambda: counter.marked(rng.permutation(first.keys), [])):
         with contextlib.suppress(ValueError, IndexError):
             spoilt()
 
@@ -158,7 +161,7 @@ def check_marking(rng, index, counter, expected):
         for at, ((mark, own), (key, *_)) in enumerate(zip(plain, expected, strict=True))
         if at in also
         or own & Own.COPY
-        or (own & Own.REPEAT and not mark & Mark.TALK)
+        or ((own & Own.REPEAT or (own & Own.HABIT and mark & Mark.SHARED_HABIT)) and not mark & Mark.TALK)
         or (key is not None and key >> MESSAGE_BITS << 20 | key >> 2 & 63 in told)
     ]
     tokens, marked, talk = counter.marked(heard, also)

@@ -29,7 +29,7 @@ static bool cuts(Py_buffer buffer, size_t words, size_t size) {
     return fits;
 }
 
-enum { TOKENS, STARTS, CELLS, WORDS, MESSAGES, USERS, LIMITS, CAME, WENT, TO_RECOUNT };
+enum { TOKENS, STARTS, CELLS, WORDS, MESSAGES, USERS, LIMITS, CAME, WENT, REPEATS, TO_RECOUNT };
 enum { USER_SHIFT = LOW_BITS + 8 }; /* a message is its user, the times that make them devoted there, and its place */
 
 typedef struct {
@@ -37,7 +37,8 @@ typedef struct {
 } Word;
 
 typedef struct {
-    double volume, always_from;
+    double volume;
+    uint32_t always_from, repeats_from;
 } User;
 
 typedef struct {
@@ -48,7 +49,7 @@ typedef struct {
 typedef struct {
     const Py_buffer *b;
     double repeat_ratio;
-    size_t room, first, count, word, come, gone;
+    size_t room, first, count, word, come, gone, repeats;
     uint64_t *messages;
     uint32_t *cells, *places, *kinds;
     uint8_t *flags;
@@ -92,7 +93,7 @@ static size_t place_tokens(const Chunk *chunk) {
     return flagged(flags, count, chunk->places) / 2;
 }
 
-/* Keeps the runs that are repeats, and says in `kinds` which of those are habits. */
+/* Keeps the runs that are habits or repeats, with their flags in `kinds`. */
 static size_t keep_repeats(const Chunk *chunk, size_t runs) {
     const Py_buffer *b = chunk->b;
     const uint64_t *ends = (const uint64_t *)b[STARTS].buf + 1, *messages = chunk->messages;
@@ -109,23 +110,29 @@ static size_t keep_repeats(const Chunk *chunk, size_t runs) {
             double expected = user.volume * rate, times = last + 1 - first;
             bool is_habit = (times >= user.always_from) | (expected * listed < limits[listed].habit * times);
             bool is_repeat = (expected * listed < limits[listed].repeat * times) & (times >= ratio * expected);
-            places[kept][0] = first, places[kept][1] = last, kinds[kept] = is_habit;
-            kept += is_habit | is_repeat;
+            is_repeat = (is_repeat | is_habit) & (times >= user.repeats_from);
+            places[kept][0] = first, places[kept][1] = last, kinds[kept] = is_habit * OWN_HABIT | is_repeat * OWN_REPEAT;
+            kept += (is_habit | is_repeat) & (rate > 0);
         }
     }
     return kept;
 }
 
-static void flag_repeats(const Chunk *chunk, size_t runs) {
+static void flag_repeats(Chunk *chunk, size_t runs) {
+    const uint64_t *tokens = (const uint64_t *)chunk->b[TOKENS].buf + chunk->first;
+    uint64_t *restrict repeats = chunk->b[REPEATS].buf, found = chunk->repeats;
     uint32_t *restrict cells = chunk->cells;
     for (size_t run = 0; run < runs; run++) {
-        uint32_t first = chunk->places[2 * run], times = chunk->places[2 * run + 1] + 1 - first, is_habit = chunk->kinds[run];
+        uint32_t first = chunk->places[2 * run], times = chunk->places[2 * run + 1] + 1 - first;
+        uint32_t kind = chunk->kinds[run], is_habit = kind / OWN_HABIT & 1;
         for (size_t at = first; at < first + times; at++) {
             uint32_t is_devoted = cells[at] & is_habit & (times >= (uint8_t)(chunk->messages[at] >> LOW_BITS));
-            cells[at] |= OWN_REPEAT | is_habit * OWN_HABIT | is_devoted * DEVOTED;
+            cells[at] |= kind | is_devoted * DEVOTED;
+            repeats[found] = tokens[at] << (64 - LOW_BITS) | tokens[at] >> LOW_BITS, found += kind / OWN_REPEAT;
         }
         cells[first] += is_habit & ((cells[first] & ROLE) == FIRST);
     }
+    chunk->repeats = found;
 }
 
 /* Pools the small rooms of frequent words, and clears the cells of words that are too rare. */
@@ -175,8 +182,8 @@ static PyObject *recount(PyObject *module, PyObject *args) {
     Py_buffer b[TO_RECOUNT];
     Chunk chunk = {b};
     unsigned longest_run;
-    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*dIw*w*", b + TOKENS, b + STARTS, b + CELLS, b + WORDS, b + MESSAGES, b + USERS,
-                          b + LIMITS, &chunk.repeat_ratio, &longest_run, b + CAME, b + WENT))
+    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*dIw*w*w*", b + TOKENS, b + STARTS, b + CELLS, b + WORDS, b + MESSAGES, b + USERS,
+                          b + LIMITS, &chunk.repeat_ratio, &longest_run, b + CAME, b + WENT, b + REPEATS))
         return NULL;
     size_t size = ITEMS(b[TOKENS], uint64_t), each = (chunk.room = (size_t)CHUNK + longest_run) + 64;
     if (!(chunk.messages = PyMem_Malloc(each * (sizeof(uint64_t) + 3 * sizeof(uint32_t) + 1))))
@@ -184,12 +191,14 @@ static PyObject *recount(PyObject *module, PyObject *args) {
     chunk.cells = (uint32_t *)(chunk.messages + each), chunk.places = chunk.cells + each, chunk.kinds = chunk.places + each;
     chunk.flags = (uint8_t *)(chunk.kinds + each);
     bool fits = cuts(b[STARTS], ITEMS(b[WORDS], Word), size) && ITEMS(b[CELLS], uint32_t) == size && ITEMS(b[USERS], User) &&
-                ITEMS(b[LIMITS], Limit) && b[CAME].len == b[TOKENS].len && b[WENT].len == b[TOKENS].len;
+                ITEMS(b[LIMITS], Limit) && b[CAME].len == b[TOKENS].len && b[WENT].len == b[TOKENS].len &&
+                b[REPEATS].len == b[TOKENS].len;
     Py_BEGIN_ALLOW_THREADS
     fits = fits && recount_tokens(&chunk);
     Py_END_ALLOW_THREADS
     PyMem_Free(chunk.messages);
-    return released(b, TO_RECOUNT, fits ? Py_BuildValue("nn", chunk.come, chunk.gone) : NULL, "the arrays do not fit each other");
+    PyObject *sizes = fits ? Py_BuildValue("nnn", chunk.come, chunk.gone, chunk.repeats) : NULL;
+    return released(b, TO_RECOUNT, sizes, "the arrays do not fit each other");
 }
 
 enum { KEYS, KEY_COUNTS, WORD_ROWS, ROOM_ROWS, TO_SUM };
@@ -268,6 +277,7 @@ HOT static size_t mark_tokens(const Py_buffer *b, uint8_t is_talk, uint8_t in_an
         for (size_t bin; notice < last && (bin = (*notice ^ key) >> ROOM_SHIFT) <= EVERY_BIN; notice++)
             of_bin[bin] = *notice, bins |= (uint64_t)(bin < BINS) << bin % BINS;
         const uint64_t *own = notice;
+        uint32_t wanted = OWN_REPEAT | (of_bin[EVERY_BIN] ? OWN_HABIT : 0);
         for (; notice < last && (*notice ^ key) <= LOW; notice++) board[(*notice & LOW) >> ROOM_SHIFT] = *notice;
         for (size_t first = starts[word]; first < starts[word + 1]; first += CHUNK) {
             const uint32_t *restrict cells = (const uint32_t *)b[CELLS].buf + first, low_bins = bins, high_bins = bins >> 32;
@@ -278,7 +288,10 @@ HOT static size_t mark_tokens(const Py_buffer *b, uint8_t is_talk, uint8_t in_an
                 flags[at] = (is_marked | cells[at] >> COPY_SHIFT | talk[at]) & 1, in_room[at] = 0;
             }
             for (size_t at = 0; own < notice && at < count; at++) in_room[at] = board[(cells[at] & LOW) >> ROOM_SHIFT];
-            for (size_t at = 0; at < count; at++) talk[at] = in_room[at] == is_talk, flags[at] |= cells[at] / OWN_REPEAT & !talk[at];
+            for (size_t at = 0; at < count; at++) {
+                talk[at] = in_room[at] == is_talk;
+                flags[at] |= ((cells[at] & wanted) != 0) & !talk[at];
+            }
             for (uint32_t *at = places, *end = at + flagged(flags, count, places); at < end; at++, found++) {
                 uint32_t cell = cells[*at];
                 uint32_t mark = ((of_bin[bin_of(cell)] | of_bin[EVERY_BIN]) & (in_any_room | (talk[*at] - 1))) | in_room[*at];

@@ -12,16 +12,13 @@ def recount(
     longest_run: int,
     came: Array,
     went: Array,
+    repeats: Array,
     /,
-) -> tuple[int, int]:
+) -> tuple[int, int, int]:
     """Overwrites the tokens' `cells` (uint32), and lists the keys that they count for now and did not, and the reverse.
 
-    It returns how many of each. `starts` (int64) cuts the tokens into words. A message (uint64) is its user, the times
-    that make them devoted in its room, its room and bin, and whether it is copied.
-
-    The other tables have two floats in a row. A word has its rate (0 to pass it over) and the first place that is
-    pooled, and a user their volume and the times that are always a habit. `limits` has the most that may be expected
-    of a habit and of a repeat, by its times.
+    It also lists the tokens that are repeats, with the message above the word, and returns the lengths of the lists.
+    `starts` (int64) cuts the tokens into words. `Cells._tables` makes the other inputs.
     """
 
 def sums(keys: Array, counts: Array, fewest: int, words: Array, rooms: Array, /) -> tuple[int, int]:

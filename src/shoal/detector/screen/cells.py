@@ -12,9 +12,12 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import blocks
+from shoal.collectives.keyed_sum import Ask
 from shoal.collectives.standing import Deposit, StandingSum
+from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.chance import largest_means
+from shoal.detector.index.bins import FINEST_S
 from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK, key_of
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.marks import (
@@ -36,6 +39,9 @@ ALWAYS_TIMES, ALWAYS_SHARE = 3, 0.75
 """A word that is said this often, and in this share of its user's messages, is a habit however common it is."""
 REPEAT_CHANCE, REPEAT_RATIO = 0.25, 4.0
 """Short of a habit, a repeat is at most this likely, and this many times what is expected of the user."""
+REPEAT_SHARE = 1 / 12
+"""Any repeat is in this share of its user's messages, or less in a range of wider bins. The most talkative repeat so
+many words that pairing them all would cost more than everyone else's."""
 DEVOTED_SHARE = 0.3
 ALWAYS_DEVOTED = 255
 """A habit is devotion if it is in this share of its user's messages in a room, or is said this many times."""
@@ -43,6 +49,7 @@ MARK_BITS = 8
 
 _TOKENS_A_KEY = 2
 _CACHES_A_BLOCK = 8
+_USER = np.dtype([("volume", "f8"), ("always_from", "u4"), ("repeats_from", "u4")])
 
 
 class Own(IntFlag):
@@ -61,26 +68,38 @@ def repeat_limits() -> tuple[Array, Array]:
 class Cells:
     """Gives every token its cell afresh, since a habit or a room's size may have changed for any of them.
 
-    Only the tokens whose cell is not the one that they were last counted for change the owners' counts. `in_all` is
-    about how many keys the team has.
+    Only the tokens whose cell is not the one that they were last counted for change the owners' counts.
     """
 
     def __init__(self, index: Index) -> None:
         ahead = index.ahead or Ahead(lasts=False)
         ahead.cells = ahead.cells or (StandingSum(LAYOUT), index.totals.messages * index.totals.length / _TOKENS_A_KEY)
-        self._index, (self._sum, self.in_all) = index, ahead.cells
+        self._index, (self._sum, self._in_all) = index, ahead.cells
         self._cells = ahead.postings.cells if ahead.postings else np.zeros(len(index.tokens), np.uint32)
         self._went = ahead.postings.went if ahead.postings else []
+        self._repeats = list[Array]()
 
-    def deposit(self, publish: Callable[[Counts], Array]) -> Deposit:
+    def change(self) -> Counts:
         went = np.sort(self._went.pop()) if self._went else Counts.none().keys
-        return Deposit(self._sum, Counts.joined(list(self._changes(went))), publish)
+        return Counts.joined(list(self._changes(went)))
+
+    def send(self, change: Counts, publish: Callable[[Counts], Array], team: Team, *along: Ask) -> list[Array]:
+        """The notices that concern this seat, and then the results of the asks that went along."""
+        results = team.ask(Deposit(self._sum, change, publish), *along, in_all=self._in_all)
+        if self._index.ahead:
+            self._index.ahead.settle()
+        return results
+
+    def take_repeats(self) -> Array:
+        """After `change`: the tokens that are repeats, with the message above the word."""
+        parts, self._repeats = self._repeats, []
+        return np.concatenate([self._index.tokens[:0], *parts])
 
     def marked(self, notices: Array, also: Array) -> tuple[Array, Array, Array]:
         """Some tokens and their marks, and for all tokens, whether they are their room's own talk.
 
-        A mark is a `Mark`, below an `Own`. A token is listed if it is in a copy or a burst, if it is repeated and is
-        not talk, or if its place is in `also`.
+        A mark is a `Mark`, below an `Own`. A token is listed if it is in a copy or a burst, if it is a repeat or a
+        shared habit and is not talk, or if its place is in `also`.
         """
         tokens, board = self._index.tokens, np.zeros(1 << LAYOUT.field, np.uint8)
         talk, listed, marks = np.zeros(len(tokens), bool), [], []
@@ -111,15 +130,20 @@ class Cells:
         longest_run = int(index.activity.max(initial=0))
         for at, some, starts in self._blocks():
             if len(tokens := index.tokens[at]):
-                came, went = np.empty((2, len(tokens)), np.uint64)
+                came, went, repeats = np.empty((3, len(tokens)), np.uint64)
                 given = tokens, starts, self._cells[at], words[some], messages, users, limits
-                come, gone = cells.recount(*given, REPEAT_RATIO, longest_run, came, went)
+                come, gone, repeated = cells.recount(*given, REPEAT_RATIO, longest_run, came, went, repeats)
+                self._repeats.append(repeats[:repeated].copy())
                 here, dropped = np.split(dropped, [np.searchsorted(dropped, tokens[-1] | MESSAGE_MASK, "right")])
                 yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
         yield Counts.none().minus(Counts.of(dropped))
 
     def _tables(self) -> tuple[Array, ...]:
-        """What `cells.recount` needs to know of each word, message and user, and of each number of times."""
+        """What `cells.recount` needs to know of each word, message and user, and of each number of times.
+
+        A word has its rate (0 to pass it over) and the first place that is pooled. A message is its user, the times
+        that make them devoted in its room, its place, and whether it is copied.
+        """
         index, first, uses, total = self._index, self._index.visits, self._index.uses, self._index.totals.messages
         pooled = np.zeros(len(uses))
         pooled[uses > FREQUENT] = first_place_below(ROOM_FOR_ROOT * np.sqrt(uses[uses > FREQUENT]), total)
@@ -127,9 +151,12 @@ class Cells:
         visits = (index.user[first].astype(np.int64) << ALWAYS_DEVOTED.bit_length() | devoted_from) << MESSAGE_BITS
         messages = np.repeat(visits | places(index.room[first], index.room_size[first], total), index.in_room[first])
         messages.view(np.uint8)[::8] = (index.bins.labels << ROLE_BITS).take(index.bin) | index.copied
+        users = np.empty(len(index.volume), _USER)
+        users["volume"], users["always_from"] = index.volume, np.ceil(ALWAYS_SHARE * index.activity).clip(ALWAYS_TIMES)
+        users["repeats_from"] = np.ceil(REPEAT_SHARE * index.activity / max(index.bins.length_s / FINEST_S, 1))
         return (
             np.column_stack([(uses >= FEWEST_USERS) * uses / max(total, 1), pooled]),
             messages,
-            np.column_stack([index.volume, np.maximum(ALWAYS_TIMES, ALWAYS_SHARE * index.activity)]),
+            users,
             np.column_stack(repeat_limits()),
         )

@@ -1,29 +1,24 @@
 """The screen: keep the tokens that ordinary talk does not explain, so that Tucker3 spends no component on a room."""
 
-from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import firsts, times_each
-from shoal.collectives.keyed_sum import Ask, narrowed
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import (
-    MESSAGE_BITS,
     WORD_BITS,
     Index,
     is_address,
-    key_of,
     message_of,
     word_of,
 )
 from shoal.detector.screen.cells import MARK_BITS, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
-from shoal.detector.screen.marks import FEWEST_USERS, Mark, notices
+from shoal.detector.screen.marks import Mark, notices
 from shoal.detector.screen.phrases import Phrases
 from shoal.detector.screen.strongest import within_bounds
 from shoal.detector.screen.visitors import Visitors
@@ -35,11 +30,12 @@ CLEAR = 0.8
 """The least share of the full weight, for a clear habit, a clear burst or a fixed line."""
 REGULAR = 0.4
 """A local habit weighs this much less from one of its room's regulars, most of whose messages there are ordinary."""
+SCRIPTED_WORDS, SCRIPTED_SHARE = 3, 0.5
 ERRAND = 0.75
 SWEPT_ROOMS = 3
 """Whoever says a word in this many rooms within one bin makes a burst alone, and its time links them to nobody."""
 
-_HABIT, _REPEAT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.REPEAT, Own.COPY))
+_HABIT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.COPY))
 _FIXED, _SCRIPTED, _IN_COMPANY, _PHRASED = (_COPY << step for step in range(1, 5))
 """A token is in company if it is half of a shared phrase, or its message has another word in a burst."""
 
@@ -78,14 +74,11 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     """The entries, and for each of the index's tokens, whether it is its room's own talk."""
     tokens, mark, talk = _shortlist(index, team)
     bursting = np.flatnonzero(_has(mark, Mark.ANY_BURST))
-    in_bursts, phrases = tokens.take(bursting), Phrases(index, tokens.compress(_is_own_repeat(mark)))
-    of_pairs, scripted = team.ask(phrases.ask, _scripted(index, in_bursts))
-    is_clear = _has(mark.take(bursting), Mark.CLEAR_ANY_BURST)
-    scripted[is_clear] |= _on_errand(index, message_of(in_bursts[is_clear]))
-    talk[np.searchsorted(index.tokens, in_bursts[scripted])] = False
+    said, is_clear = message_of(tokens.take(bursting)), _has(mark.take(bursting), Mark.CLEAR_ANY_BURST)
+    scripted = _is_scripted(index, said)
+    scripted[is_clear] |= _on_errand(index, said[is_clear])
+    talk[np.searchsorted(index.tokens, tokens[bursting[scripted]])] = False
     mark[bursting[scripted]] |= _SCRIPTED
-    for flag, halves in zip((_IN_COMPANY, _PHRASED), phrases.tokens(of_pairs), strict=True):
-        mark[np.searchsorted(tokens, halves)] |= flag
     burst = np.flatnonzero(_has(mark, Mark.BURST))
     mark[burst[times_each(message_of(tokens[burst]), len(index.row)) >= 2]] |= _IN_COMPANY
     kept = np.flatnonzero(
@@ -96,30 +89,28 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
 
 def count_ahead(index: Index, team: Team) -> None:
     """The part of the screen that a later one can build on."""
-    _counted(index, Cells(index), lambda totals: totals.keys[:0], [], team)
-
-
-def _counted(
-    index: Index, cells: Cells, publish: Callable[[Counts], Array], along: Sequence[Ask], team: Team
-) -> list[Array]:
-    results = team.ask(cells.deposit(publish), *along, in_all=cells.in_all)
-    if index.ahead:
-        index.ahead.settle()
-    return results
+    cells = Cells(index)
+    cells.send(cells.change(), lambda totals: totals.keys[:0], team)
 
 
 def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
-    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk."""
-    cells, visitors, publish = (
-        Cells(index),
-        Visitors(index),
-        partial(notices, bins=index.bins, users=index.totals.users),
-    )
-    heard, lines, *of_visitors = _counted(index, cells, publish, [in_fixed_lines(index), *visitors.asks], team)
-    fixed, links = np.append(lines, visitors.tokens(*of_visitors)), np.searchsorted(index.tokens, visitors.links)
+    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk.
+
+    None of its sums needs another's result, so all travel together.
+    """
+    cells, visitors = Cells(index), Visitors(index)
+    change, phrases = cells.change(), Phrases(index, cells.take_repeats())
+    publish = partial(notices, bins=index.bins, users=index.totals.users)
+    heard, pairs, lines, *visits = cells.send(change, publish, team, phrases.ask, in_fixed_lines(index), *visitors.asks)
+    del change
+    fixed, links = np.append(lines, visitors.tokens(*visits)), np.searchsorted(index.tokens, visitors.links)
     tokens, mark, talk = cells.marked(heard, np.append(np.searchsorted(index.tokens, fixed), links))
     dropped = visitors.links[~talk[links]]  # in a room that is not talking of the link
     mark[np.searchsorted(tokens, np.append(fixed, dropped))] |= _FIXED
+    for flag, halves in zip((_IN_COMPANY, _PHRASED), phrases.tokens(pairs), strict=True):
+        at = np.searchsorted(tokens, halves)
+        at = at[tokens.take(at, mode="clip") == halves] if len(tokens) else at[:0]
+        mark[at[~_has(mark[at], Mark.TALK)]] |= flag
     return tokens, mark, talk
 
 
@@ -142,6 +133,14 @@ def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
     phrased, is_kept = _has(mark, _PHRASED) & ~timed, within_bounds(word, message, user, weight)
     order = np.append(np.flatnonzero(is_kept & ~phrased), np.flatnonzero(is_kept & phrased))
     return Entries(word, message, weight, timed, phrased).take(order)
+
+
+def _is_scripted(index: Index, message: Array) -> Array:
+    """Tokens of bursts, in messages that are made of little else. A room's topic is mixed with other talk."""
+    together = times_each(message, len(index.row))
+    is_scripted = together >= SCRIPTED_WORDS
+    is_scripted[is_scripted] = together[is_scripted] >= SCRIPTED_SHARE * index.length[message[is_scripted]]
+    return np.asarray(is_scripted)
 
 
 def _on_errand(index: Index, message: Array) -> Array:
@@ -185,31 +184,5 @@ def _has(mark: Array, flags: int) -> Array:
     return np.asarray(mark & int(flags) > 0)
 
 
-def _is_own_repeat(mark: Array) -> Array:
-    return np.asarray(mark & int(_REPEAT | Mark.TALK) == _REPEAT)
-
-
 def _is_habit(mark: Array) -> Array:
     return np.asarray(mark & int(_HABIT | Mark.SHARED_HABIT) == int(_HABIT | Mark.SHARED_HABIT))
-
-
-def _scripted(index: Index, bursting: Array) -> Ask:
-    """Tokens of bursts that come mostly from messages made of little else. A room's topic is mixed with other talk."""
-    said = message_of(bursting)
-    together = times_each(said, len(index.row))
-    dense = together >= 3
-    dense[dense] = 2.5 * together[dense] >= index.length[said[dense]]
-    cells = key_of(bursting) | index.bin.take(said).astype(np.uint64) << MESSAGE_BITS - BIN_BITS
-    of_dense, (keys, in_all) = cells[dense], Counts.of(cells)
-    place = np.searchsorted(keys, of_dense)
-
-    def answer(_: Array, totals: Array) -> Array:
-        return np.asarray((totals[:, 0] >= FEWEST_USERS - 1) & (2 * totals[:, 0] >= totals[:, 1]))
-
-    def by_token(is_scripted: Array) -> Array:
-        scripted = dense.copy()
-        scripted[dense] = is_scripted[place]
-        return np.asarray(scripted)
-
-    totals = np.column_stack([np.bincount(place, minlength=len(keys)), in_all])
-    return Ask(keys, narrowed(totals), answer, finish=by_token)

@@ -21,10 +21,9 @@ _PAIR_MASK = np.uint64(2**64 - 2**24)
 
 
 class Phrases:
-    """Of the `repeated` tokens. Its `ask` travels with others, and `tokens` reads the result."""
+    """Of the repeats in `said`, with the message above the word. `tokens` reads the result of its `ask`."""
 
-    def __init__(self, index: Index, repeated: Array) -> None:
-        said = _turned(repeated, WORD_BITS)
+    def __init__(self, index: Index, said: Array) -> None:
         said.sort()
         said = said.compress(_has_twin(said >> np.uint64(WORD_BITS)))
         user = index.user.take((said >> np.uint64(WORD_BITS)).view(np.int64))
@@ -63,14 +62,7 @@ def repeated_pairs(said: Array, user: Array) -> tuple[Array, Array, Array]:
     repeated = np.flatnonzero(_has_twin(of_user))
     order, (starts, times) = order.take(repeated), runs(of_user.take(repeated))
     halves = said.take(np.stack([left.take(order), right.take(order)]))
-    return pair.take(order.take(starts)), times, _turned(halves, MESSAGE_BITS)
-
-
-def _turned(packed: Array, bits: int) -> Array:
-    """Rotated to the left, so that word and message change places."""
-    turned = packed << np.uint64(bits)
-    turned |= packed >> np.uint64(64 - bits)
-    return turned
+    return pair.take(order.take(starts)), times, halves << np.uint64(MESSAGE_BITS) | halves >> np.uint64(WORD_BITS)
 
 
 def _has_twin(ordered: Array) -> Array:
