@@ -96,12 +96,13 @@ def repeating(index, user, uses, times):
 def plain_cells(index):
     """For each token: its key or None, whether it counts, and its `Own`."""
     code = places(index.room, index.room_size, index.totals.messages)
+    share = cells.REPEAT_SHARE * (index.totals.messages / cells.LARGE_RANGE)
     uses_of = dict(zip(index.words.tolist(), index.uses.tolist(), strict=True))
     tokens = [divmod(token, 1 << MESSAGE_BITS) for token in index.tokens.tolist()]
     for (word, user), theirs in groupby(tokens, lambda token: (token[0], index.user[token[1]])):
         messages, uses = [message for _, message in theirs], uses_of[word]
         own = repeating(index, user, uses, len(messages))
-        own &= Own.HABIT | Own.REPEAT * bool(len(messages) >= cells.REPEAT_SHARE * index.activity[user])
+        own &= Own.HABIT | Own.REPEAT * bool(len(messages) >= share * index.activity[user])
         for last, message in zip([None, *messages], messages, strict=False):
             new_room = last is None or code[last] != code[message]
             role = Role.FIRST if new_room else Role.AGAIN

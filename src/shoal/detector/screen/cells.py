@@ -39,9 +39,9 @@ ALWAYS_TIMES, ALWAYS_SHARE = 3, 0.75
 """A word that is said this often, and in this share of its user's messages, is a habit however common it is."""
 REPEAT_CHANCE, REPEAT_RATIO = 0.25, 4.0
 """Short of a habit, a repeat is at most this likely, and this many times what is expected of the user."""
-REPEAT_SHARE = 1 / 12
-"""Any repeat is in this share of its user's messages, or less in a range of wider bins. The most talkative repeat so
-many words that pairing them all would cost more than everyone else's."""
+REPEAT_SHARE, LARGE_RANGE = 1 / 12, 4_000_000
+"""In a range of so many messages, a repeat must be in this share of its user's. The most talkative repeat so many words
+that pairing them all would cost more than everyone else's. A smaller range asks for less, as does one of wider bins."""
 DEVOTED_SHARE = 0.3
 ALWAYS_DEVOTED = 255
 """A habit is devotion if it is in this share of its user's messages in a room, or is said this many times."""
@@ -153,7 +153,8 @@ class Cells:
         messages.view(np.uint8)[::8] = (index.bins.labels << ROLE_BITS).take(index.bin) | index.copied
         users = np.empty(len(index.volume), _USER)
         users["volume"], users["always_from"] = index.volume, np.ceil(ALWAYS_SHARE * index.activity).clip(ALWAYS_TIMES)
-        users["repeats_from"] = np.ceil(REPEAT_SHARE * index.activity / max(index.bins.length_s / FINEST_S, 1))
+        share = REPEAT_SHARE * min(total / LARGE_RANGE, 1) / max(index.bins.length_s / FINEST_S, 1)
+        users["repeats_from"] = np.ceil(share * index.activity)
         return (
             np.column_stack([(uses >= FEWEST_USERS) * uses / max(total, 1), pooled]),
             messages,
