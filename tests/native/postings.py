@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from shoal.detector.index.messages import Messages, with_known_users_first
+from shoal.detector.index.messages import Messages, Users, with_known_users_first
 from shoal.detector.index.packed import MESSAGE_BITS
 from shoal.detector.index.postings import Postings
 from shoal.native import postings
@@ -30,7 +30,7 @@ def check_postings(rng):
         table = whole.take(rng.permutation(rows))
         order = rng.permutation(len(table.names))
         table = replace(table, names=[table.names[at] for at in np.argsort(order)], user=order[table.user].astype("i4"))
-        table, users = with_known_users_first(table, old.messages.users.hashes if old else np.zeros(0, np.uint64))
+        table, users = with_known_users_first(table, old.messages.users if old else Users.none())
         keep = rng.random(len(table)) < 0.98
         messages = Messages.of(table, keep, users, Question(start, 90_000))
         old = old.mended(table, messages) if old else Postings.of(table, messages, rng.choice([0, 0.5]))

@@ -17,7 +17,7 @@ from shoal.arrays import Array
 from shoal.collectives.standing import StandingSum
 from shoal.collectives.team import Team
 from shoal.detector.index.copies import TextCounts
-from shoal.detector.index.messages import Messages
+from shoal.detector.index.messages import Messages, Users
 from shoal.detector.index.postings import SPARE, Postings
 from shoal.records.question import Question
 from shoal.records.table import Table
@@ -52,9 +52,8 @@ class Ahead:
         self._epoch = self._next_epoch = 0
 
     @property
-    def users(self) -> Array:
-        """The hashes of the names that it knows, in their order."""
-        return self.postings.messages.users.hashes if self.postings else np.zeros(0, np.uint64)
+    def users(self) -> Users:
+        return self.postings.messages.users if self.postings else Users.none()
 
     @property
     def nbytes(self) -> int:

@@ -28,7 +28,8 @@ def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
 
     Those who said it in a burst have the time in common. If they are half of its users, so do the rest.
     """
-    pairs, entries = runs(np.cumsum(firsts(keyword) | firsts(user)))
+    pairs = np.flatnonzero(firsts(keyword) | firsts(user))
+    entries = np.diff(pairs, append=len(keyword))
     keyword, user, timed = keyword[pairs], user[pairs], np.logical_or.reduceat(timed, pairs)
     weight = np.add.reduceat(weight, pairs, dtype=np.int32)
     starts, lengths = runs(keyword)

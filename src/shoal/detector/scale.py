@@ -64,24 +64,32 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     Dividing by the roots of a user's and a cell's totals gives any tight group a singular value near 1, whatever its
     size, so large groups do not crowd out small ones.
     """
-    word, user, bin_ = entries.keyword, index.user[entries.message], index.bin[entries.message]
-    bin_ = bin_ * entries.timed  # Entries in no burst all go to the first bin: a cell to each would link nobody.
-    new_user = firsts(word) | firsts(user)
+    word, user, timed = entries.keyword, index.user.take(entries.message), np.flatnonzero(entries.timed)
+    bin_ = np.zeros(len(word), np.uint8)  # Entries in no burst all go to the first: a cell to each would link nobody.
+    bin_[timed] = index.bin[entries.message[timed]]
+    new_word = firsts(word)
+    new_user = new_word | firsts(user)
     long_range = index.bins.length_s > FINEST_S
     if long_range:  # Over hours, people have so many habits that those hide whether a keyword is in company.
         floors = floors._replace(lone_keyword=min(floors.lone_keyword, floors.keyword))
-    mass = _masses(entries.weight, new_user, bin_, np.where(long_range & ~entries.timed, SLOW_REPEATS, MOST_REPEATS))
-    own = np.bincount(user, mass, len(index.activity))[user]
-    pair = np.cumsum(new_user) - 1
-    user_total = own + _ENTRY * np.sqrt(index.activity[user]) + USER_FLOOR
+    pairs = np.flatnonzero(new_user)
+    times = np.diff(pairs, append=len(word)).astype(np.int32)
+    repeats, most = _repeats(pairs, times, bin_), np.full(len(word), SLOW_REPEATS if long_range else MOST_REPEATS, "u1")
+    most[timed] = MOST_REPEATS
+    mass = np.floor(_ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * entries.weight / repeats) + 1
+    of_pair = np.add.reduceat(mass, pairs)
+    own = np.bincount(user[pairs], of_pair, len(index.activity))
+    user_total = np.repeat((own + _ENTRY * np.sqrt(index.activity) + USER_FLOOR)[user[pairs]], times)
     weight = entries.weight / FULL_WEIGHT
     filled = mass * weight**2 / user_total
-    values = np.stack([mass, filled * own, filled * np.bincount(pair, mass)[pair], new_user], 1).astype(np.int32)
+    columns = mass, filled * np.repeat(own[user[pairs]], times), filled * np.repeat(of_pair, times), new_user
+    spells = np.flatnonzero(new_word | firsts(bin_))
+    values = np.column_stack([np.add.reduceat(column.astype(np.int64), spells) for column in columns])
     weighed, accompanied = team.ask(
-        Ask.scrambled(word << np.uint64(BIN_BITS) | bin_, values, partial(_weigh, floors), BIN_BITS),
+        Ask.scrambled(word[spells] << np.uint64(BIN_BITS) | bin_[spells], values, partial(_weigh, floors), BIN_BITS),
         in_company(word, user, entries.timed, entries.weight),
     )
-    cell_total, promise = weighed.T
+    cell_total, promise = (np.repeat(column, np.diff(spells, append=len(word))) for column in weighed.T)
     at = np.flatnonzero(promise + accompanied >= _ALONE)
     tensor = Sparse(
         subject=user[at],
@@ -94,13 +102,14 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.subject] * stands_for < 1, stands_for, 0))
 
 
-def _masses(weight: Array, new_user: Array, bin_: Array, most: Array) -> Array:
-    keys = (np.cumsum(new_user) << BIN_BITS) + bin_
-    order = np.argsort(keys)
-    lengths = runs(keys[order])[1]
-    repeats = np.empty(len(keys), np.int32)
-    repeats[order] = np.repeat(lengths, lengths)
-    return np.asarray(_ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * weight // repeats + 1)
+def _repeats(pairs: Array, times: Array, bin_: Array) -> Array:
+    """For each entry, how many its user has in its cell. Each user's entries of a word are so many `times` in a row."""
+    later = np.flatnonzero(bin_ > 0)
+    pair = np.searchsorted(pairs, later, "right") - 1
+    repeats = np.repeat(times - np.bincount(pair, minlength=len(pairs)).astype(np.int32), times)
+    _, cell, counts = np.unique(pair << BIN_BITS | bin_[later], return_inverse=True, return_counts=True)
+    repeats[later] = counts[cell]
+    return repeats
 
 
 def _weigh(floors: Floors, cells: Array, totals: Array) -> Array:

@@ -22,18 +22,24 @@ _ODD = np.uint64(0x9E3779B97F4A7C15)
 
 @dataclass(frozen=True)
 class Users:
-    """The hash of each user's name, and their number in the earlier search or -1. Those numbers ascend."""
+    """Each user's name, its hash, and their number in the earlier search or -1. Those numbers ascend."""
 
+    names: list[str]
     hashes: Array
     earlier: Array
 
+    @classmethod
+    def none(cls) -> "Users":
+        return cls([], np.zeros(0, np.uint64), np.zeros(0, int))
 
-def with_known_users_first(table: Table, known: Array) -> tuple[Table, Users]:
-    """The same rows, with the users in the order of the `known` hashes, so that sorted tokens stay sorted."""
-    hashes, earlier = stable_hashes(table.names), np.full(len(table.names), -1)
-    if np.array_equal(hashes[: len(known)], known):
+
+def with_known_users_first(table: Table, users: Users) -> tuple[Table, Users]:
+    """The same rows, with the known `users` in the order that they had, so that sorted tokens stay sorted."""
+    known, earlier = users.hashes, np.full(len(table.names), -1)
+    if table.names[: len(known)] == users.names:
         earlier[: len(known)] = np.arange(len(known))
-        return table, Users(hashes, earlier)
+        return table, Users(list(table.names), np.append(known, stable_hashes(table.names[len(known) :])), earlier)
+    hashes = stable_hashes(table.names)
     order, ordered = in_order(np.append(known, hashes))
     twin = np.flatnonzero(~firsts(ordered))
     old, new = np.sort([order[twin - 1], order[twin]], axis=0) - [[0], [len(known)]]
@@ -43,7 +49,7 @@ def with_known_users_first(table: Table, known: Array) -> tuple[Table, Users]:
     number = np.empty(len(order), np.int32)
     number[order] = np.arange(len(order))
     table = replace(table, names=list(map(table.names.__getitem__, order.tolist())), user=number.take(table.user))
-    return table, Users(hashes[order], earlier[order])
+    return table, Users(table.names, hashes[order], earlier[order])
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,8 @@ OWN_SHARE = 0.3
 def in_fixed_lines(index: Index) -> Ask:
     """The tokens in such lines, sorted. Only quiet users are looked at: habits and phrases expose the rest."""
     table, is_quiet = index.table, index.activity <= index.totals.quiet
-    messages = np.flatnonzero(is_quiet[index.user] & (index.length >= SHINGLE))
+    messages = ranges((np.cumsum(index.activity) - index.activity)[is_quiet], index.activity[is_quiet])
+    messages = messages[index.length[messages] >= SHINGLE]
     lengths = index.length[messages]
     words = key_of(table.words[ranges(table.word_starts[index.row[messages]], lengths)])
     message = np.repeat(messages, lengths)

@@ -19,8 +19,7 @@ class Visitors:
     """Its `asks` travel with others, and `tokens` reads their results. `links` are their tokens of shared links."""
 
     def __init__(self, index: Index) -> None:
-        passing = index.in_room <= PASSING_THROUGH
-        messages = np.flatnonzero(passing)
+        messages = np.flatnonzero(index.in_room <= PASSING_THROUGH)
         tokens = index.tokens_in(messages)
         tokens = key_of(tokens) | messages.view(np.uint64).take(message_of(tokens))
         starts, lengths = runs(key_of(tokens))
@@ -29,7 +28,7 @@ class Visitors:
         wanted = (uses >= FEWEST_COPIERS) & (uses <= MOST_USES)
         self._tokens, self._uses = tokens[wanted], uses[wanted]
         new_user = firsts(key_of(self._tokens)) | firsts(index.user[message_of(self._tokens)])
-        said = np.array([[index.length[passing].sum(), index.length.sum()]])
+        said = np.array([[index.length[messages].sum(), index.length.sum()]])
         self.asks = (
             Ask.of(key_of(self._tokens), np.stack([np.ones_like(new_user), new_user], 1), _as_they_are),
             Ask.of(np.zeros(1, np.uint64), said, _as_they_are),
