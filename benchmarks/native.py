@@ -10,7 +10,7 @@ from unittest.mock import patch
 import numpy as np
 
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import firsts, ranges, runs
+from shoal.arrays.runs import firsts, ranges
 from shoal.native import merging, spans
 
 

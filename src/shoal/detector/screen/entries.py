@@ -29,7 +29,7 @@ FAINT = 0.2
 CLEAR = 0.8
 """The least share of the full weight, for a clear habit, a clear burst or a fixed line."""
 REGULAR = 0.4
-"""A local habit weighs this much less from one of its room's regulars, most of whose messages there are ordinary."""
+"""A room's talk or local habit weighs only this much from a regular, whose messages there are mostly ordinary."""
 SCRIPTED_WORDS, SCRIPTED_SHARE = 3, 0.5
 ERRAND = 0.75
 SWEPT_ROOMS = 3
@@ -122,7 +122,7 @@ def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
     weight = np.maximum(_prominence(index, message, user), clear * _weight_of(CLEAR))
     fixed = np.flatnonzero(_has(mark, _FIXED))
     weight[fixed[is_address(word_of(tokens[fixed]))]] = FULL_WEIGHT  # padding does not dilute a link
-    local = np.flatnonzero(mark & (int(Mark.LOCAL_HABIT | Mark.BURST) | _SCRIPTED) == Mark.LOCAL_HABIT.value)
+    local = np.flatnonzero(_has(mark, Mark.LOCAL_HABIT | Mark.TALK))
     local = local[2 * _in_same_visit(index, message[local], message[weight > 0]) < index.in_room[message[local]]]
     weight[local] = _weight_of(REGULAR * weight[local] / FULL_WEIGHT)
     kept = np.flatnonzero(weight > 0)
