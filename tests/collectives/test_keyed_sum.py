@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shoal.arrays import runs
-from shoal.collectives.keyed_sum import Agreement, Ask
+from shoal.collectives.keyed_sum import AllReduce, Ask
 from shoal.collectives.threads import run_team
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.screen.entries import screen
@@ -69,7 +69,7 @@ def test_keys_are_shared_out_evenly_and_have_the_same_owners_by_either_way(size,
 @pytest.mark.parametrize(("size", "cores"), [(1, 1), (5, 1), (19, 1), (38, 2)])
 def test_an_agreement_holds_each_part_once_and_adds_no_hop(size, cores):
     def work(team):
-        agreement = Agreement([team.seat], lambda parts: sorted(seat for part in parts for seat in part))
+        agreement = AllReduce([team.seat], lambda parts: sorted(seat for part in parts for seat in part))
         team.ask(Ask.of(hashes(50), np.ones(50, bool), totals), agreement)
         assert agreement.whole == list(range(size))
         assert team.hops <= 4

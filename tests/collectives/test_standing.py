@@ -7,11 +7,11 @@ import pytest
 
 from shoal.arrays import runs
 from shoal.arrays.keyed_counts import Counts
-from shoal.collectives.standing import Deposit, Layout, StandingSum
+from shoal.collectives.standing import Deposit, KeyLayout, StandingSum
 from shoal.collectives.threads import run_team
 from shoal.records.record import mixed
 
-LAYOUT = Layout(low_bits=16, field=8)
+LAYOUT = KeyLayout(low_bits=16, field=8)
 MANY = 3
 
 

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from shoal.detector.index.messages import Messages, Users, with_known_users_first
+from shoal.detector.index.messages import OrderedMessages, Users, with_known_users_first
 from shoal.detector.index.packed import MESSAGE_BITS
-from shoal.detector.index.postings import Postings
+from shoal.detector.index.postings import SortedTokens
 from shoal.native import postings
 from shoal.records.question import Question
 from shoal.records.record import mixed
@@ -32,8 +32,8 @@ def check_postings(rng):
         table = replace(table, names=[table.names[at] for at in np.argsort(order)], user=order[table.user].astype("i4"))
         table, users = with_known_users_first(table, old.messages.users if old else Users.none())
         keep = rng.random(len(table)) < 0.98
-        messages = Messages.of(table, keep, users, Question(start, 90_000))
-        old = old.mended(table, messages) if old else Postings.of(table, messages, rng.choice([0, 0.5]))
+        messages = OrderedMessages.of(table, keep, users, Question(start, 90_000))
+        old = old.mended(table, messages) if old else SortedTokens.of(table, messages, rng.choice([0, 0.5]))
 
         assert sorted(messages.row) == np.flatnonzero(keep).tolist()
         places = [(table.user[row], table.room[row], messages.bins.of(table.ts[row])) for row in messages.row]
@@ -47,7 +47,7 @@ def check_postings(rng):
     column = rng.choice(["user", "word_starts"])
     spoilt = replace(table, **{column: getattr(table, column) + int(rng.choice([-1, 1]))})
     with contextlib.suppress(ValueError):
-        Messages.of(spoilt, keep, users, Question(0, 90_000))
+        OrderedMessages.of(spoilt, keep, users, Question(0, 90_000))
     with contextlib.suppress(ValueError):
         numbers, added = rng.integers(-1, 9, max(len(messages.row) - rng.integers(2), 0), np.int32), table.words[:3]
         postings.mend(old.tokens, old.cells, 3, len(tokens), numbers, added, np.empty(rng.choice([2, 9999]), np.uint64))

@@ -12,7 +12,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives import codec
-from shoal.collectives.keyed_sum import Request
+from shoal.collectives.keyed_sum import KeyedRequest
 from shoal.collectives.wire import Wire
 from shoal.runtime.grid import Grid
 
@@ -100,14 +100,14 @@ class AllToAll:
         batches[seat] = items.get(seat, [])
         return [item for source in sorted(batches) for item in batches[source]], note
 
-    def keyed(self, requests: Sequence[Request], is_direct: bool) -> list[Array]:
+    def keyed(self, requests: Sequence[KeyedRequest], is_direct: bool) -> list[Array]:
         """Members own ranges of the keys in the order of the hops, so sorted keys are cut and never regrouped.
 
         The direct way skips the corners, and leads to the same owners.
         """
         return self._there_and_back(requests, [self._machine, *([self._direct] if is_direct else self._by_corners)])
 
-    def _there_and_back(self, requests: Sequence[Request], hops: Sequence[Hop]) -> list[Array]:
+    def _there_and_back(self, requests: Sequence[KeyedRequest], hops: Sequence[Hop]) -> list[Array]:
         """Hands each target of the first hop its range of our keys, and replies to those who ask us."""
         if not hops:
             return [request.answered() for request in requests]

@@ -24,13 +24,13 @@ _GOLDEN = 0x9E3779B97F4A7C15
 _UNDO_GOLDEN = pow(_GOLDEN, -1, 2**64)
 
 
-class Request(Protocol):
+class KeyedRequest(Protocol):
     """What travels to the owners of its keys, merging with others on the way, and is answered by the same way back."""
 
     def pieces(self, starts: Keys) -> list[Piece]:
         """What goes to each target. Every target's range of keys but the first begins at one of `starts`."""
 
-    def merged(self, pieces: Sequence[Piece]) -> tuple["Request", Reply]:
+    def merged(self, pieces: Sequence[Piece]) -> tuple["KeyedRequest", Reply]:
         """One request for several seats' pieces, and how to turn its result into a reply to each."""
 
     def result(self, replies: Sequence[Array]) -> Array:
@@ -99,7 +99,7 @@ class Ask:
         return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
 
 
-class Agreement(Generic[T]):
+class AllReduce(Generic[T]):
     """Does what `Team.agree` does, on the way of other requests. Afterwards, `whole` is all seats' parts merged."""
 
     def __init__(self, part: T, merge: Callable[[list[T]], T]) -> None:
@@ -108,7 +108,7 @@ class Agreement(Generic[T]):
     def pieces(self, starts: Keys) -> list[Piece]:
         return [[codec.encode(self.whole, packed=False)]] * (len(starts) + 1)
 
-    def merged(self, pieces: Sequence[Piece]) -> tuple["Agreement[T]", Reply]:
+    def merged(self, pieces: Sequence[Piece]) -> tuple["AllReduce[T]", Reply]:
         self.whole, askers = self._merge([codec.decode(part) for [part] in pieces]), len(pieces)
         return self, lambda nothing: [nothing] * askers
 

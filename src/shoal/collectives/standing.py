@@ -20,7 +20,7 @@ from shoal.collectives.keyed_sum import Piece, Reply, narrowed
 from shoal.native import merging
 
 
-class Layout(NamedTuple):
+class KeyLayout(NamedTuple):
     """Keys that differ only in their `low_bits` have one owner, and share a topic.
 
     The `field` is so many of those bits, from the top. Unless it is 0, it names a narrower topic within that one.
@@ -42,7 +42,7 @@ class StandingSum:
     Every deposit must take the same way through the same team.
     """
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: KeyLayout) -> None:
         self.layout, self.owned = layout, RunningCounts(layout.low_bits)
         self.holdings = defaultdict[int, RunningCounts](partial(RunningCounts, layout.low_bits))
 
@@ -89,7 +89,7 @@ class Deposit:
         return topics.take(slice(merging.by_topic(*part, self.kept.layout.low_bits, asker_bits, asker, *topics)))
 
 
-def _dealt(holdings: RunningCounts, layout: Layout, asker_bits: int, askers: int, notices: Keys) -> list[Array]:
+def _dealt(holdings: RunningCounts, layout: KeyLayout, asker_bits: int, askers: int, notices: Keys) -> list[Array]:
     """Each asker's notices."""
     bits = layout.low_bits, asker_bits, layout.least_field << layout.below_field
     parts = zip(holdings.blocks, holdings.parted(notices), strict=True)

@@ -12,7 +12,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import Keys
 from shoal.collectives import codec
 from shoal.collectives.all_to_all import AllToAll
-from shoal.collectives.keyed_sum import Answer, Ask, Request
+from shoal.collectives.keyed_sum import Answer, Ask, KeyedRequest
 from shoal.collectives.shares import Split, shared
 from shoal.collectives.tree import Branch
 from shoal.collectives.wire import Kind, Post, Wire
@@ -161,7 +161,7 @@ class Team:
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
 
-    def ask(self, *asks: Request, in_all: float = 0) -> list[Array]:
+    def ask(self, *asks: KeyedRequest, in_all: float = 0) -> list[Array]:
         """The results of several keyed sums, for the hops and payloads of one. An owner answers them in turn.
 
         `in_all` is about how many keys the seats hold between them, and must be the same on each.

@@ -17,8 +17,8 @@ from shoal.arrays import Array
 from shoal.collectives.standing import StandingSum
 from shoal.collectives.team import Team
 from shoal.detector.index.copies import TextCounts
-from shoal.detector.index.messages import Messages, Users
-from shoal.detector.index.postings import SPARE, Postings
+from shoal.detector.index.messages import OrderedMessages, Users
+from shoal.detector.index.postings import SPARE, SortedTokens
 from shoal.records.question import Question
 from shoal.records.table import Table
 
@@ -44,7 +44,7 @@ class Ahead:
     """
 
     def __init__(self, lasts: bool = True) -> None:
-        self.postings: Postings | None = None
+        self.postings: SortedTokens | None = None
         self.texts = TextCounts()
         self.cells: tuple[StandingSum, float] | None = None
         self._lasts, self._range = lasts, (0, 0)
@@ -74,10 +74,10 @@ class Ahead:
             self._forget_counts()
         return Epochs(epoch, epoch, 1 + secrets.randbits(62) if self._lasts else 0)
 
-    def advance(self, table: Table, messages: Messages) -> Array:
+    def advance(self, table: Table, messages: OrderedMessages) -> Array:
         """The sorted tokens of these messages."""
         old, self.postings = self.postings, None
-        self.postings = old.mended(table, messages) if old else Postings.of(table, messages, self._growth(messages))
+        self.postings = old.mended(table, messages) if old else SortedTokens.of(table, messages, self._growth(messages))
         return self.postings.tokens
 
     def is_in_step(self, team: Epochs) -> bool:
@@ -97,7 +97,7 @@ class Ahead:
             self.postings.cells[:] = 0
             self.postings.went.clear()
 
-    def _growth(self, messages: Messages) -> float:
+    def _growth(self, messages: OrderedMessages) -> float:
         """How many more tokens to expect by the range's end, for each one so far."""
         if not self._lasts or not len(messages.bins):
             return 0

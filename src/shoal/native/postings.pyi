@@ -17,7 +17,7 @@ def order(
     lengths: Array,
     /,
 ) -> None:
-    """From a table's columns, fills the last five with those of `Messages`, for the rows to `keep`."""
+    """From a table's columns, fills the last five with those of `OrderedMessages`, for the rows to `keep`."""
 
 def match(
     spans: Array,

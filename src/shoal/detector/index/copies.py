@@ -5,7 +5,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import firsts, ranges
-from shoal.collectives.standing import Deposit, Layout, StandingSum
+from shoal.collectives.standing import Deposit, KeyLayout, StandingSum
 from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK, key_of, message_of
 
 SHORTEST_COPY, FEWEST_COPIERS = 5, 5
@@ -18,7 +18,7 @@ class TextCounts:
     """Users by text: the team's `sum`, and what this seat has `sent` to it."""
 
     def __init__(self) -> None:
-        self.sum, self.sent = StandingSum(Layout(MESSAGE_BITS)), Counts.none()
+        self.sum, self.sent = StandingSum(KeyLayout(MESSAGE_BITS)), Counts.none()
 
     def deposit(self, users: Counts) -> Deposit:
         """Makes these this seat's counts. The result is those of its texts that are copied."""

@@ -53,7 +53,7 @@ def with_known_users_first(table: Table, users: Users) -> tuple[Table, Users]:
 
 
 @dataclass(frozen=True)
-class Messages:
+class OrderedMessages:
     """Each user's lie between two `starts`, in order of `keys`: a room, a bin and some of the message's check.
 
     A `check` is a hash of the keywords, which are all that a message's tokens depend on. `row` is the table's.
@@ -70,7 +70,7 @@ class Messages:
     length: Array
 
     @classmethod
-    def of(cls, table: Table, keep: Array, users: Users, question: Question) -> "Messages":
+    def of(cls, table: Table, keep: Array, users: Users, question: Question) -> "OrderedMessages":
         """Of the rows to `keep`."""
         (ticks, bins, bin_), checks = Bins.of_seat(table.ts, keep, question), table.text * _ODD
         postings.word_sums(table.words, table.word_starts, checks)
@@ -99,7 +99,7 @@ class Messages:
         is_first[self.starts] = True
         return np.flatnonzero(is_first[:-1])
 
-    def since(self, old: "Messages") -> tuple[Array, Array]:
+    def since(self, old: "OrderedMessages") -> tuple[Array, Array]:
         """Each old message's number now, or -1 if it has gone or changed; and the messages that are new."""
         user = np.flatnonzero(self.users.earlier >= 0)
         was = self.users.earlier[user]

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.index.messages import Messages
+from shoal.detector.index.messages import OrderedMessages
 from shoal.detector.index.packed import tokens_of
 from shoal.native import postings
 from shoal.records.table import Table
@@ -15,20 +15,20 @@ SPARE = 0.1
 
 
 @dataclass(frozen=True)
-class Postings:
+class SortedTokens:
     """The tokens of some `messages`, each with the cell that it was last counted for (screen/cells.py), or 0.
 
     They fill the part `at` of two longer arrays. `went` has the keys that dropped tokens are still counted for.
     """
 
-    messages: Messages
+    messages: OrderedMessages
     all_tokens: Array
     all_cells: Array
     at: slice
     went: list[Array]
 
     @classmethod
-    def of(cls, table: Table, messages: Messages, growth: float) -> "Postings":
+    def of(cls, table: Table, messages: OrderedMessages, growth: float) -> "SortedTokens":
         """With room for `growth` times as many more."""
         number = np.full(len(table), -1, np.int32)
         number[messages.row] = np.arange(len(messages.row), dtype=np.int32)
@@ -46,14 +46,14 @@ class Postings:
     def cells(self) -> Array:
         return self.all_cells[self.at]
 
-    def mended(self, table: Table, messages: Messages) -> "Postings":
+    def mended(self, table: Table, messages: OrderedMessages) -> "SortedTokens":
         """Those of other messages. They take over the arrays, so these are of no more use."""
         numbers, new = messages.since(self.messages)
         added = tokens_of(table, messages.row.take(new), new)
         went = np.empty(self.messages.length[numbers < 0].sum(), np.uint64)
         tokens, cells, at = self._after(len(added))
         end, gone = postings.mend(tokens, cells, at.start, at.stop, numbers, added, went)
-        return Postings(messages, tokens, cells, slice(at.start - len(added), end), [went[:gone]])
+        return SortedTokens(messages, tokens, cells, slice(at.start - len(added), end), [went[:gone]])
 
     def _after(self, room: int) -> tuple[Array, Array, slice]:
         """Arrays that hold the same, after at least so much free room."""

@@ -6,12 +6,12 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import merge_rows, ranges
-from shoal.collectives.keyed_sum import Agreement, Ask, narrowed
+from shoal.collectives.keyed_sum import AllReduce, Ask, narrowed
 from shoal.collectives.team import Team, add
 from shoal.detector.ahead import Ahead, Epochs
 from shoal.detector.index.bins import Bins, Ticks
 from shoal.detector.index.copies import FEWEST_COPIERS, SHORTEST_COPY, LongTexts
-from shoal.detector.index.messages import Messages, with_known_users_first
+from shoal.detector.index.messages import OrderedMessages, with_known_users_first
 from shoal.detector.index.packed import (
     MESSAGE_BITS,
     MESSAGE_MASK,
@@ -132,7 +132,7 @@ class Index:
         keep, kept = table.within_caps, ahead or Ahead(lasts=False)
         epochs = kept.begin(question, team)
         table, users = with_known_users_first(table, kept.users)
-        messages = Messages.of(table, keep, users, question)
+        messages = OrderedMessages.of(table, keep, users, question)
         tokens = kept.advance(table, messages)
         activity, user_words = np.diff(messages.starts).astype(np.int32), messages.words_by_user
         starts = np.frombuffer(postings.word_starts(tokens), np.int64)
@@ -142,7 +142,7 @@ class Index:
         rooms = Ask.of(visited, np.column_stack([in_room, np.ones_like(in_room)]), _as_count)
         said = Ask(key_of(tokens.take(starts[:-1])), narrowed(np.diff(starts)), _as_count)
         texts = LongTexts(table.text, messages.row, user, messages.length)
-        sums = Agreement((messages.ticks, len(activity), _words_by_activity(activity, user_words), epochs), _merged)
+        sums = AllReduce((messages.ticks, len(activity), _words_by_activity(activity, user_words), epochs), _merged)
         in_rooms, uses, copies, _ = team.ask(rooms, said, kept.texts.deposit(texts.users), sums, in_all=_USUAL_KEYS)
         ticks, all_users, words, epochs = sums.whole
         if not kept.is_in_step(epochs):

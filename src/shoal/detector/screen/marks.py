@@ -12,7 +12,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import firsts
-from shoal.collectives.standing import Layout
+from shoal.collectives.standing import KeyLayout
 from shoal.detector.chance import sigmas
 from shoal.detector.index.bins import BIN_BITS, MAX_BINS, Bins
 from shoal.detector.index.packed import MESSAGE_BITS, key_of
@@ -39,7 +39,7 @@ _SIZE_BITS = 5
 _ROOM_SHIFT = BIN_BITS + ROLE_BITS
 _HASH_BITS = MESSAGE_BITS - _ROOM_SHIFT - _SIZE_BITS
 _EVERY_BIN = MAX_BINS
-LAYOUT = Layout(MESSAGE_BITS, _SIZE_BITS + _HASH_BITS, least_field=_EVERY_BIN + 1)
+LAYOUT = KeyLayout(MESSAGE_BITS, _SIZE_BITS + _HASH_BITS, least_field=_EVERY_BIN + 1)
 
 
 class Role(IntEnum):
