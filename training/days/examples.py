@@ -17,6 +17,8 @@ from training.days.scenes import Scene
 
 GUILTY_SHARE, INNOCENT_SHARE = 0.75, 0.25
 """Of a candidate's acts, those that are any campaign's. One that lies between is no example of either."""
+WEIGHT = 8
+"""Of a storyline. With less, the trees' penalty drowns the kinds of which there are few."""
 LEAST_PART = 0.5
 """Of its campaign's members. A smaller fragment is no example either."""
 
@@ -60,7 +62,7 @@ def examples(scene: Scene) -> tuple[Rows, Rows]:
     label[survey.sums["all_people"] < FEWEST_MEMBERS] = -1
     versions = np.where(shown < 0, 1, np.bincount(shown[label >= 0] + 1, minlength=len(kinds))[shown + 1])
     at = np.flatnonzero(label >= 0)
-    groups = Rows(features[at], label[at] > 0, versions[at] ** -0.5, [kinds[each] for each in shown[at]])
+    groups = Rows(features[at], label[at] > 0, WEIGHT / versions[at], [kinds[each] for each in shown[at]])
     at = np.flatnonzero((label[actors.candidate] > 0) & actors.has_evidence)
     of = actors.candidate[at]
     belongs = np.array(

@@ -21,9 +21,9 @@ from training.fit import add_arguments
 from training.trees import fitted
 
 WEIGHTS = Path(shoal.detector.long.__file__).with_name("weights.json")
-SCENES = 300
+SCENES = 240
 GROUP_TREES, MEMBER_TREES = 400, 200
-GROUP_THRESHOLD, MEMBER_THRESHOLD = 0.75, 0.6
+GROUP_THRESHOLD, MEMBER_THRESHOLD = 0.7, 0.6
 """Above even odds, since accusing the innocent is worse than missing the doubtful (journal/long-detector.md)."""
 
 

@@ -29,7 +29,7 @@ def evidence(survey: LongSurvey, manner: str) -> Array:
     sums, chances = survey.sums, getattr(survey.chances, manner)
     chance = np.where(2 * sums["linked"] > sums["acts"], chances[KeyKind.LINK], chances[KeyKind.PHRASE])
     nats = surprise(sums[f"all_{manner}"], sums["all_acts" if manner == "lone" else "all_stays"], chance)
-    return np.asarray((nats - np.log(1 + survey.visits)) / np.log(10))
+    return np.asarray((nats - np.log(1 + survey.acts.history.all_visits)) / np.log(10))
 
 
 def _purity(survey: LongSurvey) -> Array:
@@ -37,6 +37,12 @@ def _purity(survey: LongSurvey) -> Array:
     own = survey.own
     weight = own.uses * (WHOLE * own.uses // np.maximum(survey.sums["acts"][own.candidate], 1))
     return np.asarray(survey.over_keys(weight * own.uses // own.in_all) / np.maximum(survey.over_keys(weight), 1e-9))
+
+
+def _belonging(survey: LongSurvey, whole: str) -> Array:
+    """The rooms where a member both posts and is a regular, beyond those that large rooms would give by chance."""
+    sums = survey.sums
+    return np.asarray((sums["stays"] - sums["passing"] - sums["regular_by_chance"] / WHOLE) / (sums[whole] + 2))
 
 
 def _spread(survey: LongSurvey, sharing: str) -> Array:
@@ -90,6 +96,8 @@ LONG_FEATURES = [LongFeature(*each) for each in (
      "Fellow members are {:.0%} of the regulars of the rooms where this is posted."),
     ("fellows", _AGAINST, lambda s: s.per("fellows", "acts") / np.maximum(s.sums["people"], 1),
      "A typical post is in a room where {:.0%} of the other members are regulars."),
+    ("belonging", _AGAINST, lambda s: _belonging(s, "stays")),
+    ("own_rooms", _AGAINST, lambda s: _belonging(s, "other_rooms")),
     ("housemates", _AGAINST, lambda s: s.per("housemates", "people") / (s.sums["people"] + 5),
      "About {:.0%} of the pairs of members chat most in the same room."),
     ("passers", _AGAINST, lambda s: s.per("passers", "acts") / WHOLE,
@@ -112,7 +120,7 @@ LONG_FEATURES = [LongFeature(*each) for each in (
 # fmt: on
 LONG_NAMES = [feature.name for feature in LONG_FEATURES]
 SAID_AS = {"lone_evidence": "lone", "out_of_character": "lone", "strange_evidence": "strange"}
-SAID_AS |= {"passing_evidence": "passing"}
+SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms"], "passing")
 """What these features count for is put down to a plainer one."""
 
 

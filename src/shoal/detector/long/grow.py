@@ -30,11 +30,10 @@ _MOST_COUNTED = 24
 
 @dataclass(frozen=True)
 class Grower:
-    """Every method is a collective operation. `visits` counts the whole team's."""
+    """Every method is a collective operation."""
 
     owned: OwnedKeys
     watched: Watched
-    visits: int
     team: Team
 
     def grown(self, seeds: LongActs) -> LongActs:
@@ -56,7 +55,7 @@ class Grower:
         core = acts.core
         lots = acts.history.lots[core.rows.visit]
         people, size, mark = self.team.sum(core.totals([core.new_actor, core.ones, lots >> 38]))
-        if size.sum() > self.visits + SPARE_ACTS:
+        if size.sum() > acts.history.all_visits + SPARE_ACTS:
             mark = np.full(acts.count, np.iinfo(np.int64).max)
             np.minimum.at(mark, core.rows.candidate, lots)
             mark = self.team.combine(mark, least)
@@ -106,7 +105,7 @@ class Grower:
         """
         history, watched = acts.history, self.watched
         people, visits = self.team.sum(acts.totals([acts.new_actor, acts.new_actor * history.lives.visits[acts.user]]))
-        acts, share = acts.take(people[acts.rows.candidate] <= MANY), visits / max(self.visits, 1)
+        acts, share = acts.take(people[acts.rows.candidate] <= MANY), visits / max(history.all_visits, 1)
         visit = history.keys.visit[watched.entry]
         order = np.argsort(visit)
         at, actor = matches(history.visits.user[visit[order]], acts.user[acts.new_actor])

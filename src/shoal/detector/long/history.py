@@ -50,7 +50,10 @@ class Lives(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class LongHistory:
-    """`stay` is each visit's. `keys` are in order of key and visit, and a row of them is called an entry."""
+    """`stay` is each visit's. `keys` are in order of key and visit, and a row of them is called an entry.
+
+    The last two count the whole team's.
+    """
 
     names: list[str]
     lives: Lives
@@ -58,6 +61,8 @@ class LongHistory:
     visits: VisitRows
     stay: Array
     keys: KeyRows
+    all_visits: int
+    all_stays: int
 
     @classmethod
     def of(cls, summaries: Iterable[HourSummary], team: Team) -> "LongHistory":
@@ -73,7 +78,8 @@ class LongHistory:
         stay = np.cumsum(new_stay[starts], dtype=np.int32) - 1
         stays = _stays(visits, stay, team)
         keys[0] = number[keys[0]]
-        return cls(names, _lives(visits, stays, len(names)), stays, visits, stay, _by_key(keys))
+        in_all = team.sum(np.array([len(stay), len(stays.user)])).tolist()
+        return cls(names, _lives(visits, stays, len(names)), stays, visits, stay, _by_key(keys), *in_all)
 
     def entries_of(self, keys: Array) -> tuple[Array, Array]:
         """The entries that hold any of these keys, and which of them each holds."""

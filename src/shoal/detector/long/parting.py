@@ -145,4 +145,5 @@ def _timing(by_hour: Array) -> tuple[Array, Array]:
         active = np.logical_or.reduce([np.roll(by_hour > 0, shift, 2) for shift in range(-hours, hours + 1)])
         return np.asarray((by_hour * active[:, ::-1]).sum(2) / np.maximum(by_hour.sum(2), 1))
 
-    return near_the_other(1).max(1) >= 0.6, near_the_other(SILENT_HOURS).min(1) <= 0.05
+    are_mixed = (near_the_other(1).max(1) >= 0.6) | (near_the_other(2 * SILENT_HOURS).min(1) >= 0.85)
+    return are_mixed, near_the_other(SILENT_HOURS).min(1) <= 0.05

@@ -69,7 +69,7 @@ def _strengths(owned: OwnedKeys) -> Array:
     tests = [
         surprise(of.strange, of.stays, strange) * (of.strange >= 0.4 * of.stays),
         surprise(of.passing, of.stays, passing) * (of.passing >= 0.7 * of.stays),
-        surprise(of.lone, of.uses, lone) * (of.lone >= 0.7 * of.uses) * is_spread,
+        surprise(of.lone, of.uses, lone) * (of.lone >= 0.7 * of.uses) * (is_spread | (of.uses >= 2.5 * of.users)),
         of.repeaters * (1 + reach) * (of.repeaters > FEWEST_VOICES) * (of.repeated >= 0.5 * of.uses) * is_spread,
         (WATCHED + (kind == KeyKind.LINK)) * (kind <= KeyKind.NAME) * (of.users <= MANY) * is_spread,
     ]

@@ -77,7 +77,7 @@ def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | No
     with team.phase("sums", "counts"):
         owned, kept = summed(history, team, kept)
     with team.phase("screen", "counts"):
-        grower = Grower(owned, screened(history, owned, team), int(team.sum(np.array([len(history.stay)]))[0]), team)
+        grower = Grower(owned, screened(history, owned, team), team)
     with team.phase("tucker", "factors"):
         acts, fit = seeds(history, grower.watched, team)
     with team.phase("confirm", "counts"):

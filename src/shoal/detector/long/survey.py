@@ -33,7 +33,6 @@ class LongSurvey:
     in_company: Array
     is_tied: Array
     chances: Chances
-    visits: int
 
     @classmethod
     def of(cls, acts: LongActs, grower: Grower) -> "LongSurvey":
@@ -45,7 +44,7 @@ class LongSurvey:
         of_all = {f"all_{name}": values for name, values in _manners(full).items()}
         sums = grower.team.sum(np.vstack([acts.core.totals([*of_core.values()]), full.totals([*of_all.values()])]))
         named = dict(zip([*of_core, *of_all], sums, strict=True))
-        return cls(acts, held.own, named, in_company, is_tied, grower.owned.chances, grower.visits)
+        return cls(acts, held.own, named, in_company, is_tied, grower.owned.chances)
 
     def per(self, part: str, whole: str) -> Array:
         return np.asarray(self.sums[part] / np.maximum(self.sums[whole], 1))
@@ -79,8 +78,12 @@ def _lives(acts: LongActs) -> dict[str, Array]:
     history, rows, first = acts.history, acts.rows, acts.new_actor
     said, visits, one_liners, rooms, first_hour, _ = (column[acts.user] for column in history.lives)
     each, messages, stays = map(acts.of_actor, (acts.ones, rows.times, acts.new_stay))
+    other_rooms = rooms - acts.of_actor(acts.new_stay & acts.is_passing)
+    popularity = history.stays.room_users[acts.stay] / max(history.all_stays, 1)
     in_visit = history.visits.said[rows.visit]
     return {
+        "other_rooms": first * other_rooms,
+        "regular_by_chance": acts.new_stay * np.minimum(WHOLE * other_rooms * popularity, WHOLE).astype(np.int64),
         "messages": rows.times,
         "log_acts": first * _log(each),
         "log_stays": first * _log(stays),

@@ -16,7 +16,7 @@ def _accounts(town: Town, low: int, high: int, since: float = 0, length: float =
 
 
 def _posts(town: Town, low: float, high: float) -> Callable[[], range]:
-    usual, spread = town.scale(low, max(low, high)), town.rng.uniform(0.05, 0.5)
+    usual, spread = town.scale(low, max(low, high)), town.rng.uniform(0, 0.5)
     return lambda: range(max(1, round(usual * town.rng.lognormvariate(0, spread))))
 
 
@@ -35,7 +35,11 @@ def drip(town: Town, fewest: int) -> Turns:
 
 def throwaways(town: Town, fewest: int) -> Turns:
     """Each account comes, posts once or a few times, and is gone."""
-    posts, room, life = _posts(town, fewest, 2), _targets(town), town.scale(2 * MINUTE, 4 * HOUR)
+    posts, room, life = (
+        _posts(town, fewest, town.rng.choice([1, 2.5])),
+        _targets(town),
+        town.scale(2 * MINUTE, 4 * HOUR),
+    )
     pace = town.plan.pace * town.rng.choice([0, 0, 0.3, 1])
     for at in (town.any_time() for _ in range(town.count(10, 150))):
         name = town.person(pace, at - 3 * HOUR, at + life).name
@@ -44,7 +48,7 @@ def throwaways(town: Town, fewest: int) -> Turns:
 
 def sleepers(town: Town, fewest: int) -> Turns:
     """Accounts that have long chatted like anyone else all post within some hours."""
-    posts, room, length = _posts(town, fewest, 6), _targets(town), town.scale(1, 20) * HOUR
+    posts, room, length = _posts(town, fewest, town.rng.choice([1, 6, 6])), _targets(town), town.scale(1, 20) * HOUR
     start = town.any_time(length)
     for person in _accounts(town, 9, 70):
         yield from (Saying(start + town.rng.uniform(0, length), person.name, room(), "") for _ in posts())
@@ -107,10 +111,19 @@ def brigade(town: Town, fewest: int) -> Turns:
     """Outsiders keep coming to one community's rooms."""
     posts, rooms = (
         _posts(town, max(3, fewest), 12),
-        town.rng.choices(town.rooms[4:30] or town.rooms, k=town.rng.randint(1, 3)),
+        town.rng.choices(town.rooms[1:25] or town.rooms, k=town.rng.randint(1, 3)),
     )
     for person in [town.person(town.plan.pace * town.scale(0.1, 1)) for _ in range(town.count(8, 45))]:
         yield from (Saying(town.waking_time(person), person.name, town.rng.choice(rooms), "") for _ in posts())
+
+
+def evaders(town: Town, fewest: int) -> Turns:
+    """As each account is banned from a few rooms, a new one comes to them."""
+    posts, rooms = _posts(town, max(3, fewest), 8), [town.any_room() for _ in range(town.count(1, 6))]
+    life, pace = town.scale(5 * MINUTE, 3 * HOUR), town.plan.pace * town.rng.choice([0, 0, 0.5])
+    for at in (town.any_time() for _ in range(town.count(8, 40))):
+        name = town.person(pace, at - HOUR, at + life).name
+        yield from (Saying(at + town.rng.uniform(0, life), name, town.rng.choice(rooms), "") for _ in posts())
 
 
 def repliers(town: Town, fewest: int) -> Turns:
@@ -153,6 +166,7 @@ CONDUCTS = {
     "shills": CrewConduct(shills, True, 1.5),
     "squatters": CrewConduct(squatters, True, 0.7),
     "brigade": CrewConduct(brigade, True),
+    "evaders": CrewConduct(evaders, False),
     "repliers": CrewConduct(repliers, True),
     "raid": CrewConduct(raid, False, 1.5),
 }

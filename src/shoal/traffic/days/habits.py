@@ -120,7 +120,7 @@ def puzzle_scores(town: Town) -> Sayings:
 def client_notices(town: Town) -> Sayings:
     """A chat program announces that its user is away, or what they are listening to."""
     form, free, share = script(town, 3, 9), town.rng.choice([0, 0, 3]), town.scale(0.2, 0.9)
-    delay = town.rng.choice([1, 1, 5, 15]) * MINUTE
+    delay = town.rng.choice([1, 3, 8, 15]) * MINUTE
     for person in town.some_regulars(8, 70):
         for at, room, lines in (each for each in person.sittings[:30] if town.chance(share)):
             yield Saying(at + 60 * lines + delay, person.name, room, " ".join([form, *town.tongue.terms(free)]))
@@ -138,7 +138,7 @@ def signatures(town: Town) -> Sayings:
 
 def canned_answers(town: Town) -> Sayings:
     """Helpers or moderators give the same few answers in the rooms that they look after."""
-    rooms, linked = _own_rooms(town, 5), town.rng.choice([0, 1, 1])
+    rooms, linked = _own_rooms(town, 8), town.rng.choice([0, 1, 1])
     answers = [(template(town, 2, 10), new_link(town) * linked) for _ in range(town.count(1, 3))]
     staff, in_talk = town.some_regulars(5, 20, rooms), town.rng.choice([0, 0.3, 0.7])
     for at in (town.any_time() for _ in range(town.count(30, 200))):
@@ -246,7 +246,7 @@ def bot_games(town: Town) -> Sayings:
 def front_desk(town: Town) -> Sayings:
     """Newcomers accept the rules, or introduce themselves, in the words that they are given."""
     form, free = script(town, 4, 12), town.chance(0.5)
-    return _callers(town, [town.new_room()], 0, town.scale(0.02, 0.6), lambda: f"{form} {town.tongue.line() * free}")
+    return _callers(town, _own_rooms(town), 0, town.scale(0.02, 0.6), lambda: f"{form} {town.tongue.line() * free}")
 
 
 def same_fault(town: Town) -> Sayings:
@@ -272,7 +272,7 @@ def congratulations(town: Town) -> Sayings:
 def conference(town: Town) -> Sayings:
     """Guests tag their remarks in the rooms of a meeting."""
     tag, rooms = f"#{town.coined()}", [town.new_room() for _ in range(town.count(1, 7))]
-    more, talk = town.scale(1, 5), town.rng.uniform(0.2, 0.9)
+    more, talk = town.scale(1, 5), town.scale(0.05, 0.9)
     return _callers(town, rooms, more, talk, lambda: town.tongue.line(tag * town.chance(0.7)), town.scale(4, 40))
 
 

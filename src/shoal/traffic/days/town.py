@@ -150,11 +150,14 @@ class Town:
             self.rng.sample(self.regulars, min(self.count(low, high), len(self.regulars))),
             self.scale(0.2, 0.7),
         )
+        settled = self.rng.choice([0, 0.4, 0.8])
         for person in people if rooms else ():
             person.homes += rooms
             person.sittings = [
                 each._replace(room=self.rng.choice(rooms)) if self.chance(share) else each for each in person.sittings
             ]
+            for room in (each for each in rooms if self.chance(max(settled, 1 - len(person.sittings) / 4))):
+                person.sittings.append(Sitting(self.waking_time(person), room, self.count(2, 2 * self.plan.sitting)))
         return people
 
     def at_home(self, person: Townsperson, in_talk: float, since: float = 0, length: float = 0) -> tuple[float, str]:
