@@ -21,8 +21,10 @@ FAINT_ACT = 80
 """In the units of `FULL_ACT`. A visit with less is no act at all."""
 MODEST = 0.3
 """The share of a candidate's acts that weigh less than its modest one."""
-SPARE_ACTS = 200_000
-"""With this many more acts than the team has visits, candidates that much overlap give way to the largest."""
+LEAST_BUDGET = 500_000
+"""Work is bounded by the team's number of visits, or by this if that is more, so each seat bears its own share."""
+TALK_SHARE = 0.1
+"""Of the budget, for the acts of candidates that are mostly said in conversation."""
 
 _WEIGHTS = distinct(np.round(1.2 ** np.arange(20, 56)).astype(np.int64))
 _MOST_COUNTED = 24
@@ -51,11 +53,15 @@ class Grower:
         return self._thinned(self._matched(untied(HeldKeys.of(acts, self.own_keys(acts)), self.team)))
 
     def _thinned(self, acts: LongActs) -> LongActs:
-        """Without the candidates that have too few people, or the same core as another."""
-        core = acts.core
+        """Without the candidates that have too few people or the same core as another, or that exceed the budget.
+
+        Over the budget, those that much overlap first give way to the largest of them.
+        """
+        core, budget = acts.core, _budget(acts)
         lots = acts.history.lots[core.rows.visit]
-        people, size, mark = self.team.sum(core.totals([core.new_actor, core.ones, lots >> 38]))
-        if size.sum() > acts.history.all_visits + SPARE_ACTS:
+        counts = [core.new_actor, core.ones, core.is_passing | core.is_lone, lots >> 38]
+        people, size, odd, mark = self.team.sum(core.totals(counts))
+        if size.sum() > budget:
             mark = np.full(acts.count, np.iinfo(np.int64).max)
             np.minimum.at(mark, core.rows.candidate, lots)
             mark = self.team.combine(mark, least)
@@ -63,7 +69,8 @@ class Grower:
             mark = mark + (size << 40)
         order, keep = np.lexsort((-size, mark)), np.zeros(acts.count, bool)
         keep[order[firsts(mark[order])]] = True
-        keep &= people >= FEWEST_VOICES
+        keep, is_odd = keep & (people >= FEWEST_VOICES), 2 * odd >= size
+        keep = _cheapest(keep & is_odd, size, budget) | _cheapest(keep & ~is_odd, size, TALK_SHARE * budget)
         return acts.only(keep & (np.cumsum(keep) <= MOST_CANDIDATES))
 
     def _matched(self, before: LongActs) -> LongActs:
@@ -103,22 +110,45 @@ class Grower:
 
         Each script of a large crew is found by itself, so only small candidates are widened.
         """
-        history, watched = acts.history, self.watched
-        people, visits = self.team.sum(acts.totals([acts.new_actor, acts.new_actor * history.lives.visits[acts.user]]))
-        acts, share = acts.take(people[acts.rows.candidate] <= MANY), visits / max(history.all_visits, 1)
-        visit = history.keys.visit[watched.entry]
-        order = np.argsort(visit)
-        at, actor = matches(history.visits.user[visit[order]], acts.user[acts.new_actor])
-        at, candidate = order[at], acts.rows.candidate[acts.new_actor][actor]
-        elsewhere = ~looked_up(acts.ids, acts.ones, paired(candidate, visit[at]))
-        at, theirs = at[elsewhere], candidate[elsewhere]
-        candidate, key, _, voices = shared_keys(history, theirs, watched.entry[at], self.team)
-        users = looked_up(watched.keys, watched.users, key)
-        least_share = np.where(np.isin(kind_of(key), (KeyKind.NAME, KeyKind.WORD)), 0.66, 0.33)
-        is_theirs = (voices >= least_share * users) & (surprise(voices, users, share[candidate]) > 10)
-        cells = self.team.combine((key | candidate.astype(np.uint64))[is_theirs], np.concatenate, np.sort)
-        is_known = np.isin(watched.keys[watched.number[at]] | theirs.astype(np.uint64), cells)
+        history, watched, team = acts.history, self.watched, self.team
+        [visits] = team.sum(acts.totals([acts.new_actor * history.lives.visits[acts.user]]))
+        theirs, at = self._said_elsewhere(acts)
+        candidate, key, _, voices = shared_keys(history, theirs, watched.entry[at], team)
+        users, share = looked_up(watched.keys, watched.users, key), visits[candidate] / max(history.all_visits, 1)
+        is_theirs = (voices >= np.where(_is_one_word(key), 0.66, 0.33) * users) & (surprise(voices, users, share) > 10)
+        cells = team.combine((key | candidate.astype(np.uint64))[is_theirs], np.concatenate, np.sort)
+        is_known = looked_up(cells, cells > 0, watched.keys[watched.number[at]] | theirs.astype(np.uint64))
         odd = np.flatnonzero(watched.is_odd)
         more, cell = matches(watched.keys[watched.number[odd]], cells & ~SPARE)
         candidate = np.concatenate([theirs[is_known], (cells[cell] & SPARE).astype(np.int64)])
         return LongActs.of(history, acts.count, candidate, watched.entry[np.concatenate([at[is_known], odd[more]])])
+
+    def _said_elsewhere(self, acts: LongActs) -> tuple[Array, Array]:
+        """Pairs of a candidate and a watched entry of a member's, outside its acts. A word in talk is no script."""
+        history, watched = acts.history, self.watched
+        at = np.flatnonzero(watched.is_odd | ~_is_one_word(watched.keys)[watched.number])
+        at = at[np.argsort(history.keys.visit[watched.entry[at]])]
+        visit = history.keys.visit[watched.entry[at]]
+        user = history.visits.user[visit]
+        each = np.bincount(user, minlength=len(history.names))[acts.user]
+        people, cost = self.team.sum(acts.totals([acts.new_actor, acts.new_actor * each]))
+        actors = acts.take(acts.new_actor & _cheapest(people <= MANY, cost, 2 * _budget(acts))[acts.rows.candidate])
+        said, actor = matches(user, actors.user)
+        candidate = actors.rows.candidate[actor]
+        elsewhere = ~looked_up(acts.ids, acts.ones, paired(candidate, visit[said]))
+        return candidate[elsewhere], at[said[elsewhere]]
+
+
+def _is_one_word(keys: Array) -> Array:
+    return np.isin(kind_of(keys), (KeyKind.NAME, KeyKind.WORD))
+
+
+def _budget(acts: LongActs) -> int:
+    return max(LEAST_BUDGET, acts.history.all_visits)
+
+
+def _cheapest(among: Array, cost: Array, budget: float) -> Array:
+    """Takes the cheapest in turn, until the budget is spent."""
+    order, taken = np.argsort(cost * among, kind="stable"), np.zeros(len(cost), bool)
+    taken[order] = np.cumulative_sum((cost * among)[order], include_initial=True)[:-1] < budget
+    return np.asarray(taken & among)
