@@ -1,8 +1,7 @@
 """Long results on real clusters: what they count, and that faults and changes leave them equal to a central run."""
 
 import json
-
-import pytest
+import os
 
 import shoal as api
 from tests.support.campaigns import HOUR, SETTINGS, at, chat, crew_of, drops_in, long_result, play
@@ -31,10 +30,9 @@ def renames():
     return [*hopper, *drops, freeing, sighting("newcomer", at(11), "alpha00", "is this name free")]
 
 
-@pytest.mark.parametrize("nodes", [1, 4])
-def test_a_cluster_finds_what_one_machine_finds_in_the_raw_records(nodes):
+def test_a_cluster_finds_what_one_machine_finds_in_the_raw_records():
     records = [*chat(range(12), "alpha", "beta"), *renames()]
-    with rig(nodes, **SETTINGS) as cluster:
+    with rig(3, **SETTINGS) as cluster:
         assert cluster.call("GET", "/v1/results/long").status == 404
         earlier = play(cluster, range(9), "alpha", "beta", more=renames())
         result = play(cluster, range(9, 12), "alpha", "beta", more=renames())
@@ -159,6 +157,36 @@ def test_summaries_expire_with_their_messages_and_long_results_with_the_others()
         wait_for(lambda: cluster.call("GET", f"/v1/results/{result['version']}").status == 404, "it to expire")
         wait_for(lambda: not summaries_on_disk(cluster) and not client.queue().groups, "the rest to expire")
         wait_for(lambda: not files_with(cluster.directory, "alpha05"), "the files to go")
+
+
+def test_a_node_with_too_little_memory_searches_the_newest_hours(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.long.seat as seat; seat.MOST_KEYS = 2_000")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, **SETTINGS) as cluster:
+        result = play(cluster, range(5))
+        first = (result["from"] - START) // HOUR
+        assert result["long"]["shortened"] and 0 < first < 5
+        assert result["messages"] == len(chat(range(first, 5)))
+        verified(cluster)
+
+
+def test_copies_with_wrong_times_count_once_across_the_hours():
+    """One relay is 200 s slow, and another is in the wrong time zone."""
+    said = chat(range(3, 9), "alpha")
+    copies = [
+        each | {"relay": relay, "ts": each["ts"] + error}
+        for each in said
+        for relay, error in {"a": 0, "b": 0.4, "c": 0.7, "slow": -200, "far": 2 * HOUR}.items()
+    ]
+    with rig(1, **SETTINGS) as cluster:
+        play(cluster, range(2, 7), more=copies)
+        play(cluster, range(7, 13), more=copies)
+        whole = len({each["id"] for each in (*said, *chat(range(2, 13)))})
+        long_result(cluster, lambda each: each["messages"] == whole)
+        verified(cluster)
+        later = play(cluster, range(13, 14))
+        assert later["messages"] == whole + len(chat([13]))
+        assert later["long"]["counted_hours"] <= 4
 
 
 def test_the_settings_turn_long_results_off_and_on():

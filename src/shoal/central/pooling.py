@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import reduce
+from itertools import count
 from operator import xor
 from pathlib import Path
 from typing import NamedTuple
@@ -21,7 +22,7 @@ from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.listing import SealedWindow
 from shoal.windows.settings import Settings
 
-FETCHES_AT_ONCE = 8
+FETCHES_AT_ONCE, LONG_OBJECTS_A_FETCH = 8, 64
 
 
 class SavedObject(NamedTuple):
@@ -43,7 +44,8 @@ async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Re
     settings = (await cluster.get("/v1/status", Timetable)).settings
     await _require_retained(result, settings, cluster)
     try:
-        return result, settings, await fetch(await objects_behind(result, settings, cluster), cluster, folder)
+        objects, at_once = await objects_behind(result, settings, cluster), LONG_OBJECTS_A_FETCH if result.long else 1
+        return result, settings, await fetch(objects, cluster, folder, at_once)
     except Unavailable:
         await _require_retained(result, settings, cluster)  # it may have expired meanwhile
         raise
@@ -119,23 +121,40 @@ def _miscounted(result: Result) -> CommandError:
     return CommandError(f"version {result.version} does not list each window of its range exactly once")
 
 
-async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> list[list[Path]]:
-    """Checks each object against its digest and saves it. Returns the files of each lane."""
-    files: dict[int, list[Path]] = defaultdict(list)
+async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path, at_once: int = 1) -> list[list[Path]]:
+    """Checks each object against its digest and saves it. Returns the files of each lane.
 
-    async def keep_fetching(queue: Iterator[tuple[int, SavedObject]]) -> None:
-        for number, saved in queue:
-            params = {"holders": ",".join(saved.holders)}
-            blob = await cluster.request("GET", f"/v1/objects/{saved.digest}", params=params)
-            if digest_of(blob) != saved.digest:
-                raise CommandError(
-                    f"lane {saved.lane} at {moment(saved.start)} does not match its digest {saved.digest}"
-                )
-            files[saved.lane].append(path := folder / f"{number}.sealed")
-            path.write_bytes(blob)
-            bar.update()
+    A long range has tens of thousands, so it asks for several `at_once`. Release 0.4.0 has no call for that.
+    """
+    files, by_lane, numbers = defaultdict[int, list[Path]](list), defaultdict[int, list[SavedObject]](list), count()
+    for saved in objects:
+        by_lane[saved.lane].append(saved)
+
+    async def first_of(wanted: list[SavedObject]) -> dict[str, bytes]:
+        """By digest, with the next few if they come in the same answer."""
+        first, found = wanted[0], dict[str, bytes]()
+        if wanted[1:]:
+            asked = {"digests": [each.digest for each in wanted], "lane": first.lane, "holders": first.holders}
+            found = msgspec.msgpack.decode(await cluster.request("POST", "/v1/objects", json=asked))
+        if first.digest not in found:
+            params = {"holders": ",".join(first.holders)}
+            found[first.digest] = await cluster.request("GET", f"/v1/objects/{first.digest}", params=params)
+        return found
+
+    async def keep_fetching(queue: Iterator[list[SavedObject]]) -> None:
+        for some in queue:
+            blobs = dict[str, bytes]()
+            for place, saved in enumerate(some):
+                blobs = blobs if saved.digest in blobs else await first_of(some[place:])
+                if digest_of(blobs[saved.digest]) != saved.digest:
+                    raise CommandError(
+                        f"lane {saved.lane} at {moment(saved.start)} does not match its digest {saved.digest}"
+                    )
+                files[saved.lane].append(path := folder / f"{next(numbers)}.sealed")
+                path.write_bytes(blobs[saved.digest])
+                bar.update()
 
     with progress("fetching", len(objects), " objects") as bar:
-        queue = enumerate(objects)
+        queue = (own[first : first + at_once] for own in by_lane.values() for first in range(0, len(own), at_once))
         await asyncio.gather(*(keep_fetching(queue) for _ in range(FETCHES_AT_ONCE)))
     return list(files.values())

@@ -90,6 +90,8 @@ def describe(result: Result, *, full: bool = False) -> str:
     notes = [*annotations.hidden_lines(result), *_capped_lines(result.capped, full), *coverage_lines(result.coverage)]
     if result.interim:
         notes.append("This is an interim version. It will not be reissued, and is kept for an hour.")
+    if result.long and result.long.shortened:
+        notes.append("The range is shorter than the long horizon, because a node has no memory for more.")
     return "\n".join([headline(result), "", body, "", *notes])
 
 

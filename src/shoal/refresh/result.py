@@ -217,12 +217,14 @@ class LongRun(msgspec.Struct, frozen=True):
 
     They store so many `records`. `copies_elsewhere` has those of each hour, by its start. It expires with the version
     `as_of`, which was the newest of a period then, and nobody is in it who had gone by the `erasure` of that number.
+    If it is `shortened`, its range begins late because some node had no memory for more.
     """
 
     hours: int
     counted_hours: int
     records: int
     copies_elsewhere: dict[int, tuple[tuple[int, int], ...]]
+    shortened: bool = False
     as_of: int = 0
     erasure: int = 0
 

@@ -127,6 +127,7 @@ export function wholeness(report, ...more) {
       behind.length > 0 && [`${counted(behind.length, "relay")} behind, so some records may be missing: `, some(behind, 6), ". "],
       Object.keys(clocks).length > 0 && ["Clocks that are off: ", some(Object.entries(clocks), 4, offBy), ". "],
       report.interim && "This is an interim version. It will not be reissued, and is kept for an hour. ",
+      report.long?.shortened && "The range is shorter than the long horizon, because a node has no memory for more. ",
       report.coverage.relays_capped && "There were too many relays to list them all. ",
       more,
     ),

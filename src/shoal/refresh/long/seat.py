@@ -1,7 +1,7 @@
 """One seat's part in a long result: it finds or makes each hour's summary, and then searches them all with the team."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from shoal import __version__
 from shoal.detector.long.search import LongFound, long_pass
 from shoal.detector.long.sums import KeptSums
-from shoal.identity.clocks import WrongClock
+from shoal.identity.clocks import FOREVER, WrongClock
 from shoal.identity.nearby import Nearby
 from shoal.records.question import Question
 from shoal.records.record import Message, decode_message
@@ -40,12 +40,16 @@ from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import stretch_of
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.processes.child import Notes
 from shoal.windows.calendar import Page
 from shoal.windows.derived import DerivedName, key_of
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import ALL, Only, unpack
 from shoal.windows.settings import Window
+
+BYTES_A_KEY = 160  # that a pass needs at its peak
+MOST_KEYS = memory_limit() // 2 // BYTES_A_KEY
 
 
 class _FoundLost(Exception):
@@ -87,17 +91,17 @@ class LongSeat:
         inputs = key_of([*(name.key for name in names.values()), *map(str, sorted(self._lost))])
         if inputs == job.unless_inputs or records < job.unless_below:
             return None
-        hours = {scope: self._hour(scope, name, loader) for scope, name in names.items()}
-        scope = self._since_the_founding(hours)
+        hours = self._hours_that_fit(names, loader)
+        scope = self._scope_of(hours, is_shortened := len(hours) < len(names))
         until = look_ahead(scope.end, scope.read_through, settings)
-        question, around = Question(scope.start, scope.end), Nearby(scope.since, until, (), job.clocks, job.elsewhere)
+        question, around = Question(scope.start, scope.end), Nearby(scope.since, until, (), job.clocks, scope.elsewhere)
         with team.phase("people", "aliases"):
             people = RangePeople(list(hours.values()), loader.names, question, around, settings.alias_life, team)
         found = self._search(people, scope, survey)
         covered = survey.coverage(scope, self._lanes)
         if result := long_result(found, hours, people, covered, scope, around, settings, team):
             elsewhere = {each.start: each.elsewhere for each in hours if each.elsewhere}
-            result.inputs, result.long = inputs, LongRun(len(hours), self._counted, records, elsewhere)
+            result.inputs, result.long = inputs, LongRun(len(hours), self._counted, records, elsewhere, is_shortened)
         return result
 
     def _search(self, people: RangePeople, scope: Scope, survey: SealSurvey) -> LongFound:
@@ -108,12 +112,23 @@ class LongSeat:
         self._ask(AskToKeepSums(self._settings.slots(scope.start, scope.end), sums))
         return found
 
-    def _since_the_founding(self, hours: Iterable[Scope]) -> Scope:
-        """The job's scope, less its first hours if those are from before the cluster and have no backlog."""
-        whole, founded = self._job.scope, self._page.first * self._settings.window_s
+    def _hours_that_fit(self, names: dict[Scope, DerivedName], loader: StretchLoader) -> dict[Scope, CountedHour]:
+        """The newest, for as long as every seat has the memory to search them. They are in order of time."""
+        hours, room = dict[Scope, CountedHour](), MOST_KEYS
+        for hour in reversed(names):
+            hours[hour] = self._hour(hour, names[hour], loader)
+            if self._team.agree((room := room - len(hours[hour].summary.keys.key)) < 0, any):
+                break
+        return dict(reversed(hours.items()))
+
+    def _scope_of(self, hours: Collection[Scope], is_shortened: bool) -> Scope:
+        """The job's, less any first hours that did not fit, or that are empty and from before the cluster."""
+        whole, founded = self._job.scope, FOREVER if is_shortened else self._page.first * self._settings.window_s
         first = min([founded, whole.end - 1, *(each.start for each in hours)])
         start = next(each.start for each in hours_of(whole.start, whole.end) if each.end > first)
-        return replace(whole, start=start, since=stretch_of(whole, start, whole.end, (), self._settings).since)
+        since = stretch_of(whole, start, whole.end, (), self._settings).since
+        before = {span for hour in hours for span in hour.elsewhere if whole.since <= span[0] < since}
+        return replace(whole, start=start, since=since, elsewhere=tuple(sorted(before.union(whole.elsewhere))))
 
     def _files_for(self, survey: SealSurvey) -> tuple[dict[Scope, DerivedName], int]:
         """The name of this seat's file for each hour that has any records, and the number of those."""
