@@ -8,6 +8,7 @@ import re
 import time
 import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -40,6 +41,7 @@ from shoal.records.times import epoch_seconds
 from shoal.records.watermark import Watermarks, WatermarksTaken
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
+from shoal.runtime.threads import on_a_core
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import UNTIMELY
 from shoal.windows.save.waiting import READ_AHEAD_BYTES
@@ -199,7 +201,8 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
         async with asyncio.timeout(GIVE_UP_AFTER_S):
             for first_line, count, lines in _slices(body):
                 await parts.parsing.take(max(len(lines) / SLICE_BYTES, count / SLICE_LINES))
-                parsed = parse(lines, first_line, trims=parts.keeper.calendar.page.level >= TRIMMED_LEVEL)
+                trims = parts.keeper.calendar.page.level >= TRIMMED_LEVEL
+                parsed = await on_a_core(len(lines), partial(parse, lines, first_line, trims=trims))
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))

@@ -17,11 +17,13 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 from shoal.native.copies import distinct
 from shoal.records.sightings import united
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import together
+from shoal.runtime.threads import on_a_core
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster
 from shoal.windows.save.batching import Batcher, Parcels, Unsaved
@@ -126,14 +128,14 @@ class Router:
             senders=lambda: convoys.size * convoys.are_running,
         )
         passing = Batcher(
-            lambda some: self._to_owners.send(self._united(some) if self.has_rows() else some),
+            lambda some: self._unite_for(self._to_owners, some) if self.has_rows() else self._to_owners.send(some),
             lambda: convoys.linger_s() or (own_gap_s() if self.has_rows() else 0),
             convoys.linger_s,
             senders=lambda: len(calendar.placement().grid.row(self._seat)),
         )
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
         pooling = Batcher(
-            lambda some: to_hubs.send(self._united(some)), self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES
+            partial(self._unite_for, to_hubs), self._rest_of_turn_s, self._rest_of_turn_s, FULL_POOL_BYTES
         )
         spreading = Batcher(self._spread, gap_s, lambda: LINGER_GAPS * gap_s(), FULL_POOL_BYTES, self.column_size)
         self._batchers = self.entering, passing, pooling, spreading
@@ -166,7 +168,7 @@ class Router:
 
     async def _enter(self, parcels: Parcels) -> Unsaved:
         """A large batch repays its own calls, and would only swamp a hub."""
-        parcels = self._united(parcels)
+        parcels = await self._united(parcels)
         is_small = sum(map(len, parcels.values())) <= MOST_POOLED_BYTES
         self._is_pooling = self.has_rows() and is_small and not self._convoys.are_running
         if self._is_pooling:
@@ -181,12 +183,17 @@ class Router:
     async def _spread(self, parcels: Parcels) -> Unsaved:
         """Most copies of a message meet here."""
         self._note_use()
-        return await self._to_owners.send({window: distinct(some) for window, some in self._united(parcels).items()})
+        parcels = await self._united(parcels)
+        return await self._to_owners.send({window: distinct(some) for window, some in parcels.items()})
 
-    def _united(self, parcels: Parcels) -> Parcels:
+    async def _unite_for(self, leg: _Leg, parcels: Parcels) -> Unsaved:
+        return await leg.send(await self._united(parcels))
+
+    async def _united(self, parcels: Parcels) -> Parcels:
         """Each hop sends a message once, with all the sightings of it that have met there."""
         window_s = self._calendar.settings.window_s
-        return {window: united(some, window_s) for window, some in parcels.items()}
+        size = sum(map(len, parcels.values()))
+        return await on_a_core(size, lambda: {window: united(some, window_s) for window, some in parcels.items()})
 
     def _note_use(self) -> None:
         self._busy_until = asyncio.get_running_loop().time() + IDLE_AFTER_S
