@@ -31,7 +31,9 @@ from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 
 RELAYS, WINDOW_S, PERIOD_S = 400, 150, 900
-SENDERS, UNDER_WAY_BYTES = 2, 32 << 20
+WARM_UP_S, LONGEST_RUN_S = 4.0, 8.0
+SENDERS, UNDER_WAY_BYTES_A_CORE = 2, 16 << 20
+MOST_CONNECTIONS = 1600
 ALL_CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -71,21 +73,34 @@ def spent(before, after):
     return f"CPU: event loop {loop:.2f} s, threads {threads:.2f} s, children {children:.2f} s"
 
 
-def send(directory, bodies, ready):
+def send(directory, bodies, cores, ready, saved):
     """Over many connections. It speaks HTTP itself, since a client library would cost as much as the node."""
     manifest, rest = msgspec.json.decode((directory / FILE_NAME).read_bytes(), type=ClientManifest), iter(bodies)
     url = urlsplit(manifest.nodes[0].url)
     context = ssl.create_default_context(cafile=directory / manifest.ca) if url.scheme == "https" else None
     head = f"POST /v1/records HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {manifest.token}\r\n".encode()
 
+    def connect():
+        return asyncio.open_connection(url.hostname, url.port, ssl=context)
+
     async def keep_sending(reader, writer):
         for body, lines in rest:
-            writer.writelines([head + b"Content-Length: %d\r\n\r\n" % len(body), body])
-            assert b'"saved":%d,' % lines in (answer := await reader.readuntil(b"}")), answer
+            while True:
+                writer.writelines([head + b"Content-Length: %d\r\n\r\n" % len(body), body])
+                if b"Connection: close" in (answer := await reader.readuntil(b"}")):
+                    writer.close()
+                    reader, writer = await connect()
+                if not answer.startswith(b"HTTP/1.1 503"):
+                    break
+                await asyncio.sleep(1)
+            assert b'"saved":%d,' % lines in answer, answer
+            with saved.get_lock():
+                saved.value += lines
 
     async def run():
-        count = min(RELAYS, UNDER_WAY_BYTES * len(bodies) // sum(len(body) for body, _ in bodies)) // SENDERS
-        streams = [await asyncio.open_connection(url.hostname, url.port, ssl=context) for _ in range(count)]
+        count = max(cores, 2) * UNDER_WAY_BYTES_A_CORE * len(bodies) // sum(len(body) for body, _ in bodies)
+        count = min(count, MOST_CONNECTIONS) // SENDERS
+        streams = [await connect() for _ in range(count)]
         ready.wait()
         await asyncio.gather(*(keep_sending(*each) for each in streams))
 
@@ -101,18 +116,23 @@ def intake(arguments):
     for cores in arguments.cores:
         with node_on(cores, arguments.tls) as (directory, node):
             os.sched_setaffinity(0, ALL_CORES[cores:] or ALL_CORES)
-            ready = fork.Barrier(SENDERS + 1, timeout=60)
-            senders = [fork.Process(target=send, args=(directory, bodies[i::SENDERS], ready)) for i in range(SENDERS)]
+            shared = _, ready, saved = cores, fork.Barrier(SENDERS + 1, timeout=60), fork.Value("q")
+            senders = [fork.Process(target=send, args=(directory, bodies[i::SENDERS], *shared)) for i in range(SENDERS)]
             for sender in senders:
                 sender.start()
             ready.wait()
-            before, began = cpu_s(node), time.perf_counter()
-            for sender in senders:
-                sender.join()
-                assert not sender.exitcode, "a request was not saved whole"
-            rates.append(sightings / (time.perf_counter() - began))
+            time.sleep(WARM_UP_S)
+            before, began, first = cpu_s(node), time.perf_counter(), saved.value
+            while saved.value < 0.95 * sightings and time.perf_counter() < began + LONGEST_RUN_S:
+                assert not any(sender.exitcode for sender in senders), "a request was not saved whole"
+                time.sleep(0.02)
+            seconds = time.perf_counter() - began
+            rates.append((saved.value - first) / seconds)
             print(f"{cores} cores: {rates[-1]:.0f} sightings/s, {rates[-1] / rates[0]:.2f} times; ", end="")
-            print(spent(before, cpu_s(node)))
+            print(f"in {seconds:.1f} s, {spent(before, cpu_s(node))}")
+            for sender in senders:
+                sender.kill()
+                sender.join()
 
 
 async def move_clock(directory, end):
@@ -153,7 +173,7 @@ def main():
     add("measure", choices=measures)
     add("--cores", type=int, nargs="+", default=[1, 2, 4, 8])
     add("--users", type=int, help="default: 2,000,000 for intake, and 166,000 for the refresh")
-    add("--seconds", type=int, default=8, help="of chat, for intake")
+    add("--seconds", type=int, default=15, help="of chat, for intake")
     add("--batch-ms", type=int, default=400, help="of a relay's chat in each request")
     add("--tls", action="store_true", help="for intake")
     arguments = parser.parse_args()

@@ -22,6 +22,12 @@ from shoal.deploy.local.layout import url_of
 
 SHOAL = [sys.executable, "-m", "shoal"]
 PATIENCE_S = 120
+EAGER_FRONTS = """
+import sys
+if "node" in sys.orig_argv:
+    import shoal.node.fronts.service as fronts, shoal.refresh.work.cores as cores
+    fronts.BUSY_SHARE, fronts.LEAST_BYTES_A_SECOND, cores._whole = 0, -1, lambda _: 2
+"""
 
 
 def shoal(*arguments, stdin=None, status=0, **options):

@@ -1,6 +1,8 @@
 /* Folds names by what records/folding.py says of their pieces, which is remembered. A piece is a character with the
- * marks that follow it, and chat has few distinct ones in any script. Needs the GIL. */
+ * marks that follow it, and chat has few distinct ones in any script. Only a new one needs the GIL. */
 #pragma once
+
+#include <stdatomic.h>
 
 #include "buffer.h"
 #include "record.h"
@@ -8,12 +10,25 @@
 #define CODE_POINTS 0x110000
 #define PIECE_BITS 15
 
+/* A loop that works without the GIL until it needs Python. It then keeps the GIL for `patience` steps, since the next
+ * may need it too. That doubles whenever it has to take the GIL back. */
+typedef struct {
+    PyThreadState *released;
+    int64_t steps_left, patience;
+} Gil;
+
+static inline void need_gil(Gil *gil) {
+    if (gil->released) take_gil(gil->released), gil->patience *= 2;
+    gil->released = NULL, gil->steps_left = gil->patience;
+}
+
 typedef struct {
     PyObject *fold, *starts_piece;
+    Gil *gil;
 } Folding;
 
 enum { NOT_ASKED, STARTS, JOINS };
-static uint8_t roles[CODE_POINTS];
+static _Atomic uint8_t roles[CODE_POINTS];
 
 /* A piece with its size in the last byte. Longer ones are rare, and are not remembered. */
 typedef struct {
@@ -21,6 +36,7 @@ typedef struct {
 } Piece;
 static struct {
     Piece given, folded;
+    atomic_bool is_in_use; /* a thread that finds it so does without it */
 } pieces[1 << PIECE_BITS];
 
 static inline size_t character_size(uint8_t first) { return 1 + (first >= 0xC0) + (first >= 0xE0) + (first >= 0xF0); }
@@ -32,9 +48,11 @@ static inline int role_of(const Folding *folding, const uint8_t *at) {
     uint32_t point = *at & 0x7F >> size;
     for (size_t i = 1; i < size; i++) point = point << 6 | (at[i] & 0x3F);
     if (!roles[point]) {
+        need_gil(folding->gil);
         PyObject *answer = PyObject_CallFunction(folding->starts_piece, "C", (int)point);
-        if (answer) roles[point] = answer == Py_True ? STARTS : JOINS;
-        Py_XDECREF(answer);
+        if (!answer) return NOT_ASKED;
+        roles[point] = answer == Py_True ? STARTS : JOINS;
+        Py_DECREF(answer);
     }
     return roles[point];
 }
@@ -44,15 +62,20 @@ static bool append_piece(const Folding *folding, Buffer *out, Span piece) {
     bool is_short = piece.size <= sizeof given.bytes;
     if (is_short) memcpy(given.bytes, piece.at, piece.size);
     __auto_type known = &pieces[xxh3(piece.at, piece.size) >> (64 - PIECE_BITS)];
-    if (is_short && !memcmp(&known->given, &given, sizeof given))
-        return append(out, known->folded.bytes, known->folded.size);
+    if (is_short && !atomic_exchange(&known->is_in_use, true)) {
+        Piece was_given = known->given, folded = known->folded;
+        atomic_store_explicit(&known->is_in_use, false, memory_order_release);
+        if (!memcmp(&was_given, &given, sizeof given)) return append(out, folded.bytes, folded.size);
+    }
 
     Py_ssize_t size;
+    need_gil(folding->gil);
     PyObject *answer = PyObject_CallFunction(folding->fold, "s#", piece.at, (Py_ssize_t)piece.size);
     const char *folded = answer ? PyUnicode_AsUTF8AndSize(answer, &size) : NULL;
-    if (folded && is_short && (size_t)size <= sizeof given.bytes) {
+    if (folded && is_short && (size_t)size <= sizeof given.bytes && !atomic_exchange(&known->is_in_use, true)) {
         known->given = given;
         memcpy(known->folded.bytes, folded, known->folded.size = size);
+        known->is_in_use = false;
     }
     bool is_done = folded && append(out, folded, size);
     Py_XDECREF(answer);

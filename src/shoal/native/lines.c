@@ -1,6 +1,6 @@
 /* JSON Lines to a blob of canonical records. The wording of each rejection is in records/parse.py.
  *
- * It works without the GIL until a line needs Python. It then keeps the GIL for a while, since the next may too. */
+ * It works without the GIL until a line needs Python. */
 #include "folded.h"
 #include "json.h"
 #include "row.h"
@@ -43,19 +43,13 @@ typedef struct {
         const char *name; /* which `relays` keeps */
         uint32_t size, place;
     } recent_relays[1 << RELAY_BITS];
-    PyThreadState *released; /* while it does not have the GIL */
-    int64_t lines_with_gil, patience; /* which doubles whenever it has to take the GIL back */
+    Gil gil;
     Second seconds[10]; /* by their last digit */
 
     Value values[FIELDS];
     const char *problem; /* NULL while the line is sound, and after an exception */
     int field;
 } Parser;
-
-static inline void need_gil(Parser *parser) {
-    if (parser->released) take_gil(parser->released), parser->patience *= 2;
-    parser->released = NULL, parser->lines_with_gil = parser->patience;
-}
 
 static bool fails(Parser *parser, const char *problem, int field) {
     parser->problem = problem, parser->field = field;
@@ -87,7 +81,7 @@ static inline double number_in(Parser *parser, Span token) {
         else break;
     }
     char *rest;
-    need_gil(parser);
+    need_gil(&parser->gil);
     if (i == token.size && digits <= EXACT_BELOW) return (double)digits / (double)scale;
     return PyOS_string_to_double((const char *)token.at, &rest, NULL);
 }
@@ -186,13 +180,13 @@ static inline bool make_name(Parser *parser, int field, Buffer *out) {
     uint8_t all = 0;
     for (size_t i = 0; i < name->size; i++) all |= name->at[i], out->at[i] = Py_TOLOWER(name->at[i]);
     if (all < 0x80) return name->at = out->at, true;
-    need_gil(parser);
+    need_gil(&parser->gil);
     return fold_name(&parser->folding, out, name);
 }
 
 /* Asks `epoch_seconds`. If that refuses the time, its ValueError is left set. */
 static bool ask_time(Parser *parser, const Value *value, double *ts) {
-    need_gil(parser);
+    need_gil(&parser->gil);
     PyObject *given = value->kind == REAL ? PyFloat_FromDouble(value->number)
                                           : PyUnicode_FromStringAndSize((const char *)value->text.at, value->text.size);
     PyObject *seconds = given ? PyObject_CallOneArg(parser->epoch_seconds, given) : NULL;
@@ -244,7 +238,7 @@ static inline bool make_time(Parser *parser, double *ts) {
     Value *value = &parser->values[TS];
     if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
     if (value->kind == STRING && recall_time(parser, value->text, ts)) return true;
-    need_gil(parser);
+    need_gil(&parser->gil);
     return !PyErr_Occurred() && ask_time(parser, value, ts);
 }
 
@@ -301,7 +295,7 @@ static inline Py_ssize_t place_of_relay(Parser *parser, Span relay) {
     if (!relay.size) return 0;
     __auto_type recent = &parser->recent_relays[xxh3(relay.at, relay.size) >> (64 - RELAY_BITS)];
     if (recent->size == relay.size && !memcmp(recent->name, relay.at, relay.size)) return recent->place;
-    need_gil(parser);
+    need_gil(&parser->gil);
     Py_ssize_t next = PyList_GET_SIZE(parser->relays), place = -1;
     PyObject *name = PyUnicode_FromStringAndSize((const char *)relay.at, relay.size),
              *number = PyLong_FromSsize_t(next);
@@ -332,7 +326,7 @@ static bool add_record(Parser *parser, int64_t line) {
 
 static bool reject(Parser *parser, int64_t line, Span text) {
     PyObject *detail;
-    need_gil(parser);
+    need_gil(&parser->gil);
     if (!strcmp(parser->problem, "time")) {
         PyObject *type, *error, *traceback;
         PyErr_Fetch(&type, &error, &traceback);
@@ -355,7 +349,7 @@ static bool reject(Parser *parser, int64_t line, Span text) {
 static bool parse_lines(Parser *parser, const uint8_t *start, int64_t line) {
     for (const uint8_t *stop; start < parser->end; start = stop + 1, line++) {
         const uint8_t *text = after_word(start, "\xEF\xBB\xBF") ?: start;
-        if (!parser->released && !parser->lines_with_gil--) parser->released = release_gil(parser->end - start);
+        if (!parser->gil.released && !parser->gil.steps_left--) parser->gil.released = release_gil(parser->end - start);
         parser->problem = NULL, stop = text;
         bool is_sound = read_line(parser, &stop);
         if (!is_sound) {
@@ -375,7 +369,7 @@ static bool parse_lines(Parser *parser, const uint8_t *start, int64_t line) {
 static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *body, *parsed = NULL;
     long long first_line;
-    Parser parser = {.lines_with_gil = LINES_WITH_GIL, .patience = LINES_WITH_GIL};
+    Parser parser = {.gil = {NULL, LINES_WITH_GIL, LINES_WITH_GIL}, .folding.gil = &parser.gil};
     if (!PyArg_ParseTuple(args, "SL(nnndOOO)pp", &body, &first_line, &parser.longest_line, &parser.longest_name,
                           &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
                           &parser.folding.starts_piece, &parser.refuses_padding, &parser.trims))
@@ -389,7 +383,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         reserve(&parser.rows, size / 2)) {
         parser.spare = spare.at;
         bool is_parsed = parse_lines(&parser, start, first_line);
-        need_gil(&parser);
+        need_gil(&parser.gil);
         if (is_parsed)
             parsed =
                 Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);

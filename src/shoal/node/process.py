@@ -28,6 +28,7 @@ from shoal.ledger.opening import open_ledger
 from shoal.node import metrics, migration, namesake, seed, survey, upgrade
 from shoal.node.config import NodeConfig
 from shoal.node.disk_watch import DiskWatch
+from shoal.node.fronts.service import Fronts
 from shoal.node.gauges import Gauges
 from shoal.node.http import access as api_access
 from shoal.node.http import backup as api_backup
@@ -50,7 +51,7 @@ from shoal.node.http.auditing import audit_answer, audited
 from shoal.node.http.connections import Connections
 from shoal.node.http.progress import showing_progress
 from shoal.node.http.rooms import ROOMS, RequestRooms
-from shoal.node.http.web import HttpProtocol, errors_as_json, runner_of
+from shoal.node.http.web import errors_as_json, runner_of
 from shoal.node.locks import LastHolder, sole_use
 from shoal.node.parts import READINESS, Parts, Readiness
 from shoal.node.relays import RelayWatch
@@ -92,13 +93,14 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         ledger = EncryptedLedger(marked, keyring := Keyring(marked, KeyFile(folder)))
         stack.push_async_callback(ledger.close)
         readiness, connections = Readiness(), Connections(server_context(config.tls) if config.tls else None)
-        runner = runner_of(_application(config, readiness, connections))
+        fronts = Fronts(config.tls, connections)
+        runner = runner_of(_application(config, readiness, connections, fronts))
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         assert runner.server
-        stack.enter_context(connections.listening(partial(HttpProtocol, runner.server), config.host, config.port))
+        stack.enter_context(connections.listening(runner.server, config.host, config.port))
         async with Audit(ledger).writing() as audit:
-            life = _live(config, me, marked, keyring, Gate(ledger, barred), store, audit, forker, readiness)
+            life = _live(config, me, marked, keyring, Gate(ledger, barred), store, audit, forker, fronts, readiness)
             await first_done(stop_now.wait(), _finish_after(stop, readiness), life)
     return stop.is_set() or stop_now.is_set()
 
@@ -109,8 +111,9 @@ async def _finish_after(stop: asyncio.Event, readiness: Readiness) -> None:
         await readiness.parts.refresher.churn.finish()
 
 
-def _application(config: NodeConfig, readiness: Readiness, connections: Connections) -> web.Application:
-    app = web.Application(middlewares=[connections.in_use, errors_as_json, showing_progress, audited, unless_aside])
+def _application(config: NodeConfig, readiness: Readiness, connections: Connections, fronts: Fronts) -> web.Application:
+    around = connections.in_use, fronts.moving_senders, errors_as_json, showing_progress, audited, unless_aside
+    app = web.Application(middlewares=around)
     app[ROOMS] = RequestRooms()
     app[READINESS] = readiness
     app[api_peers.PEER_TOKEN] = config.peer_token
@@ -146,6 +149,7 @@ async def _live(
     store: Store,
     audit: Audit,
     forker: Forker,
+    fronts: Fronts,
     readiness: Readiness,
 ) -> None:
     ledger = EncryptedLedger(marked, keyring)
@@ -215,6 +219,7 @@ async def _live(
     log.info("%s is ready at %s.", me.name, me.url)
     own_duties = (
         links.watch(),
+        fronts.run(parts),
         marked.keep_renewing(),
         disk_watch.run(),
         disk_watch.stand_still_when(keeper.view.until_given_up, store.stalled_s),

@@ -9,6 +9,7 @@ from typing import TypeVar
 T = TypeVar("T")
 
 LEAST_BYTES = 96 << 10  # for less, two wake-ups would cost the event loop more than they save it
+COPYING, PARSING = 8, 3  # so many bytes take as long as one of a record that is looked up
 
 
 class _Threads:
@@ -22,6 +23,10 @@ def use_cores(count: int) -> None:
         if _Threads.pool:
             _Threads.pool.shutdown(wait=False)
         _Threads.count, _Threads.pool = count, ThreadPoolExecutor(count, "core") if count > 1 else None
+
+
+def cores_in_use() -> int:
+    return _Threads.count
 
 
 async def on_a_core(nbytes: int, work: Callable[[], T]) -> T:

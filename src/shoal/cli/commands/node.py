@@ -10,8 +10,10 @@ from shoal.ledger.interface import LedgerWentBack
 from shoal.node import process
 from shoal.node.config import NodeConfig, read_node_config
 from shoal.node.tuning import tune_process
+from shoal.refresh.work.cores import own_cores
 from shoal.runtime.errors import CommandError
 from shoal.runtime.heartbeat import keep_beating
+from shoal.runtime.memory import allocate_on
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.signals import START_ME_AGAIN
 from shoal.runtime.tasks import spawn
@@ -32,6 +34,7 @@ def run(arguments: argparse.Namespace) -> int:
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name.replace('%', '%%')} %(message)s")
     tune_process()
     (forker := Forker()).copy_this_process()
+    allocate_on(own_cores(me.name, {each.name: each.url for each in (*config.founders, me)}))
     try:
         was_stopped = uvloop.run(_serve(config, me, forker, arguments.heartbeat))
     except LedgerWentBack as error:

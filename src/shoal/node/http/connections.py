@@ -10,10 +10,11 @@ import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from typing import Any
 
 from aiohttp import web
 
-from shoal.node.http.web import READ_BUFFER_BYTES, STALL_S, Handler, Refusal, next_piece, unsent_bytes
+from shoal.node.http.web import READ_BUFFER_BYTES, STALL_S, Handler, HttpProtocol, Refusal, next_piece, unsent_bytes
 from shoal.runtime.children import open_file_limit
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import spawn
@@ -37,11 +38,30 @@ class _Connection:
     unsent: int = 0
 
 
+class Tunnelled(HttpProtocol):
+    """A connection that comes through a front, which has done any TLS, and says who is at its far end."""
+
+    def __init__(self, server: web.Server, tls: ssl.SSLContext | None, address: Any, certificate: Any) -> None:
+        super().__init__(server)
+        self._tls, self._address, self.certificate, self.opened_at = tls, address, certificate, time.monotonic()
+
+    @property
+    def ssl_context(self) -> ssl.SSLContext | None:
+        return self._tls
+
+    @property
+    def peername(self) -> Any:
+        return self._address
+
+
 class Connections:
+    """`divert` is offered each new connection with its address, and says whether it has taken it."""
+
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self._tls, self._open = tls, dict[web.RequestHandler, _Connection]()
         with_memory = memory_limit() // 2 // (TLS_BUFFERS_BYTES if tls else BUFFERS_BYTES)
         self._most = min(open_file_limit() // 2, with_memory, MOST_CONNECTIONS)
+        self.divert: Callable[[socket.socket, str], bool] = lambda *_: False
         self._draining = asyncio.Semaphore(DRAINS_AT_ONCE)
 
     @web.middleware
@@ -71,7 +91,7 @@ class Connections:
                     await asyncio.sleep(0)
 
     @contextlib.contextmanager
-    def listening(self, server: Callable[[], web.RequestHandler], host: str, port: int) -> Iterator[None]:
+    def listening(self, server: web.Server, host: str, port: int) -> Iterator[None]:
         self._server, loop = server, asyncio.get_running_loop()
         found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
         with contextlib.ExitStack() as stack:
@@ -91,21 +111,30 @@ class Connections:
         with contextlib.suppress(OSError):  # such as no files left
             for _ in range(min(ACCEPTS_A_TURN, self._most - len(self._open))):
                 try:
-                    self._serve(listener.accept()[0])
+                    accepted, (address, *_) = listener.accept()
                 except (BlockingIOError, ConnectionError):
                     return
+                if not self.divert(accepted, address):
+                    self._serve(accepted, HttpProtocol(self._server), self._tls)
             if len(self._open) < self._most:
                 return
         self._make_room()
         asyncio.get_running_loop().remove_reader(listener.fileno())
         asyncio.get_running_loop().call_later(FULL_PAUSE_S, self._listen, listener)
 
-    def _serve(self, accepted: socket.socket) -> None:
-        handler, loop = self._server(), asyncio.get_running_loop()
+    def has_room_beside(self, diverted: int) -> bool:
+        """Whether these and the node's own are still far from the bound."""
+        return 2 * (diverted + len(self._open)) < self._most
+
+    def serve_tunnel(self, tunnel: socket.socket, address: Any, certificate: Any) -> None:
+        self._serve(tunnel, Tunnelled(self._server, self._tls, address, certificate), None)
+
+    def _serve(self, accepted: socket.socket, handler: HttpProtocol, tls: ssl.SSLContext | None) -> None:
+        loop = asyncio.get_running_loop()
 
         async def connect() -> None:
             with contextlib.suppress(OSError):  # a reset, or a handshake that failed
-                transport, _ = await loop.connect_accepted_socket(lambda: handler, accepted, ssl=self._tls)
+                transport, _ = await loop.connect_accepted_socket(lambda: handler, accepted, ssl=tls)
                 if set_limits := getattr(transport, "set_read_buffer_limits", None):  # only TLS has this buffer
                     set_limits(READ_BUFFER_BYTES)
 

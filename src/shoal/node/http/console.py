@@ -13,15 +13,15 @@ POLICY = (
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; "
     "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
+GUARDS = {"Content-Security-Policy": POLICY, "X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
 
 routes = web.RouteTableDef()
 
 
 async def add_guards(_: web.Request, response: web.StreamResponse) -> None:
     """For every answer, so that a browser neither runs nor keeps anything that users wrote."""
-    response.headers["Content-Security-Policy"] = POLICY
-    response.headers["X-Content-Type-Options"] = "nosniff"
-    response.headers.setdefault("Cache-Control", "no-store")
+    for name, value in GUARDS.items():
+        response.headers.setdefault(name, value)
 
 
 @routes.get("/")

@@ -5,6 +5,7 @@ import hmac
 from aiohttp import web
 
 from shoal.access.gate import LASTING_LEASE_S
+from shoal.node.http.connections import Tunnelled
 from shoal.node.http.web import Refusal, bearer_of, hang_up
 from shoal.node.parts import parts_of
 from shoal.node.rpc.channel import UPGRADE
@@ -44,7 +45,9 @@ async def serve_peer(request: web.Request) -> web.StreamResponse:
 def _credentials(request: web.Request) -> Shown | None:
     """Hosts show certificates. Nodes on one machine have none, and share a secret."""
     if request.secure:
-        if not (certificate := request.get_extra_info("peercert")):
+        tunnel = request.protocol
+        certificate = tunnel.certificate if isinstance(tunnel, Tunnelled) else request.get_extra_info("peercert")
+        if not certificate:
             raise Refusal(403, "a node must show a certificate from the cluster's authority")
         return Shown.of(certificate)
     if not (secret := bearer_of(request)) or not hmac.compare_digest(secret, request.app[PEER_TOKEN]):

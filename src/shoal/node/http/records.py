@@ -16,6 +16,7 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import asdict
 
+from shoal.access.table import Role
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import (
@@ -41,7 +42,7 @@ from shoal.records.times import epoch_seconds
 from shoal.records.watermark import Watermarks, WatermarksTaken
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
-from shoal.runtime.threads import on_a_core
+from shoal.runtime.threads import PARSING, on_a_core
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import UNTIMELY
 from shoal.windows.save.waiting import READ_AHEAD_BYTES
@@ -59,7 +60,9 @@ SAMPLE_LINES = 256  # the last of a sample, since lines that are not records are
 UNZIPS_TO = 4  # times its size, about
 STALLED_AFTER_S = 5.0
 MOST_CONVOYED_BYTES = 768 << 10
+SENDING_ROLES: tuple[Role, ...] = "relay", "admin"
 ARRIVED = web.RequestKey("arrived", float)
+WAS_PLAIN = web.RequestKey("was_plain", bool)  # every line was saved in its own window
 
 _ARRAY_START = re.compile(rb"(\xef\xbb\xbf)?\s*\[")
 _BETWEEN_ELEMENTS = re.compile(rb"}\s*,\s*{")
@@ -78,7 +81,7 @@ async def save_records(request: web.Request) -> web.StreamResponse:
     return await _save_records(request)
 
 
-@allow("relay", "admin")
+@allow(*SENDING_ROLES)
 async def _save_records(request: web.Request) -> web.StreamResponse:
     parts, rooms, started = parts_of(request), request.app[ROOMS], request[ARRIVED]
     with rooms.bad_lines.share() as hold_bad_lines:
@@ -89,6 +92,7 @@ async def _save_records(request: web.Request) -> web.StreamResponse:
             receipt = await _save_body(parts, await _as_lines(body), caller(request), hold_bad_lines)
         parts.dispatcher.count("clients", len(body))
         parts.gauges.note_receipt(receipt, time.perf_counter() - started)
+        request[WAS_PLAIN] = not (receipt.late or receipt.rejected)
         del body
         return await _answer(request, receipt)
 
@@ -202,7 +206,7 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
             for first_line, count, lines in _slices(body):
                 await parts.parsing.take(max(len(lines) / SLICE_BYTES, count / SLICE_LINES))
                 trims = parts.keeper.calendar.page.level >= TRIMMED_LEVEL
-                parsed = await on_a_core(len(lines), partial(parse, lines, first_line, trims=trims))
+                parsed = await on_a_core(len(lines) // PARSING, partial(parse, lines, first_line, trims=trims))
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))

@@ -144,7 +144,7 @@ def hang_up(request: web.Request) -> None:
         request.transport.abort()
 
 
-def reset_if_closed(request: web.Request, is_on: bool) -> None:
+def reset_if_closed(request: web.Request | asyncio.Transport, is_on: bool) -> None:
     """While it is on, the client gets an error when the connection ends, even if that is because the node dies."""
     if connection := request.get_extra_info("socket"):
         with contextlib.suppress(OSError):

@@ -19,6 +19,7 @@ from shoal.records.reported import notes_on
 from shoal.records.stamps import Sampler
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
+from shoal.runtime.threads import COPYING, on_a_core
 from shoal.windows.calendar import Calendar
 from shoal.windows.clock import MachineClock
 from shoal.windows.save.backlog import may_be_put_off
@@ -100,7 +101,7 @@ class Intake:
         pieces = Pieces(parsed.name_hash, settings, self._calendar.page.closed + 1)
         lanes, slots = pieces.of_rows, parsed.spans(settings.window_s)
         level = self._calendar.page.level
-        hands, sighted = parsed.deal(lanes, slots, level=level)
+        hands, sighted = await on_a_core(len(parsed.blob) // COPYING, partial(parsed.deal, lanes, slots, level=level))
 
         def count_lines() -> dict[str | None, int]:
             return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}

@@ -1,0 +1,59 @@
+"""The node's judgement of what a front has gathered. A front knows no token, quota or erasure itself."""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from shoal.access.table import acts_as
+from shoal.ledger.interface import LedgerWentBack
+from shoal.node.fronts.messages import Gathering
+from shoal.node.http.records import GIVE_UP_AFTER_S, SENDING_ROLES
+from shoal.node.parts import Parts
+from shoal.records.receipt import Receipt
+from shoal.runtime.tasks import PASSING
+from shoal.windows.save.backlog import LIVE_FOR_S
+
+
+async def take(parts: Parts, gathering: Gathering) -> list[int]:
+    """The `saved` of its answer. The requests that get 0 will come again, so nothing of them is counted here."""
+    started, saved = time.perf_counter(), [0] * len(gathering.first_lines)
+    with contextlib.suppress(*PASSING, LedgerWentBack, OSError):
+        async with asyncio.timeout(GIVE_UP_AFTER_S):
+            token = await parts.access.gate.token_for(gathering.secret)
+            parts.eraser.follower.require_caught_up()
+            if token and not acts_as(token.role).isdisjoint(SENDING_ROLES) and not parts.keeper.view.is_aside:
+                counts = await _save_live(parts, gathering, token.name)
+                saved = counts if parts.access.gate.honours(token) else saved
+    parts.dispatcher.count("clients", gathering.body_bytes)
+    for count, waited_s in zip(saved, gathering.waited_s, strict=True):
+        if count:
+            parts.gauges.note_receipt(Receipt(count, 0, []), waited_s + time.perf_counter() - started)
+    return saved
+
+
+async def _save_live(parts: Parts, gathering: Gathering, token: str) -> list[int]:
+    """Of the requests that have only records, and none that is late or backlog."""
+
+    def requests_of(lines: ArrayLike) -> NDArray[np.intp]:
+        return np.asarray(np.searchsorted(gathering.first_lines, lines, "right") - 1)
+
+    keeper, parsed, page = parts.keeper, gathering.parsed, parts.keeper.calendar.page
+    lines, is_replay = parsed.rows["line"], page.clock is not None
+    counts = np.diff(np.searchsorted(lines, gathering.first_lines), append=len(lines))
+    live_from = page.closed_through if is_replay else max(page.closed_through, keeper.liveness.now() - LIVE_FOR_S)
+    is_plain = counts > 0
+    is_plain[requests_of([each.line for each in parsed.rejected])] = False
+    is_plain[requests_of(lines[parsed.ts < live_from])] = False
+    if not is_plain.all():
+        parsed = replace(parsed.only(np.repeat(is_plain, counts)), rejected=[])
+    if is_plain.any():
+        if not is_replay:
+            parts.relays.note(parsed)
+        receipt = await keeper.intake.take(parsed, token)
+        is_plain[requests_of([each.line for each in receipt.rejected])] = False
+        is_plain &= not receipt.late
+    return list((counts * is_plain).tolist())
