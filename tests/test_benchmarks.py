@@ -23,6 +23,7 @@ TINY = {
     "commands": "--users 300",
     "console": "--users 10000 --nodes 3 --repeats 1",
     "copies": "",
+    "cores": "refresh --cores 1 2 --users 1000",
     "days": "size --users 200 --days 1 --towns 2 --seats 2 --workers 1",
     "drill": "outage --nodes 3 --users 2000 --relays 20 --feeders 1 "
     "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",

@@ -143,15 +143,15 @@ def test_requests_that_do_not_wait_for_each_other_are_answered_in_order(layout):
 def test_a_front_honours_roles_revoking_and_erasure(layout):
     admin = Client(layout)
     for role in "relay", "analyst":
-        token = {"name": f"a-{role}", "role": role, "sha256": sha256_of(f"{role}-secret")}
-        assert admin.call("POST", "/v1/tokens", json.dumps(token))[0] == 200
+        token = {"role": role, "sha256": sha256_of(f"{role}-secret")}
+        assert admin.call("PUT", f"/v1/tokens/a-{role}", json.dumps(token))[0] == 200
     assert Client(layout).moved().post(said(1), Authorization="Bearer analyst-secret")[0] == 403
     relay = Client(layout, "relay-secret").moved()
     assert admin.call("DELETE", "/v1/tokens/a-relay")[0] == 200
     assert relay.post(said(1))[0] == 401
 
     assert (client := Client(layout).moved()).post(said(1, user="eve"))[1]["saved"] == 1
-    assert admin.call("POST", "/v1/erasures", json.dumps({"user": "eve"}))[0] == 200
+    assert admin.call("POST", "/v1/erasures", json.dumps({"name": "eve"}))[0] == 200
     assert "erased" in client.post(said(1, user="eve"))[1]["rejected"][0]["reason"]
 
 
@@ -167,7 +167,8 @@ def test_what_a_front_has_acknowledged_outlives_it_and_its_senders_go_on(tmp_pat
         client.server().kill()
         with pytest.raises((OSError, http.client.HTTPException)):
             client.post(said("lost"))
-        assert (client := Client(layout).moved()).post(said("last"))[0] == 200
+        client = Client(layout).moved()
+        assert client.post(said("last"))[0] == 200
         front = client.server()
         assert client.call("POST", "/v1/clock", b'{"now": %d}' % (START + 1802))[0] == 200
         status, listing = client.call("GET", f"/v1/messages?from={START + 900}&to={START + 1800}")
