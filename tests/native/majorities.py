@@ -71,6 +71,8 @@ def check_majorities(rng, damaged):
             ]
         )
         assert found.rows.tolist() == off_in(full.votes()).rows.tolist()
+        every, votes = short.votes(1000, lambda ts: np.zeros(len(ts), np.int64)).others, full.votes()
+        assert sorted(zip(every.mark, every.ts, strict=True)) == sorted(zip(votes.mark, votes.ts, strict=True))
     store = table.stores[0]
     store = store._replace(data=damaged(rng, store.data), starts=store.starts + rng.choice([0, 0, 1, -1, 1 << 40]))
     wrong = Located([store], table.places + rng.choice([0, 0, 1, 1 << 32]))

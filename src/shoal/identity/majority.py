@@ -15,7 +15,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, runs
 from shoal.identity.clocks import AGREE_S, KnownClocks
-from shoal.identity.copies import Messages, Rows, are_touched
+from shoal.identity.copies import Messages, Rows, are_touched, sharing
 from shoal.identity.votes import VoteKind, VoteOutcome, Votes, are_clear, hashed
 from shoal.native import counting
 from shoal.records.table import Located
@@ -88,6 +88,8 @@ class Majorities:
         sightings = self._records.take(self._rows_of(is_other)).sightings()
         message = np.repeat(np.arange(np.count_nonzero(is_other)), self._lengths[is_other])[sightings.owner]
         order = np.argsort(message + 1j * sightings.ts, kind="stable")
+        resent, is_first = sharing(message.astype(np.uint64) << np.uint64(32) | sightings.mark)
+        order = order[~are_touched(resent[~is_first], len(order))[order]]
         others = Votes(message, sightings.mark[order], sightings.ts[order], message)
         is_wanted = is_overwhelming[self._strays["message"]]
         strays = self._strays if is_wanted.all() else self._strays.take(np.flatnonzero(is_wanted))
