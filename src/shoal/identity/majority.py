@@ -90,7 +90,7 @@ class Majorities:
         order = np.argsort(message + 1j * sightings.ts, kind="stable")
         resent, is_first = sharing(message.astype(np.uint64) << np.uint64(32) | sightings.mark)
         order = order[~are_touched(resent[~is_first], len(order))[order]]
-        others = Votes(message, sightings.mark[order], sightings.ts[order], message)
+        others = Votes(message[order], sightings.mark[order], sightings.ts[order], message[order])
         is_wanted = is_overwhelming[self._strays["message"]]
         strays = self._strays if is_wanted.all() else self._strays.take(np.flatnonzero(is_wanted))
         rows, stray_rows = self._order[self._rows_of(is_overwhelming)], self._order[strays["row"]]
