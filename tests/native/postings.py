@@ -36,7 +36,9 @@ def check_postings(rng):
         old = old.mended(table, messages) if old else SortedTokens.of(table, messages, rng.choice([0, 0.5]))
 
         assert sorted(messages.row) == np.flatnonzero(keep).tolist()
-        places = [(table.user[row], table.room[row], messages.bins.of(table.ts[row])) for row in messages.row]
+        bins = (table.ts - start) // messages.bins.length_s
+        assert messages.bins.numbers[messages.bin_among(messages.bins)].tolist() == bins[messages.row].tolist()
+        places = [(table.user[row], table.room[row], bins[row]) for row in messages.row]
         assert places == sorted(places)
         said = np.split(table.words >> MESSAGE_BITS << MESSAGE_BITS, table.word_starts[1:-1])
         tokens = sorted({word | number for number, row in enumerate(messages.row) for word in said[row].tolist()})

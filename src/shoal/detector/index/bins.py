@@ -43,7 +43,7 @@ class Bins:
 
         Each of these bins lies within one of the team's.
         """
-        tick = _ticks(ts, question.start, _finest_s(question))
+        tick = ((ts - question.start) / _finest_s(question)).astype(np.int64)
         first, last = (int(tick.min()), int(tick.max())) if len(tick) else (0, 0)
         if last - first <= len(tick):
             numbers = np.arange(first, last + 1)
@@ -54,10 +54,11 @@ class Bins:
         used = numbers[messages > 0]
         ticks = used, messages[messages > 0], used[:, None][:, :0]
         bins = cls.holding(ticks, question)
-        return ticks, bins, bins.of(question.start + (numbers + 0.5) * _finest_s(question)).take(tick)
+        return ticks, bins, bins.around(numbers, _finest_s(question)).take(tick)
 
-    def of(self, ts: Array) -> Array:
-        return np.searchsorted(self.numbers, _ticks(ts, self.start, self.length_s)).astype(np.uint8)
+    def around(self, numbers: Array, length_s: float) -> Array:
+        """The places of the bins that hold these, which are as long or have been doubled fewer times."""
+        return np.searchsorted(self.numbers, numbers // round(self.length_s / length_s)).astype(np.uint8)
 
     @property
     def times(self) -> Array:
@@ -77,10 +78,6 @@ class Bins:
 
     def __len__(self) -> int:
         return len(self.numbers)
-
-
-def _ticks(ts: Array, start: int, length_s: float) -> Array:
-    return np.asarray(((ts - start) / length_s).astype(np.int64))
 
 
 def _finest_s(question: Question) -> float:

@@ -85,7 +85,7 @@ class OrderedMessages:
         """Each message's place among the team's bins."""
         own = np.right_shift(self.keys, _BIN_SHIFT, out=np.empty(len(self.keys), np.uint8), casting="unsafe")
         own &= (1 << BIN_BITS) - 1
-        theirs = bins.of(self.bins.times + self.bins.length_s / 2)
+        theirs = bins.around(self.bins.numbers, self.bins.length_s)
         return np.asarray(own if np.array_equal(theirs, range(len(theirs))) else theirs.take(own))
 
     @property

@@ -18,7 +18,7 @@ from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.chance import largest_means
 from shoal.detector.index.bins import FINEST_S
-from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK, key_of
+from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.marks import (
     FEWEST_USERS,
@@ -102,17 +102,13 @@ class Cells:
         shared habit and is not talk, or if its place is in `also`.
         """
         tokens, board = self._index.tokens, np.zeros(1 << LAYOUT.field, np.uint8)
-        talk, listed, marks = np.zeros(len(tokens), bool), [], []
+        talk, listed, marks = np.zeros(len(tokens), bool), [tokens[:0]], [np.zeros(0, np.uint16)]
         talk[also] = True
         for at, _, starts in self._blocks():
             some, mark = np.empty(starts[-1], np.uint64), np.empty(starts[-1], np.uint16)
-            given = (
-                tokens[at],
-                starts,
-                self._cells[at],
-                notices[np.searchsorted(notices, key_of(tokens[at][:1])).sum() :],
-            )
-            found = cells.mark(*given, board, Mark.TALK, IN_ANY_ROOM, talk[at], some, mark)
+            here, notices = _through_word(notices, tokens[at.stop - 1])
+            given = tokens[at], starts, self._cells[at], here, board
+            found = cells.mark(*given, Mark.TALK, IN_ANY_ROOM, talk[at], some, mark)
             listed.append(some[:found].copy())
             marks.append(mark[:found].copy())
         return np.concatenate(listed), np.concatenate(marks), talk
@@ -121,21 +117,21 @@ class Cells:
         """A few words at a time: their tokens, their places among the words, and where each starts among those."""
         index = self._index
         for at in blocks(index.tokens, MESSAGE_BITS, _CACHES_A_BLOCK):
-            first, end = np.searchsorted(index.starts, [at.start, at.stop])
-            yield at, slice(first, end), index.starts[first : end + 1] - at.start
+            if at.stop > at.start:
+                first, end = np.searchsorted(index.starts, [at.start, at.stop])
+                yield at, slice(first, end), index.starts[first : end + 1] - at.start
 
     def _changes(self, dropped: Array) -> Iterator[Counts]:
         """`dropped` has the sorted keys of tokens that are no more."""
         index, (words, messages, users, limits) = self._index, self._tables()
         longest_run = int(index.activity.max(initial=0))
         for at, some, starts in self._blocks():
-            if len(tokens := index.tokens[at]):
-                came, went, repeats = np.empty((3, len(tokens)), np.uint64)
-                given = tokens, starts, self._cells[at], words[some], messages, users, limits
-                come, gone, repeated = cells.recount(*given, REPEAT_RATIO, longest_run, came, went, repeats)
-                self._repeats.append(repeats[:repeated].copy())
-                here, dropped = np.split(dropped, [np.searchsorted(dropped, tokens[-1] | MESSAGE_MASK, "right")])
-                yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
+            came, went, repeats = np.empty((3, starts[-1]), np.uint64)
+            given = index.tokens[at], starts, self._cells[at], words[some], messages, users, limits
+            come, gone, repeated = cells.recount(*given, REPEAT_RATIO, longest_run, came, went, repeats)
+            self._repeats.append(repeats[:repeated].copy())
+            here, dropped = _through_word(dropped, index.tokens[at.stop - 1])
+            yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
         yield Counts.none().minus(Counts.of(dropped))
 
     def _tables(self) -> tuple[Array, ...]:
@@ -161,3 +157,8 @@ class Cells:
             users,
             np.column_stack(repeat_limits()),
         )
+
+
+def _through_word(keys: Array, token: np.uint64) -> list[Array]:
+    """Sorted keys, parted after those of the token's word."""
+    return np.split(keys, [np.searchsorted(keys, token | MESSAGE_MASK, "right")])

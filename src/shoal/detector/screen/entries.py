@@ -9,13 +9,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import firsts, times_each
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
-from shoal.detector.index.tokens import (
-    WORD_BITS,
-    Index,
-    is_address,
-    message_of,
-    word_of,
-)
+from shoal.detector.index.tokens import WORD_BITS, Index, is_address, message_of, word_of
 from shoal.detector.screen.cells import MARK_BITS, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
 from shoal.detector.screen.marks import Mark, notices
@@ -38,6 +32,7 @@ SWEPT_ROOMS = 3
 _HABIT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.COPY))
 _FIXED, _SCRIPTED, _IN_COMPANY, _PHRASED = (_COPY << step for step in range(1, 5))
 """A token is in company if it is half of a shared phrase, or its message has another word in a burst."""
+_KEPT = int(Mark.CLEAR_BURST) | _FIXED | _COPY | _SCRIPTED | _IN_COMPANY
 
 
 @dataclass(frozen=True)
@@ -81,9 +76,7 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     mark[bursting[scripted]] |= _SCRIPTED
     burst = np.flatnonzero(_has(mark, Mark.BURST))
     mark[burst[times_each(message_of(tokens[burst]), len(index.row)) >= 2]] |= _IN_COMPANY
-    kept = np.flatnonzero(
-        _is_habit(mark) | _has(mark, int(Mark.CLEAR_BURST) | _FIXED | _COPY | _SCRIPTED | _IN_COMPANY)
-    )
+    kept = np.flatnonzero(_is_habit(mark) | _has(mark, _KEPT))
     return _weighed(index, tokens.take(kept), mark.take(kept)), talk
 
 
