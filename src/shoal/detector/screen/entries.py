@@ -23,7 +23,7 @@ FAINT = 0.2
 CLEAR = 0.8
 """The least share of the full weight, for a clear habit, a clear burst or a fixed line."""
 REGULAR = 0.4
-"""A room's talk or local habit weighs only this much from a regular, whose messages there are mostly ordinary."""
+"""The weight of a room's talk, or a local habit in no burst, from one whose messages there are mostly ordinary."""
 SCRIPTED_WORDS, SCRIPTED_SHARE = 3, 0.5
 ERRAND = 0.75
 SWEPT_ROOMS = 3
@@ -32,6 +32,7 @@ SWEPT_ROOMS = 3
 _HABIT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.COPY))
 _FIXED, _SCRIPTED, _IN_COMPANY, _PHRASED = (_COPY << step for step in range(1, 5))
 """A token is in company if it is half of a shared phrase, or its message has another word in a burst."""
+_TIMED = int(Mark.BURST) | _SCRIPTED
 _KEPT = int(Mark.CLEAR_BURST) | _FIXED | _COPY | _SCRIPTED | _IN_COMPANY
 
 
@@ -115,12 +116,12 @@ def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
     weight = np.maximum(_prominence(index, message, user), clear * _weight_of(CLEAR))
     fixed = np.flatnonzero(_has(mark, _FIXED))
     weight[fixed[is_address(word_of(tokens[fixed]))]] = FULL_WEIGHT  # padding does not dilute a link
-    local = np.flatnonzero(_has(mark, Mark.LOCAL_HABIT | Mark.TALK))
+    local = np.flatnonzero(_has(mark, Mark.TALK) | _has(mark, Mark.LOCAL_HABIT) & ~_has(mark, _TIMED))
     local = local[2 * _in_same_visit(index, message[local], message[weight > 0]) < index.in_room[message[local]]]
     weight[local] = _weight_of(REGULAR * weight[local] / FULL_WEIGHT)
     kept = np.flatnonzero(weight > 0)
     tokens, mark, user, weight = (column.take(kept) for column in (tokens, mark, user, weight))
-    word, message, timed = word_of(tokens), message_of(tokens), _has(mark, int(Mark.BURST) | _SCRIPTED)
+    word, message, timed = word_of(tokens), message_of(tokens), _has(mark, _TIMED)
     at = np.flatnonzero(timed)
     timed[at] = ~_swept(index, word[at], message[at])
     phrased, is_kept = _has(mark, _PHRASED) & ~timed, within_bounds(word, message, user, weight)
