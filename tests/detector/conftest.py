@@ -20,8 +20,6 @@ KNOWN_MISSES = {
     "test_drill_down_recovers_a_rooms_subgroups[seed2]": "One subgroup lacks one member.",
     "test_hours_show_a_slow_campaign_that_one_period_does_not[seed4]": NO_SEED,
     "test_hours_still_show_a_slow_campaign[seed4]": NO_SEED,
-    "test_no_group_pushes_out_another[seed4]": ONE_OF_300,
-    "test_the_factors_name_each_groups_members[seed4]": ONE_OF_300,
     "test_the_user_factors_span_each_group[seed4]": ONE_OF_300,
 }
 
