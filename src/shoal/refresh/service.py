@@ -112,6 +112,7 @@ class Refresher(Results):
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
+        self.twins.keys.ready_tables = self.tables.if_ready
         self._last_windows = LastWindows(keeper, planner, self.tables, self.pool)
         self.reader.drafted = self._last_windows.drafted
         plans, derived = SegmentPlans(calendar, keeper.seals), keeper.derived

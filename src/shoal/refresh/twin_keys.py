@@ -10,7 +10,8 @@ import numpy as np
 import zstandard
 
 from shoal.identity.twins import Keys, Stray, keys_of
-from shoal.refresh.work.prepared import unmade
+from shoal.records.table import Table
+from shoal.refresh.work.prepared import Prepared, unmade
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import Once, in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
@@ -32,7 +33,11 @@ class ObjectKeys(NamedTuple):
 
     @classmethod
     def of_object(cls, stored: bytes, window_s: int) -> "ObjectKeys":
-        return cls(*keys_of(unmade(stored, 1, with_words=True).tables()[0].table, window_s))
+        return cls.of_tables(unmade(stored, 1, with_words=True), window_s)
+
+    @classmethod
+    def of_tables(cls, prepared: Prepared, window_s: int) -> "ObjectKeys":
+        return cls(*keys_of(Table.concat([each.table for each in prepared.tables()]), window_s))
 
     @classmethod
     def of_sections(cls, key: bytes, rest: bytes, strays: bytes) -> "ObjectKeys":
@@ -45,11 +50,15 @@ class ObjectKeys(NamedTuple):
 
 
 class TwinKeys:
-    """`in_child` makes a large object's keys in another process, if this node has any."""
+    """`in_child` makes a large object's keys in another process, if this node has any.
+
+    `ready_tables` gives an object's tables if a refresh has left them, which spares most of that work.
+    """
 
     def __init__(self, calendar: Calendar, objects: Objects, seals: Seals, derived: DerivedFiles) -> None:
         self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
         self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
+        self.ready_tables: Callable[[Source], Prepared | None] = lambda _: None
         self._small, self._keys_in_memory = dict[DerivedName, ObjectKeys](), 0
         self._making = Once[DerivedName, ObjectKeys | None]()
         self._room = asyncio.Semaphore(CHILDREN_AT_ONCE)
@@ -76,6 +85,9 @@ class TwinKeys:
 
     async def _make(self, source: Source) -> ObjectKeys | None:
         """Large objects take turns, since each needs a child, and many searches may be under way."""
+        if not source.is_small and (prepared := self.ready_tables(source)):
+            async with self._room:
+                return await self.in_child(partial(ObjectKeys.of_tables, prepared, self._calendar.settings.window_s))
         if (stored := await or_none(source.fetch(self._objects))) is None:
             return None
         work = partial(ObjectKeys.of_object, stored, self._calendar.settings.window_s)
