@@ -25,7 +25,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks import regions
+from benchmarks import regions, relay_times
 from benchmarks.refresh_figures import (
     Refresh,
     print_acknowledgements,
@@ -57,7 +57,7 @@ def read_arguments():
     add("--users", type=int, help=f"default: {USERS_A_NODE} a node")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
     add("--seed", type=int, default=0)
-    add("--own-times", action="store_true", help="each relay stamps its own time, and a few clocks are wrong")
+    relay_times.add_flag(parser)
     add("--window", type=int, default=150, help="also the time between refreshes")
     add("--horizon", type=int, default=900, help="this much is sent first, so that every refresh is full size")
     add("--backfill", action=argparse.BooleanOptionalAction, default=True, help="send it at once, and not live")
@@ -69,6 +69,8 @@ def read_arguments():
     add("--verify", action=argparse.BooleanOptionalAction, default=True, help="check the last refresh centrally")
     arguments = parser.parse_args()
     arguments.users = arguments.users or USERS_A_NODE * arguments.nodes
+    if arguments.cluster:
+        arguments.own_times = bool(arguments.own_times)
     return arguments
 
 
@@ -195,10 +197,9 @@ def verified(directory, version):
     return report["ok"]
 
 
-def main():
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    sys.stdout.reconfigure(line_buffering=True)
-    arguments, running = read_arguments(), None
+def measure(arguments):
+    """Says whether the answers were right."""
+    running = None
     with contextlib.ExitStack() as stack:
         if not arguments.cluster:
             times = {"window_s": arguments.window, "every_s": arguments.window, "horizon_s": arguments.horizon}
@@ -224,7 +225,14 @@ def main():
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
     checked = "counts and central check" if arguments.verify else "counts"
     print(f"{checked} right: {right}; worst lag {max(refresh.lag_s for refresh in refreshes):.2f} s")
-    sys.exit(not right)
+    return right
+
+
+def main():
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.stdout.reconfigure(line_buffering=True)
+    outcomes = [measure(arguments) for arguments in relay_times.each_way(read_arguments())]
+    sys.exit(not all(outcomes))
 
 
 if __name__ == "__main__":
