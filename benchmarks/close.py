@@ -4,8 +4,8 @@
     python -m benchmarks.close --nodes 16 --own-times --freeze
 
 It replays the default periods a window at a time, and lets the nodes finish their work before each close, as they
-would in 150 s. Each node has a core to itself, as far as there are any. No ingest competes, and a replay cannot seal
-ahead. Every result is held against the generator's truth. It also runs on release 0.4.0. Linux only.
+would in 150 s. Each node has a core to itself, as far as there are any. No ingest competes.
+Every result is held against the generator's truth. It also runs on release 0.4.0. Linux only.
 """
 
 import argparse

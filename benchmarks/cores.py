@@ -4,7 +4,7 @@
     python -m benchmarks.cores refresh --users 166000
 
 The node gets the first of this program's cores, and any senders get the others, or share them if none is left. Linux
-only. The refresh is a replay, so all of it lies after the close, and every run must give the same result.
+only. The refresh is a replay with no ingest beside it, and every run must give the same result.
 """
 
 import argparse

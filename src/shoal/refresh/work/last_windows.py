@@ -21,12 +21,13 @@ from shoal.runtime.processes.pool import Pool
 from shoal.runtime.tasks import first_done, first_value, or_none, spawn
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.previews import PREVIEW_LEVEL, AsStored, Preview, PreviewPart
-from shoal.windows.seal.sealer import AHEAD_BYTES, AHEAD_EVERY_S, LAST_STRETCH_S, Drafted
+from shoal.windows.seal.sealer import AHEAD_EVERY_S, LAST_STRETCH_S, Drafted
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.sources import Source, StoredObject
 from shoal.windows.settings import Window
 
 LEAST_BYTES = 64 << 10  # of batches. A smaller window is stored and read in less time than its instalments would take
+LEAST_EARLY_BYTES = 2 << 20  # while the close is not known to be near
 LONGEST_KEPT_S = 60.0  # after the close, for a refresh's further attempts
 
 
@@ -83,18 +84,17 @@ class LastWindows:
         return await self._pool.run(partial(has_same_records, prepared, sealed))
 
     async def run(self) -> None:
-        """A replay has no close to meet, and a node that is short of CPU has none to spend ahead."""
+        """A node that is short of CPU has none to spend ahead."""
         keeper, calendar = self._keeper, self._calendar
-        while calendar.settings.clock is None:
+        while not calendar.settings.single_use:
             await asyncio.sleep(AHEAD_EVERY_S)
             page, slot = calendar.page, calendar.page.closed + 1
             if page.level < PREVIEW_LEVEL or not page.settings.ends_period(slot) or keeper.load.is_shedding:
                 continue
             is_near = (slot + 1) * page.settings.window_s - keeper.liveness.now() < LAST_STRETCH_S
+            least_bytes = LEAST_BYTES if is_near and page.clock is None else LEAST_EARLY_BYTES
             for window in (Window(lane, slot) for lane in self._planner.lanes_to_keep_ready()):
-                if window not in self._followed and keeper.disk.size(window) >= (
-                    LEAST_BYTES if is_near else AHEAD_BYTES
-                ):
+                if window not in self._followed and keeper.disk.size(window) >= least_bytes:
                     spawn(self._follow(window, self._followed.setdefault(window, _Previewed())))
 
     async def _follow(self, window: Window, followed: _Previewed) -> None:

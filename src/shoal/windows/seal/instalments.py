@@ -54,6 +54,10 @@ class Instalments:
         self.messages = self.nbytes = self.void_bytes = 0
         self._window_s, self._paid = window_s, list[_Paid]()
 
+    @property
+    def count(self) -> int:
+        return len(self._paid)
+
     def cut(self, parts: Iterable[bytes]) -> tuple[Instalment, bytes]:
         """The next instalment, and the rest: records of other kinds, and notes whose messages have not come yet."""
         fresh = united(b"".join(parts), self._window_s)

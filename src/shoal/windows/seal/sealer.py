@@ -194,9 +194,12 @@ class Sealer:
         return Sealing(self._name, window, union, self._calendar, self._network, self._objects)
 
     async def work_ahead(self, now: Callable[[], float]) -> None:
-        """Begins on each large open window that this node owns, and keeps up with it. A replay has no close to meet."""
+        """Begins on each large open window that this node owns, and keeps up with it.
+
+        A replay's close may come at any moment. Only its previewed windows are worked on.
+        """
         calendar, taken = self._calendar, Counter[Window]()
-        while calendar.settings.clock is None:
+        while not calendar.settings.single_use:
             await asyncio.sleep(AHEAD_EVERY_S)
             for window, sealing in list(self._ahead.items()):
                 if self._seals.is_sealed(window) or window.slot < calendar.page.closed or sealing.is_outdated:
@@ -205,10 +208,8 @@ class Sealer:
             for window in () if calendar.page.is_erasing else self._disk.windows():
                 if window.slot <= calendar.page.closed or calendar.owners(window)[0] != self._name:
                     continue
-                until_close_s, size = partial(self._until_close_s, window, now), self._disk.size(window)
-                is_previewed = window in self._ahead and self._ahead[window].series
-                stretch_s = LAST_STRETCH_S if taken[window] else LAST_INSTALMENTS_S if is_previewed else -math.inf
-                if size - taken[window] >= AHEAD_BYTES or until_close_s() < stretch_s:
+                until_close_s = partial(self._until_close_s, window, now)
+                if self._is_due(window, size := self._disk.size(window), taken[window], until_close_s()):
                     taken[window], page = size, calendar.page
                     crew = calendar.crew(window)
                     mates = [name for name in crew if name != self._name and name not in page.avoided]
@@ -219,6 +220,13 @@ class Sealer:
                     except RetryLater:
                         await self._drop_ahead(window)  # its scratch file failed, and may have taken records with it
 
+    def _is_due(self, window: Window, size: int, taken: int, until_close_s: float) -> bool:
+        is_previewed = window in self._ahead and self._ahead[window].series is not None
+        if self._calendar.settings.clock is not None:
+            return is_previewed and size > taken
+        stretch_s = LAST_STRETCH_S if taken else LAST_INSTALMENTS_S if is_previewed else -math.inf
+        return size - taken >= AHEAD_BYTES or until_close_s < stretch_s
+
     def late_bytes_stored(self, window: Window) -> int:
         return self._ahead[window].late_bytes_stored if window in self._ahead else 0
 
@@ -227,7 +235,8 @@ class Sealer:
             await self._close(sealing)
 
     def _until_close_s(self, window: Window, now: Callable[[], float]) -> float:
-        return (window.slot + 1) * self._calendar.settings.window_s - now()
+        settings = self._calendar.settings
+        return (window.slot + 1) * settings.window_s - now() if settings.clock is None else 0.0
 
     def _is_first_try(self, window: Window) -> bool:
         """When a slot closes, every owner would ask the ledger at once for a seal that is almost never there."""

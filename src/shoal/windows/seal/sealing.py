@@ -33,6 +33,7 @@ PUT_BYTES = 8 << 20
 STORED_BYTES_A_SECOND = 2 << 20  # of one lane's late records, on a slow core that has several lanes and other work
 LEAST_STORED_AHEAD_BYTES = 1 << 20
 INSTALMENT_BYTES, MOST_INSTALMENT_BYTES = 8 << 20, 32 << 20
+MOST_INSTALMENTS = 64  # after so many, only full ones are cut
 LAST_INSTALMENTS_S = 2.0  # from so long before a slot's end until its close, an instalment has whatever has come
 
 
@@ -62,6 +63,7 @@ class Sealing:
 
     async def advance(self, members: Sequence[str], until_close_s: Callable[[], float]) -> None:
         """Takes in these members' new batches, and stores late records if they are many, or time is short."""
+        is_live = self._calendar.settings.clock is None
         for name in members:
             while not self._is_finishing:
                 call = Recall(self._window, 0, self._known_to(name), self._bookmarks[name])
@@ -72,11 +74,16 @@ class Sealing:
                         return
                     await self._take(testimony.batches)
                     self._bookmarks[name] = testimony.at
-                await self._store_ahead(until_close_s())
+                if is_live:
+                    await self._store_ahead(until_close_s())
+                await self._cut_beyond(INSTALMENT_BYTES)
                 if testimony.more is None:
                     break
+        if until_close_s() <= LAST_INSTALMENTS_S and self._union.instalments.count < MOST_INSTALMENTS:
+            await self._cut_beyond(0)
+
+    async def _cut_beyond(self, least_bytes: int) -> None:
         async with self._using_union:
-            least_bytes = INSTALMENT_BYTES if until_close_s() > LAST_INSTALMENTS_S else 0
             is_due = not self._is_finishing and self._union.uncut_bytes - self._left_uncut > least_bytes
             if is_due and (series := self._going_series()):
                 series.add(await self._work(self._union.cut))
