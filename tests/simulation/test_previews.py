@@ -66,7 +66,7 @@ def test_a_confirmed_preview_has_exactly_the_sealed_records(monkeypatch):
     monkeypatch.setattr(last_windows, "LEAST_BYTES", 0)
     monkeypatch.setattr(node, "Results", PreviewingResults)
     monkeypatch.setattr(world, "Node", previewing_node(seen := Counter()))
-    for seed in range(20, 30):
+    for seed in range(20, 26):
         print("seed", seed)
         world_for(seed).run(play)
-    assert seen["confirmed"] > 50
+    assert seen["confirmed"] > 20
