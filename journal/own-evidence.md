@@ -238,5 +238,6 @@ We drew 300 scenes of two to five crews, with 6 to 100 accounts each, whose text
 reported exactly. The price is that a campaign whose roles share only a name is now several groups.
 
 Two of the other expected failures were wrong answers as well. A talker who kept 9 of a timing group's 14 moments had 7.0 nats against a bar of 6.9. Raising the bar
-to log(users) for everybody lost talkers who kept every moment, so it applies only to those who miss more moments than members do. And somebody whose acts fitted both of two
+to log(users) for everybody lost talkers who kept every moment, and raising it in every round lost a faint group. So it applies in the last round, to those who miss more moments than members do.
+And somebody whose acts fitted both of two
 parted crews was in both. They are now in neither.

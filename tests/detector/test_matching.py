@@ -1,10 +1,14 @@
-"""What matching reads is bounded by rules that do not depend on how users are split."""
+"""What confirming costs is bounded by rules that do not depend on how users are split."""
 
 import numpy as np
 
-from shoal.detector.confirm import match, signature
+from shoal.collectives.threads import run_team
+from shoal.detector.confirm import match, rounds, signature
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
-from tests.support.chat import Chat, central, spread
+from shoal.detector.detect import detect
+from shoal.records.table import Table
+from shoal.traffic.scenario import Scenario
+from tests.support.chat import PERIOD, Chat, best_f1, central, generated, spread
 
 
 def with_shares(*shares, size=10, **rules):
@@ -57,3 +61,19 @@ def test_a_name_among_common_words_gives_the_same_group_on_any_number_of_seats(s
     findings, on_seats = central(table := chat.table()), spread(table, 19)[0]
     assert [group.members for group in findings.groups] == [sorted(people)]
     assert (on_seats.groups, on_seats.rejected) == (findings.groups, findings.rejected)
+
+
+def test_a_large_network_finds_the_same_groups_in_four_hops_fewer(monkeypatch):
+    table = Table.of(generated(Scenario(users=3000, seed=0, groups=9))[0])
+    parts = [table.take(np.flatnonzero(table.user % 20 == seat)) for seat in range(20)]
+
+    def on_a_grid():
+        findings, hops = run_team(20, lambda team: (detect(parts[team.seat], PERIOD, team), team.hops))[0]
+        assert findings.groups == central(table).groups
+        return findings.groups, hops
+
+    groups, hops = on_a_grid()
+    monkeypatch.setattr(rounds, "LARGE_NETWORK", 1000)
+    hasty, fewer = on_a_grid()
+    assert (len(groups), len(hasty), fewer) == (9, 9, hops - 4)
+    assert min(best_f1(group.members, hasty) for group in groups) >= 0.95

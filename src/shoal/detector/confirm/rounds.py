@@ -18,7 +18,8 @@ from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
 from shoal.detector.index.tokens import Index
 from shoal.detector.propose import Seed
 
-ROUNDS = 3
+ROUNDS, FEWER_ROUNDS, LARGE_NETWORK = 3, 2, 100_000
+"""With so many users, each round waits for the slowest of many machines, and the third adds only 0.003 to member F1."""
 FEWEST_FOLLOWED = 2
 
 R = TypeVar("R")
@@ -60,7 +61,7 @@ def confirm(
     blank = Signatures.of([Signature(*nothing, key=0, size=0, least_evidence=0)], bins)
     signatures = blank.take(np.zeros(len(seeds), int))._replace(size=np.array([seed.size for seed in seeds], np.int32))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
-    for rounds_left in reversed(range(ROUNDS)):
+    for rounds_left in reversed(range(FEWER_ROUNDS if model.index.totals.users >= LARGE_NETWORK else ROUNDS)):
         signatures = _learned(model, matches, signatures, rounds_left, rider, team)
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):

@@ -16,7 +16,7 @@ from shoal.detector.confirm.counter import MOMENT_COUNTS
 from shoal.detector.confirm.learn import FEWEST_SAYERS, key_of
 from shoal.detector.confirm.match import MatchedMessages, fixed
 from shoal.detector.confirm.profile import LEAST_SUPPORT, RAREST
-from shoal.detector.confirm.rounds import NO_RIDER, Rider
+from shoal.detector.confirm.rounds import LARGE_NETWORK, NO_RIDER, Rider
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.split import bits
 from shoal.detector.confirm.tally import Rows, Tally, no_rows, rows_of
@@ -34,9 +34,9 @@ from shoal.native import ticks as native
 
 SHORTEST_TICK_S = 2.0
 FEWEST_TICKS_PER_BIN = 4
-MOST_SETS, FEWER_SETS, LARGE_NETWORK = 20, 6, 100_000
+MOST_SETS, FEWER_SETS = 20, 6
 """Noise gives up to about 20 sets of moments, and a faint group's may be any of them. Each costs about 5 ms and a pass
-over its ticks' messages, so with this many users, where time is short, only the strongest are tried."""
+over the users, so in a large network, where time is short, only the strongest are tried."""
 FIRST_GUESS = 100
 """The members that a seed is taken to have, which sets the evidence that each must show."""
 LEAST_EVIDENCE = 4.0

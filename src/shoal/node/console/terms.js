@@ -6,7 +6,7 @@ export const PATTERNS = {
   lockstep: "The members say the same things at the same moments, time after time.",
   steady: "The members keep saying the same things, over a long stretch.",
   flood: "Many accounts say the same thing, in one short stretch or once each.",
-  timing: "The members speak at the same moments, with no words in common.",
+  timing: "The members speak at the same moments, or go from room to room together, with no words in common.",
   conversation: "People who talk with each other about one subject. This is not an accusation.",
 };
 
