@@ -155,16 +155,15 @@ def main():
         START + flags.hours * 3600,
     )
     settings = {"lanes": 1, "clock": float(START), "retain_s": 2 * 86_400, "long_every_s": 0}
-    running = partial(local.running, flags.folder, 1, settings)
     if not flags.folder.exists():
-        with running() as cluster:
+        with local.running(flags.folder, 1, settings) as cluster:
             for start in range(START, end, PERIOD_S):
                 send_period(cluster, scenario, start)
                 refresh(cluster, start + PERIOD_S)
 
     core, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, [core])
-    with running() as cluster:
+    with local.running(flags.folder, 1, {}) as cluster:
         shoal.Client(cluster.directory).query(START, START + WINDOW_S, wait_s=PATIENCE_S)  # it has only just started
         calls = report_searches(cluster, scenario, end, flags.duckdb and duckdb_search(cluster, end))
         if flags.lag:
