@@ -118,6 +118,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A verdict covers the people who were shown](whom-a-verdict-covers.md)
 - [A verdict and its event are one write](verdict-events.md)
 - [Watching every message without a collector](watches.md)
+- [Exact search without pooling messages](search.md)
 - [A benign rule reads the messages](benign-rules.md)
 - [The console acts on what it shows, as the person whom it names](console-acts-on-what-it-shows.md)
 - [What must outlive an alias, and what a late one may change](what-outlives-an-alias.md)
