@@ -39,7 +39,7 @@ ALWAYS_TIMES, ALWAYS_SHARE = 3, 0.75
 """A word that is said this often, and in this share of its user's messages, is a habit however common it is."""
 REPEAT_CHANCE, REPEAT_RATIO = 0.25, 4.0
 """Short of a habit, a repeat is at most this likely, and this many times what is expected of the user."""
-REPEAT_SHARE, LARGE_RANGE = 1 / 12, 4_000_000
+REPEAT_SHARE, LARGE_RANGE = 1 / 16, 4_000_000
 """In a range of so many messages, a repeat must be in this share of its user's. The most talkative repeat so many words
 that pairing them all would cost more than everyone else's. A smaller range asks for less, as does one of wider bins."""
 DEVOTED_SHARE = 0.3
