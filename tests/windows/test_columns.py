@@ -10,6 +10,7 @@ import pytest
 import zstandard
 
 from shoal.native import blobs
+from shoal.records import columnar
 from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hashes
 from shoal.records.sightings import sighted
 from shoal.records.table import Table
@@ -64,6 +65,14 @@ def test_every_process_makes_the_same_bytes():
     script = "from tests.windows.test_columns import digest_here; print(digest_here())"
     elsewhere = subprocess.check_output([sys.executable, "-c", script], env=os.environ | {"PYTHONHASHSEED": "7"})
     assert elsewhere.decode().strip() == digest_here()
+
+
+@pytest.mark.parametrize("cores", [2, 3, 8])
+def test_any_number_of_cores_makes_the_same_bytes(cores, monkeypatch):
+    alone = digest_here()
+    monkeypatch.setattr(columnar, "LEAST_SHARED_BYTES", 0)
+    monkeypatch.setattr(columnar, "cores_in_use", lambda: cores)
+    assert digest_here() == alone
 
 
 def test_a_dictionary_goes_on_past_what_it_remembers():

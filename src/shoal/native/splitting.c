@@ -70,21 +70,27 @@ static inline Row row_of(const Packed *packed) {
     return row;
 }
 
-static HOT bool write_strings(Splitter *splitter, const uint8_t *at, const uint8_t *end) {
+/* Each column is in one of these groups, which can be written apart. */
+enum { TEXTS = 1, SIGHTINGS = 2, LABELS = 4 };
+
+static HOT bool write_strings(Splitter *splitter, int groups, const uint8_t *at, const uint8_t *end) {
     for (const uint8_t *next; at < end; at = next) {
         Message message;
         Packed packed;
         if (!is_sighted(at, end) || !(next = read_sightings(at, end, &message, &packed))) return false;
         if (!is_canonical(&message, &packed, next - at)) return false;
-        write_lasting_string(splitter->strings + USER, message.user);
-        write_lasting_string(splitter->strings + ROOM, message.room);
-        write_text(splitter, message.text);
-        write_number(splitter->numbers + ID_SIZE, message.id.size);
-        write_bytes(&splitter->ids, message.id.at, message.id.size);
-
-        uint64_t lone = mark_at(&packed, 0); /* these two strings may start within 8 bytes of the blob's end */
+        if (groups & TEXTS) write_text(splitter, message.text);
+        if (groups & LABELS) {
+            write_lasting_string(splitter->strings + USER, message.user);
+            write_lasting_string(splitter->strings + ROOM, message.room);
+            write_number(splitter->numbers + ID_SIZE, message.id.size);
+            write_bytes(&splitter->ids, message.id.at, message.id.size);
+            /* An empty nick, like a lone mark, may start within 8 bytes of the blob's end. */
+            write_lasting_string(splitter->strings + NICK, message.nick.size ? message.nick : (Span){at, 0});
+        }
+        if (!(groups & SIGHTINGS)) continue;
+        uint64_t lone = mark_at(&packed, 0);
         Span marks = {packed.count > 1 ? packed.marks : (uint8_t *)&lone, packed.count * sizeof(uint32_t)};
-        write_lasting_string(splitter->strings + NICK, message.nick.size ? message.nick : (Span){at, 0});
         Row row = row_of(&packed);
         row.relay_set = write_lasting_string(splitter->strings + RELAY_SET, marks);
         write_bytes(&splitter->rows, &row, sizeof row);
@@ -217,9 +223,11 @@ static void finish(Splitter *splitter) {
     splitter->strings[RELAY_SET].dictionary.letters.size = 0; /* RELAY_GAP has them */
 }
 
-static PyObject *split(PyObject *module, PyObject *ordered) {
+static PyObject *split(PyObject *module, PyObject *args) {
+    PyObject *ordered;
     Span blob;
-    if (!span_of(ordered, &blob)) return NULL;
+    int groups = TEXTS | SIGHTINGS | LABELS;
+    if (!PyArg_ParseTuple(args, "O|i", &ordered, &groups) || !span_of(ordered, &blob)) return NULL;
     const uint8_t *first = blob.at, *end = blob.at + blob.size;
     while (first && first < end && !is_sighted(first, end)) first = read_record(first, end, &(double){0});
     if (!first) return not_a_blob();
@@ -228,8 +236,9 @@ static PyObject *split(PyObject *module, PyObject *ordered) {
     Splitter splitter = {0};
     Bytes *all[MOST_LISTED], **all_end = list_bytes(all, &splitter);
     PyThreadState *state = release_gil(blob.size);
-    bool is_split = write_strings(&splitter, first, end);
-    if (is_split && have_fitted(all, all_end) && write_relay_sets(&splitter)) write_times(&splitter), finish(&splitter);
+    bool is_split = write_strings(&splitter, groups, first, end);
+    if (is_split && groups & SIGHTINGS && have_fitted(all, all_end) && write_relay_sets(&splitter)) write_times(&splitter);
+    finish(&splitter);
     take_gil(state);
 
     PyObject *streams = !is_split ? NULL : have_fitted(all, all_end) ? PyList_New(STREAMS) : PyErr_NoMemory();
@@ -257,4 +266,4 @@ static PyObject *numbers(PyObject *module, PyObject *args) {
     return released(&given, 1, streams, NULL);
 }
 
-MODULE(splitting, find_hashes, FUNCTION_OF_ONE(split), FUNCTION(numbers))
+MODULE(splitting, find_hashes, FUNCTION(split), FUNCTION(numbers))

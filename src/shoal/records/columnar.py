@@ -4,7 +4,8 @@ Names, nicks, rooms and the pieces of texts between spaces are each stored once,
 choose rows by any of those without making a record, and a column that it does not use is never decompressed.
 """
 
-from functools import cached_property
+from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,10 @@ from numpy.typing import NDArray
 
 from shoal.native import joining, splitting
 from shoal.records.record import fold, stable_hashes
+from shoal.runtime.threads import cores_in_use
 
+LEAST_SHARED_BYTES = 8 << 20
+_GROUPS_BY_CORES = (7,), (5, 2), (1, 2, 4)  # of columns, for each thread
 _NUMBERS, _STRINGS = "sb", "lsbsb"  # a column's streams: letters, symbols and bits
 _SIZES, _CODES = 1, 3  # among the streams of a column of strings
 _STREAMS = 5 * _STRINGS + 8 * _NUMBERS + "i"  # the last has the ids' letters
@@ -36,7 +40,17 @@ class SplitBlob(NamedTuple):
 
 def split(ordered: bytes) -> SplitBlob | None:
     """None if no message has sightings, so nothing is ever stored as columns below level 5."""
-    if (found := splitting.split(ordered)) is None:
+    sharing = _GROUPS_BY_CORES[min(cores_in_use(), len(_GROUPS_BY_CORES)) - 1]
+    if len(sharing) == 1 or len(ordered) < LEAST_SHARED_BYTES:
+        return _split(ordered, sum(sharing))
+    with ThreadPoolExecutor(len(sharing)) as threads:
+        parts = list(filter(None, threads.map(partial(_split, ordered), sharing)))
+    streams = [max(some, key=len) for some in zip(*(part.streams for part in parts), strict=True)]
+    return parts[0]._replace(streams=streams) if parts else None
+
+
+def _split(ordered: bytes, groups: int) -> SplitBlob | None:
+    if (found := splitting.split(ordered, groups)) is None:
         return None
     first, streams = found
     compress = {kind: zstandard.ZstdCompressor(compression_params=each).compress for kind, each in _COMPRESSION.items()}

@@ -190,17 +190,18 @@ def _slots_before(window: Window, blob: bytes, settings: Settings) -> list[int]:
     return list(counts_of(ts[ts < window.slot * settings.window_s].astype(np.int64) // settings.window_s))
 
 
-def pack(window: Window, parts: Iterable[bytes], settings: Settings) -> Packed:
+def pack(window: Window, parts: Iterable[bytes], settings: Settings, sighted: bytes = b"") -> Packed:
     """The union of some blobs. The same set of records always gives the same objects.
 
     Given all of a window's batches, a note can lack its message only if that has been erased. It is then dropped.
+    If the `sighted` messages are all of the window's time, and have been united already, they may be given apart.
     """
     main, aliases, messages = _less_aliases(union_of(parts, settings.window_s)[0])
     aliases = merged(aliases)
     return Packed(
-        main=stored(window, main),
+        main=stored(window, b"".join((main, blobs.ordered(sighted))) if sighted else main),
         aliases=stored(window, aliases) if aliases else None,
-        records=messages + blobs.count([aliases]),
+        records=messages + blobs.count([aliases, sighted]),
         late=tuple(_slots_before(window, main, settings)),
         late_alias=min(_slots_before(window, aliases, settings), default=None),
         alias_bytes=len(aliases) + DECODED_ALIAS_BYTES * blobs.count([aliases]),

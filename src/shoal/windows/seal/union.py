@@ -72,7 +72,7 @@ class Union:
         self._packed, self._packed_bytes = list[tuple[set[int], bytes | tuple[int, int]]](), 0  # each with its slots
         self._unpacked_bytes, self.has_failed = 0, False
         self._file: IO[bytes] | None = None
-        self.instalments = Instalments(settings.window_s)
+        self.instalments, self._is_all_cut = Instalments(settings.window_s), False
 
     def add(self, batches: Iterable[bytes], known: frozenset[str]) -> frozenset[str]:
         """Takes the batches whose digests are not `known`, and returns those digests."""
@@ -158,7 +158,7 @@ class Union:
 
     def cut_last(self) -> tuple[Instalment, Packed]:
         """With all the rest of the main object. Then what `pack` will give, but for that object."""
-        instalment = self.cut()
+        instalment, self._is_all_cut = self.cut(), True
         self._own.add(rest := self._own.ordered())
         packed = pack(self._window, [rest], self._settings)
         instalment = instalment._replace(records=records_in(packed.main) + instalment.records)
@@ -166,6 +166,8 @@ class Union:
 
     def pack(self) -> Packed:
         """The window's own records, and all its aliases. It comes after every `pack_late`."""
+        if self._is_all_cut:
+            return pack(self._window, self._own.taken(), self._settings, b"".join(self.instalments.taken()))
         return pack(self._window, itertools.chain(self._own.taken(), self.instalments.taken()), self._settings)
 
     def close(self) -> None:
