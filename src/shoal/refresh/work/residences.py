@@ -12,14 +12,15 @@ from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.records.question import Question
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.warming import BYTES_A_RECORD
+from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.processes.pool import Resident
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Calendar
 
 MOST_RANGES = 2  # of one seat: the one that is being prepared, and the one before it, which may be reissued
-SHARE_OF_MEMORY = 0.4
+SHARE_OF_MEMORY, SHARE_WITH_TABLES = 0.4, 0.6
+BYTES_A_RECORD = 600  # that a range's processes hold, with the pages that they keep for its analysis
 
 
 @dataclass(eq=False)
@@ -46,7 +47,8 @@ class Residences:
 
     @property
     def _most_bytes(self) -> float:
-        return SHARE_OF_MEMORY * min(memory_limit(), share_of_machine(self._nodes_here()))
+        memory = min(memory_limit(), share_of_machine(self._nodes_here()))
+        return min(SHARE_OF_MEMORY * memory, SHARE_WITH_TABLES * memory - MemoryFile.bytes_in_all())
 
     def has_room_for(self, records: int) -> bool:
         return records * BYTES_A_RECORD <= self._most_bytes and not self._calendar.page.is_erasing
