@@ -26,6 +26,6 @@ All six scenes are now found. In 200 scenes of `training` the innocent groups we
 ## Strangers who turn on one user
 
 We planted forty new accounts that address one user within three minutes, in sentences of their own. With two or three messages each, they were reported in six scenes of six, three times with one
-further person. With one message each, the judge reported them in one scene of three, and a part of them in another.
+further person. The one we examined was a regular who talked with the target. So among accounts that say little else, a talker now needs more than one plain word. With one message each, the judge reported them in one scene of three, and a part of them in another.
 
 We left that as it is. Forty newcomers who congratulate somebody once send the same counts, and only the meaning of the words tells the two apart.

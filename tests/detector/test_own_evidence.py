@@ -183,3 +183,11 @@ def test_fresh_accounts_that_send_a_floods_one_word_once_are_members(seed):
     for person in crew[:4] * 2 + crew[:8] * 2 + crew[8:]:
         chat.say(person, chat.random.uniform(300, 360), word)
     assert members(chat) == [sorted(crew)]
+
+
+def test_somebody_who_talks_with_the_target_of_a_crew_is_no_member(seed):
+    chat = Chat(users=1200, seed=seed)
+    crew, [friend] = chat.newcomers(40, room := chat.any_room()), chat.newcomers(1, room, messages=30)
+    for person in crew * 2 + [friend] * 6:
+        chat.say(person, chat.random.uniform(300, 480), ["marlowe77", *chat.filler(8), *chat.filler(4)])
+    assert members(chat) == [sorted(crew)]

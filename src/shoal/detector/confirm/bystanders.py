@@ -11,7 +11,7 @@ from shoal.arrays.runs import runs
 from shoal.detector.confirm.manner import is_quotation
 from shoal.detector.confirm.profile import ALIKE, MINORITY
 from shoal.detector.confirm.verdict import Verdict
-from shoal.detector.index.tokens import PASSING, Index, message_of, word_of
+from shoal.detector.index.tokens import PASSING, Index, is_address, message_of, word_of
 from shoal.detector.judge.features import NAMES
 
 FAIR_SHARE = 0.5
@@ -39,9 +39,15 @@ def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
 
 
 def _hold_the_script(index: Index, verdict: Verdict, acts: Array) -> Array:
-    """Whether each act has about as much of the group's keywords as a usual one."""
+    """Whether each act has about as much of the group's keywords as a usual one, and not just one word in passing.
+
+    That word may be the name of somebody whom the group harasses, and whose friends talk to them too.
+    """
     tokens, inside = index.tokens_in(acts), verdict.said[0].astype(np.float64)
     token, keyword = np.nonzero(word_of(tokens)[:, None] == verdict.words)
-    return np.asarray(
-        np.bincount(message_of(tokens[token]), inside[keyword], len(acts)) >= ALIKE * np.square(inside).sum()
+    held, hits, links = (
+        np.bincount(message_of(tokens[token]), weights, len(acts))
+        for weights in (inside[keyword], None, is_address(verdict.words)[keyword])
     )
+    in_passing = (hits == 1) & (links == 0) & (np.bincount(message_of(tokens), minlength=len(acts)) > 1)
+    return np.asarray((held >= ALIKE * np.square(inside).sum()) & ~in_passing)
