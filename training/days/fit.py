@@ -21,7 +21,7 @@ from training.fit import add_arguments
 from training.trees import fitted
 
 WEIGHTS = Path(shoal.detector.long.__file__).with_name("weights.json")
-SCENES = 240
+SCENES = 400
 GROUP_TREES, MEMBER_TREES = 400, 200
 GROUP_THRESHOLD, MEMBER_THRESHOLD = 0.7, 0.6
 """Above even odds, since accusing the innocent is worse than missing the doubtful (journal/long-detector.md)."""

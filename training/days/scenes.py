@@ -3,6 +3,7 @@
 import functools
 import random
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,9 +20,10 @@ from shoal.traffic.days.town import Town, TownPlan
 from shoal.traffic.truth import Truth
 from training.scenes import real_chat
 
-MESSAGES = 30_000, 60_000, 100_000, 100_000, 200_000, 400_000
+MESSAGES = 30_000, 60_000, 60_000, 100_000, 100_000, 200_000, 400_000
 PACES = 10, 20, 20, 30, 30, 50, 50, 50, 70, 100, 300, 1000
 FEWEST_USERS = 400
+SMALL_SHARE = 0.35
 
 
 class Scene(NamedTuple):
@@ -59,13 +61,30 @@ def scene(seed: int, chats: Sequence[Path]) -> Scene:
         mentions=rng.uniform(0.05, 0.45),
         links=rng.uniform(0.01, 0.07),
     )
+    if rng.random() < SMALL_SHARE:
+        plan = _small(rng, plan)
     if chats and rng.random() < 0.6:
         text = _words_of(rng.choice(chats))
     else:
         text = invented_text(rng, english=rng.choice([0, 0.7, 0.95]))
     town = Town(plan, rng, Tongue(rng, text, rng.choice([1.3, 2, 3, 5]), rng.uniform(0.005, 0.06)))
-    most = min(40, 12 + users // 50)
+    most = min(40, 12 + plan.users // 50, 2 + plan.users // 30)
     return Scene.of(DaysOfChat.of(town, rng.randint(most // 4, most), rng.randint(most // 2, 3 * most // 2)))
+
+
+def _small(rng: random.Random, plan: TownPlan) -> TownPlan:
+    """A few hours or a few rooms. People may have one room or none of their own, and may speak in single lines."""
+    return replace(
+        plan,
+        users=rng.choice([40, 100, 200, 400, 1000]),
+        days=rng.choice([0.25, 0.25, 0.5, 1, 3]),
+        pace=(pace := rng.choice([8, 30, 100])),
+        rooms=rng.choice([4, 10, 20, 40, 200]),
+        newcomers=rng.choice([0, plan.newcomers]),
+        wander=rng.choice([0, 0, plan.wander, 1]),
+        most_homes=rng.choice([1, 2, plan.most_homes]),
+        sitting=rng.choice([0, pace**0.5]),
+    )
 
 
 @functools.cache

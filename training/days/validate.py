@@ -15,6 +15,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from shoal.collectives.team import Team
+from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.long.judge import LongJudge
 from shoal.detector.long.search import LongCandidates, candidates, ruled
 from shoal.traffic.days.conducts import CONDUCTS
@@ -64,7 +65,7 @@ def trial(judges: dict[frozenset[str], LongJudge], chats: Sequence[Path], seed: 
     for fold, judge in judges.items():
         if counted := fold & present if fold else present | {"talk"}:
             groups = groups_of(found, judge)
-            for match in score(truth, groups).matches:
+            for match in (each for each in score(truth, groups).matches if len(each.planted.members) >= FEWEST_MEMBERS):
                 result.f1[bool(fold)].extend(
                     (kind, match.f1) for kind in match.planted.kind.split("/") if kind in counted
                 )

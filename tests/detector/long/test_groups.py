@@ -1,11 +1,14 @@
 """Whom the long pass reports, and whom it leaves alone."""
 
+import random
+
 import pytest
 
 from shoal.casework.evidence import EvidenceTally
 from shoal.traffic.days.chat import DaysOfChat
 from shoal.traffic.days.habits import habit
-from shoal.traffic.days.town import HOUR, Saying
+from shoal.traffic.days.town import DAY, HOUR, Saying
+from shoal.traffic.scenario import DEFAULT_START
 from tests.support.days import crews_in, dripping, in_order, long_findings, small_town, table_of
 
 LINK = "https://bright-coins.example/join"
@@ -37,6 +40,16 @@ def test_a_group_shows_what_it_posts_and_where_and_when():
 @pytest.mark.parametrize(("users", "pace"), [(10, 10), (60, 400), (1500, 15)])
 def test_independent_talk_gives_no_group(users, pace, english):
     assert long_findings(small_town(users, users, pace, 3, english)).groups == []
+
+
+@pytest.mark.parametrize(
+    ("users", "rooms", "lines"), [(50, 3, 1200), (300, 40, 7000), (500, 100, 3600), (2000, 1, 4000)]
+)
+def test_single_lines_in_rooms_at_random_give_no_group(users, rooms, lines):
+    rng = random.Random(users)
+    texts = (" ".join(f"w{int(5000 ** rng.random())}" for _ in range(rng.randint(3, 12))) for _ in range(lines))
+    said = [Saying(rng.uniform(0, DAY - 1), f"u{rng.randrange(users)}", f"#{rng.randrange(rooms)}", it) for it in texts]
+    assert long_findings(DaysOfChat(DEFAULT_START, DEFAULT_START + DAY, sorted(said), [])).groups == []
 
 
 def test_the_habits_of_communities_give_no_group():

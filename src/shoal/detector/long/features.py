@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from scipy.special import entr
 
 from shoal.arrays import Array
 from shoal.detector.judge.features import Sign
@@ -21,7 +22,7 @@ class LongFeature(NamedTuple):
     wording: str = ""
 
 
-def evidence(survey: LongSurvey, manner: str) -> Array:
+def _evidence(survey: LongSurvey, manner: str) -> Array:
     """The powers of ten against so many acts having that manner by chance, less those of the ways to pick the keys.
 
     It counts everybody who says the keys, since the core was chosen for its manners.
@@ -29,7 +30,15 @@ def evidence(survey: LongSurvey, manner: str) -> Array:
     sums, chances = survey.sums, getattr(survey.chances, manner)
     chance = np.where(2 * sums["linked"] > sums["acts"], chances[KeyKind.LINK], chances[KeyKind.PHRASE])
     nats = surprise(sums[f"all_{manner}"], sums["all_acts" if manner == "lone" else "all_stays"], chance)
-    return np.asarray((nats - np.log(1 + survey.acts.history.all_visits)) / np.log(10))
+    return np.asarray((nats - np.log(survey.acts.history.in_all.visits)) / np.log(10))
+
+
+def _concentration(survey: LongSurvey) -> Array:
+    """The powers of ten against the members doing so much of the saying by chance, less the ways to pick them."""
+    sums, in_all = survey.sums, survey.acts.history.in_all
+    nats = surprise(sums["acts"], sums["all_acts"], (sums["acts"] + sums["other_visits"]) / in_all.visits)
+    share = sums["people"] / in_all.users
+    return np.asarray((nats - in_all.users * (entr(share) + entr(1 - share)) - np.log(in_all.visits)) / np.log(10))
 
 
 def _purity(survey: LongSurvey) -> Array:
@@ -58,6 +67,7 @@ LONG_FEATURES = [LongFeature(*each) for each in (
     ("repeats", _FOR, lambda s: s.typical("log_acts"), "A typical member posts this on {:.1f} separate occasions."),
     ("repeaters", _FOR, lambda s: s.per("repeaters", "people"),
      "{:.0%} of the members post this on more than one occasion."),
+    ("concentration", _FOR, _concentration),
     ("evenness", _FOR, lambda s: _spread(s, "acts_squared") / np.maximum(s.sums["people"], 1),
      "The posts are shared out as if {:.0%} of the members did them all."),
     ("outsiders", _AGAINST, lambda s: 1 - s.per("people", "all_people"),
@@ -71,7 +81,7 @@ LONG_FEATURES = [LongFeature(*each) for each in (
     ("at_once", _EITHER, lambda s: s.per("at_once", "people"),
      "{:.0%} of the members post this in the first hour in which they are seen."),
     ("lone", _FOR, lambda s: s.per("lone", "acts"), "{:.0%} of the posts stand outside any talk of their sender's."),
-    ("lone_evidence", _FOR, lambda s: evidence(s, "lone")),
+    ("lone_evidence", _FOR, lambda s: _evidence(s, "lone")),
     ("out_of_character", _FOR, lambda s: s.per("lone", "acts") - s.per("other_one_liners", "other_visits")),
     ("talk_around", _AGAINST, lambda s: s.typical("log_in_visit", "acts") - 1,
      "A typical post comes with {:.1f} other messages from its sender in that room and hour."),
@@ -80,11 +90,12 @@ LONG_FEATURES = [LongFeature(*each) for each in (
      "The members say nothing else in {:.0%} of the rooms where they post this."),
     ("strangers", _FOR, lambda s: s.per("strangers", "all_people"),
      "{:.0%} of those who post this bring it to a room where they say nothing else."),
-    ("strange_evidence", _FOR, lambda s: evidence(s, "strange")),
+    ("strange_evidence", _FOR, lambda s: _evidence(s, "strange")),
     ("passing", _FOR, lambda s: s.per("all_passing", "all_stays"),
      "Those who post this come to {:.0%} of its rooms only to do so."),
-    ("passing_evidence", _FOR, lambda s: evidence(s, "passing")),
+    ("passing_evidence", _FOR, lambda s: _evidence(s, "passing")),
     ("rooms", _FOR, lambda s: _spread(s, "in_room"), "The posts are spread as if evenly over {:,.1f} rooms."),
+    ("of_network", _FOR, lambda s: _spread(s, "in_room") / min(s.acts.history.in_all.rooms, 20)),
     ("rooms_each", _FOR, lambda s: s.typical("log_stays"), "A typical member posts this in {:.1f} rooms."),
     ("roamers", _FOR, lambda s: s.per("roamers", "people"), "{:.0%} of the members post this in more than one room."),
     ("fresh_rooms", _FOR, lambda s: s.per("stays", "acts"),
@@ -114,16 +125,31 @@ LONG_FEATURES = [LongFeature(*each) for each in (
     ("hours", _EITHER, lambda s: _spread(s, "in_hour"), "The posts are spread as if evenly over {:.1f} hours."),
     ("at_one_time", _EITHER, lambda s: 1 / np.maximum(_spread(s, "in_moment"), 1),
      "A typical post falls in the same ten minutes as {:.0%} of the rest."),
+    ("in_step", _FOR, lambda s: (s.per("in_instant", "acts") - 1) / (s.per("in_hour", "acts") + 1),
+     "About {:.0%} of the pairs of posts that share an hour also share its minute."),
     ("in_company", _EITHER, lambda s: s.per("in_company", "acts"),
      "{:.0%} of the posts share their room and hour with another member's."),
 )]
 # fmt: on
 LONG_NAMES = [feature.name for feature in LONG_FEATURES]
-SAID_AS = {"lone_evidence": "lone", "out_of_character": "lone", "strange_evidence": "strange"}
-SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms"], "passing")
+SAID_AS = {"strange_evidence": "strange", "of_network": "rooms", "concentration": "repeats"}
 """What these features count for is put down to a plainer one."""
+SAID_AS |= dict.fromkeys(["lone_evidence", "out_of_character"], "lone")
+SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms"], "passing")
 
 
 def features_of(survey: LongSurvey) -> Array:
     """Candidates x features, rounded so that every processor gives the same."""
     return np.stack([feature.value(survey) for feature in LONG_FEATURES], 1).round(5)
+
+
+def scores(features: Array) -> Array:
+    """The best evidence against chance that each candidate has, in powers of ten."""
+    names = "strange_evidence", "passing_evidence", "lone_evidence", "concentration"
+    return np.asarray(features[..., list(map(LONG_NAMES.index, names))].max(-1, initial=0).round(1))
+
+
+def is_beyond_chance(features: Array) -> Array:
+    """Whether each candidate shares more than words that independent people might happen to say."""
+    is_scripted = features[:, [LONG_NAMES.index("linked"), LONG_NAMES.index("phrased")]].max(1) >= 0.5
+    return np.asarray((scores(features) > 0) | is_scripted & (features[:, LONG_NAMES.index("script")] >= 1.2))

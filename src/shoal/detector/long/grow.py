@@ -114,7 +114,7 @@ class Grower:
         [visits] = team.sum(acts.totals([acts.new_actor * history.lives.visits[acts.user]]))
         theirs, at = self._said_elsewhere(acts)
         candidate, key, _, voices = shared_keys(history, theirs, watched.entry[at], team)
-        users, share = looked_up(watched.keys, watched.users, key), visits[candidate] / max(history.all_visits, 1)
+        users, share = looked_up(watched.keys, watched.users, key), visits[candidate] / history.in_all.visits
         is_theirs = (voices >= np.where(_is_one_word(key), 0.66, 0.33) * users) & (surprise(voices, users, share) > 10)
         cells = team.combine((key | candidate.astype(np.uint64))[is_theirs], np.concatenate, np.sort)
         is_known = looked_up(cells, cells > 0, watched.keys[watched.number[at]] | theirs.astype(np.uint64))
@@ -144,7 +144,7 @@ def _is_one_word(keys: Array) -> Array:
 
 
 def _budget(acts: LongActs) -> int:
-    return max(LEAST_BUDGET, acts.history.all_visits)
+    return max(LEAST_BUDGET, acts.history.in_all.visits)
 
 
 def _cheapest(among: Array, cost: Array, budget: float) -> Array:

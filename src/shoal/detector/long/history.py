@@ -48,12 +48,23 @@ class Lives(NamedTuple):
     home: Array
 
 
+class InAll(NamedTuple):
+    """The whole team's counts, each at least 1. `room_squares` adds up the square of each room's users."""
+
+    users: int
+    visits: int
+    stays: int
+    room_squares: int
+
+    @property
+    def rooms(self) -> float:
+        """Counted as if all were equally large."""
+        return self.stays**2 / self.room_squares
+
+
 @dataclass(frozen=True, eq=False)
 class LongHistory:
-    """`stay` is each visit's. `keys` are in order of key and visit, and a row of them is called an entry.
-
-    The last two count the whole team's.
-    """
+    """`stay` is each visit's. `keys` are in order of key and visit, and a row of them is called an entry."""
 
     names: list[str]
     lives: Lives
@@ -61,8 +72,7 @@ class LongHistory:
     visits: VisitRows
     stay: Array
     keys: KeyRows
-    all_visits: int
-    all_stays: int
+    in_all: InAll
 
     @classmethod
     def of(cls, summaries: Iterable[HourSummary], team: Team) -> "LongHistory":
@@ -78,8 +88,9 @@ class LongHistory:
         stay = np.cumsum(new_stay[starts], dtype=np.int32) - 1
         stays = _stays(visits, stay, team)
         keys[0] = number[keys[0]]
-        in_all = team.sum(np.array([len(stay), len(stays.user)])).tolist()
-        return cls(names, _lives(visits, stays, len(names)), stays, visits, stay, _by_key(keys), *in_all)
+        counts = [firsts(stays.user).sum(), len(stay), len(stays.user), stays.room_users.sum()]
+        in_all = InAll(*np.maximum(team.sum(np.array(counts)), 1).tolist())
+        return cls(names, _lives(visits, stays, len(names)), stays, visits, stay, _by_key(keys), in_all)
 
     def entries_of(self, keys: Array) -> tuple[Array, Array]:
         """The entries that hold any of these keys, and which of them each holds."""

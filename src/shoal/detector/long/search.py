@@ -11,7 +11,7 @@ from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.findings import Findings, Group, Rejected
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.describe import Portrait, Reader, described
-from shoal.detector.long.features import LONG_NAMES, features_of
+from shoal.detector.long.features import LONG_NAMES, features_of, is_beyond_chance, scores
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.history import LongHistory
 from shoal.detector.long.joining import following, same_people, same_site, wholes
@@ -116,8 +116,9 @@ def _crews(found: LongCandidates, judge: LongJudge) -> tuple[LongActs, Array]:
 
 
 def _likely(survey: LongSurvey, judge: LongJudge) -> Array:
-    is_enough, probability = survey.sums["all_people"] >= FEWEST_MEMBERS, np.zeros(survey.acts.count)
-    probability[is_enough] = judge.probabilities(features_of(survey)[is_enough])
+    features, probability = features_of(survey), np.zeros(survey.acts.count)
+    is_enough = (survey.sums["all_people"] >= FEWEST_MEMBERS) & is_beyond_chance(features)
+    probability[is_enough] = judge.probabilities(features[is_enough])
     return probability
 
 
@@ -158,7 +159,7 @@ def _findings(ruling: LongVerdicts, shown: list[Portrait], fit: float) -> Findin
             "reasons": long_judge().reasons(features, reported=is_campaign),
         }
         if is_campaign:
-            score = round(max(0.0, value["strange_evidence"], value["passing_evidence"], value["lone_evidence"]), 1)
+            score = float(scores(features))
             shared |= {"timeline": one.timeline, "messages": sum(one.timeline.counts)}
             groups.append(Group(members=one.members, score=score, pattern=_pattern(one, value["hours"]), **shared))
         else:

@@ -189,7 +189,7 @@ def _by_key(cells: Array, values: Array, unshared: Array) -> list[Array]:
 def _chances(unshared: KeyTotals) -> Chances:
     def share(hits: Array, tries: Array) -> Array:
         overall = (hits.sum() + 2) / (tries.sum() + 20)
-        return np.asarray(np.clip((hits + 100 * overall) / (tries + 100), 0.02, 0.8))
+        return np.asarray(np.clip((hits + 100 * overall) / (tries + 100), 0.02, 0.98))
 
     stays = unshared.stays
     return Chances(share(unshared.strange, stays), share(unshared.passing, stays), share(unshared.lone, unshared.uses))

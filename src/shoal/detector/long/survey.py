@@ -16,7 +16,7 @@ from shoal.detector.long.summary import HOUR_S
 from shoal.detector.long.sums import Chances
 from shoal.records.record import mixed
 
-MOMENT_S = 600
+MOMENT_S, INSTANT_S = 600, 60
 
 
 @dataclass(frozen=True)
@@ -79,7 +79,7 @@ def _lives(acts: LongActs) -> dict[str, Array]:
     said, visits, one_liners, rooms, first_hour, _ = (column[acts.user] for column in history.lives)
     each, messages, stays = map(acts.of_actor, (acts.ones, rows.times, acts.new_stay))
     other_rooms = rooms - acts.of_actor(acts.new_stay & acts.is_passing)
-    popularity = history.stays.room_users[acts.stay] / max(history.all_stays, 1)
+    popularity = history.stays.room_users[acts.stay] / history.in_all.stays
     in_visit = history.visits.said[rows.visit]
     return {
         "other_rooms": first * other_rooms,
@@ -114,11 +114,11 @@ def _places(acts: LongActs, grower: Grower) -> tuple[dict[str, Array], Array]:
     keys = [where, when, paired(candidate, acts.ts // MOMENT_S), mixed(where.view(np.uint64)).view(np.int64) ^ when]
     lives, user = acts.history.lives, acts.user
     has_home = acts.new_actor & arrives & (lives.said[user] > (WARM_UP + 1) * acts.of_actor(acts.rows.times))
-    keys.append(paired(candidate, lives.home[user]))
-    by_room, in_hour, in_moment, beside, at_home = grower.team.ask(
+    keys += [paired(candidate, lives.home[user]), paired(candidate, acts.ts // INSTANT_S)]
+    by_room, in_hour, in_moment, beside, at_home, in_instant = grower.team.ask(
         *(
             Ask.scrambled(key.view(np.uint64), values, lambda _, totals: totals)
-            for key, values in zip(keys, [own, is_core, is_core, is_core, has_home], strict=True)
+            for key, values in zip(keys, [own, is_core, is_core, is_core, has_home, is_core], strict=True)
         )
     )
     (in_room, messages, members, regulars), stay = by_room[is_core].T, acts.core.stay
@@ -133,5 +133,6 @@ def _places(acts: LongActs, grower: Grower) -> tuple[dict[str, Array], Array]:
         "housemates": acts.of_actor(has_home * (at_home - 1))[is_core] * acts.core.new_actor,
         "in_hour": in_hour[is_core],
         "in_moment": in_moment[is_core],
+        "in_instant": in_instant[is_core],
         "in_company": beside[is_core] > 1,
     }, beside > is_core

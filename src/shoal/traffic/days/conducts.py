@@ -48,7 +48,8 @@ def throwaways(town: Town, fewest: int) -> Turns:
 
 def sleepers(town: Town, fewest: int) -> Turns:
     """Accounts that have long chatted like anyone else all post within some hours."""
-    posts, room, length = _posts(town, fewest, town.rng.choice([1, 6, 6])), _targets(town), town.scale(1, 20) * HOUR
+    posts, room = _posts(town, fewest, town.rng.choice([1, 6, 6])), _targets(town)
+    length = min(town.scale(1, 20) * HOUR, town.span)
     start = town.any_time(length)
     for person in _accounts(town, 9, 70):
         yield from (Saying(start + town.rng.uniform(0, length), person.name, room(), "") for _ in posts())
@@ -81,6 +82,21 @@ def waves(town: Town, fewest: int) -> Turns:
             yield from (Saying(start + town.rng.uniform(0, length), person.name, room(), "") for _ in posts())
 
 
+def clockwork(town: Town, fewest: int) -> Turns:
+    """A timer makes each account post, in any room or in a few. If each keeps to its own, they all post at once."""
+    gap, rooms = (
+        min(town.scale(0.25, 3) * HOUR, town.span / (fewest + 3)),
+        town.rng.choices(town.rooms, k=town.count(1, 4)),
+    )
+    where, turnout = town.rng.choice(["any", "few", "few", "own"]), town.rng.choice([1, 1, 0.7])
+    spread = town.scale(3, 60) if where == "own" or town.chance(0.3) else gap
+    starts = [(beat + town.rng.random()) * gap for beat in range(-1, int(town.span / gap))]
+    for person in _accounts(town, 8, 40):
+        for start in (each for each in starts if town.chance(turnout)):
+            room = town.rng.choice({"any": town.rooms, "few": rooms, "own": person.homes[:1]}[where])
+            yield Saying(start + town.rng.uniform(0, spread), person.name, room, "")
+
+
 def hijacked(town: Town, fewest: int) -> Turns:
     """Stolen accounts post in their owners' rooms, while the owners go on as before."""
     rounds, length = _posts(town, max(1, fewest / 2), 3), town.scale(MINUTE, 10 * HOUR)
@@ -93,7 +109,7 @@ def hijacked(town: Town, fewest: int) -> Turns:
 
 def shills(town: Town, fewest: int) -> Turns:
     """Accounts that have settled in unrelated rooms keep bringing the same thing up there."""
-    posts, in_talk = _posts(town, max(5, fewest), 25), town.rng.choice([0, 0, 0.5, 1])
+    posts, in_talk = _posts(town, max(5, fewest), 40), town.rng.choice([0, 0, 0.5, 1])
     for person in [town.person(town.plan.pace * town.scale(0.3, 2.5)) for _ in range(town.count(8, 40))]:
         for at, room in (town.at_home(person, in_talk) for _ in posts()):
             yield Saying(at, person.name, room, "")
@@ -156,16 +172,17 @@ class CrewConduct(NamedTuple):
 
 
 CONDUCTS = {
-    "drip": CrewConduct(drip, True, 2.5),
+    "drip": CrewConduct(drip, True, 2),
     "throwaways": CrewConduct(throwaways, False, 1.5),
     "sleepers": CrewConduct(sleepers, False, 1.5),
-    "warmed-up": CrewConduct(warmed_up, False),
+    "warmed-up": CrewConduct(warmed_up, False, 1.5),
     "shifts": CrewConduct(shifts, False),
     "waves": CrewConduct(waves, True),
-    "hijacked": CrewConduct(hijacked, False),
+    "clockwork": CrewConduct(clockwork, True, 1.5),
+    "hijacked": CrewConduct(hijacked, False, 1.5),
     "shills": CrewConduct(shills, True, 1.5),
     "squatters": CrewConduct(squatters, True, 0.7),
-    "brigade": CrewConduct(brigade, True),
+    "brigade": CrewConduct(brigade, True, 1.5),
     "evaders": CrewConduct(evaders, False),
     "repliers": CrewConduct(repliers, True),
     "raid": CrewConduct(raid, False, 1.5),

@@ -141,7 +141,7 @@ class Town:
     def newcomer(self, at: float, room: str = "") -> Townsperson:
         """Somebody who arrives then, talks a little, and may stay for some hours."""
         person = self.person(self.plan.pace * self.scale(0.1, 1), at, at + self.scale(0.2, 24) * HOUR)
-        person.sittings.append(Sitting(at, room or person.homes[0], self.count(0.6, 2 * self.plan.sitting)))
+        person.sittings.append(Sitting(at, room or person.homes[0], self.count(0.6, 1 + 2 * self.plan.sitting)))
         return person
 
     def some_regulars(self, low: int, high: int, rooms: Sequence[str] = ()) -> list[Townsperson]:
@@ -157,7 +157,9 @@ class Town:
                 each._replace(room=self.rng.choice(rooms)) if self.chance(share) else each for each in person.sittings
             ]
             for room in (each for each in rooms if self.chance(max(settled, 1 - len(person.sittings) / 4))):
-                person.sittings.append(Sitting(self.waking_time(person), room, self.count(2, 2 * self.plan.sitting)))
+                person.sittings.append(
+                    Sitting(self.waking_time(person), room, self.count(2, 1 + 2 * self.plan.sitting))
+                )
         return people
 
     def at_home(self, person: Townsperson, in_talk: float, since: float = 0, length: float = 0) -> tuple[float, str]:
