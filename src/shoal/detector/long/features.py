@@ -34,11 +34,14 @@ def _evidence(survey: LongSurvey, manner: str) -> Array:
 
 
 def _concentration(survey: LongSurvey) -> Array:
-    """The powers of ten against the members doing so much of the saying by chance, less the ways to pick them."""
+    """The same against the members doing so much of the saying, less the ways to pick them and their scripts."""
     sums, in_all = survey.sums, survey.acts.history.in_all
     nats = surprise(sums["acts"], sums["all_acts"], (sums["acts"] + sums["other_visits"]) / in_all.visits)
     share = sums["people"] / in_all.users
-    return np.asarray((nats - in_all.users * (entr(share) + entr(1 - share)) - np.log(in_all.visits)) / np.log(10))
+    own = survey.own
+    scripts = sums["acts"] * survey.over_keys(own.weight) / np.maximum(survey.over_keys(own.weight * own.uses), 1)
+    choices = in_all.users * (entr(share) + entr(1 - share)) + np.maximum(scripts, 1) * np.log(in_all.visits)
+    return np.asarray((nats - choices) / np.log(10))
 
 
 def _purity(survey: LongSurvey) -> Array:

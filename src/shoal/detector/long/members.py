@@ -79,9 +79,11 @@ def actors_of(survey: LongSurvey, group_features: Array) -> Actors:
 def _sixths_of_evidence(survey: LongSurvey) -> Array:
     """Everyday words take three acts, and so do any acts that lack a distinctive key where the group's have one.
 
-    Otherwise two acts do, or one that has a link, has several keys, or is from somebody who came only to say it.
+    So does talk about a post that was dropped in the same room and hour. Otherwise two acts do, or one that has a link,
+    has several keys, or is from somebody who came only to say it.
     """
     rows = survey.acts.rows
     is_loose = ~survey.is_tied & (survey.per("tied", "acts") >= 0.8)[rows.candidate]
+    is_answer = survey.in_company & ~survey.acts.is_lone & (survey.per("lone", "acts") >= 0.7)[rows.candidate]
     is_enough = (rows.kinds & LINKED > 0) | (rows.keys > 1) | survey.acts.is_passing
-    return np.select([is_loose | (rows.kinds == 1 << KeyKind.WORD), is_enough], [2, 6], 3)
+    return np.select([is_loose | is_answer | (rows.kinds == 1 << KeyKind.WORD), is_enough], [2, 6], 3)
