@@ -25,10 +25,9 @@ HOUR = 3600
 
 
 def long_result(client, end):
-    while (status := client.status().long).end != end:
-        assert not status.failure, status.failure
+    while (result := client.result(long=True, wait_s=PATIENCE_S)).end != end:
         time.sleep(1)
-    return client.result(long=True, wait_s=PATIENCE_S)
+    return result
 
 
 def report(node, client, end):

@@ -10,7 +10,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from shoal import __version__
 from shoal.detector.long.search import LongFound, long_pass
 from shoal.detector.long.sums import KeptSums
 from shoal.identity.clocks import FOREVER, WrongClock
@@ -30,7 +29,7 @@ from shoal.refresh.long.reading import (
     AskToPassOver,
     LongAsk,
 )
-from shoal.refresh.long.summaries import HOUR
+from shoal.refresh.long.summaries import HOUR, MAKER
 from shoal.refresh.long.survey import SealSurvey
 from shoal.refresh.result import AliasGap, CoveredWindow, LongRun, Result
 from shoal.refresh.work.handover import Handover
@@ -162,7 +161,7 @@ class LongSeat:
             hour.elsewhere,
             hour.twinned * self._may_be_twinned(hour),
         )
-        return key_of([msgspec.json.encode([__version__, self._plan.lanes, read, clocks, marks]).decode()])
+        return key_of([msgspec.json.encode([MAKER, self._plan.lanes, read, clocks, marks]).decode()])
 
     def _may_be_twinned(self, hour: Scope) -> bool:
         """Whether it may hold copies of messages that have expired. Only a range's first hours do."""

@@ -5,15 +5,18 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from shoal import __version__
+from shoal.collectives import codec
 from shoal.refresh.long.hour import NAME_HASHES
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
-from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName, OpenedFile
+from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName, OpenedFile, key_of
 from shoal.windows.erasures import number_at
 from shoal.windows.settings import CREW_SIZE
 
 HOUR, SUMS = "hour1", "sums1"
+MAKER = key_of([__version__, codec.FORMAT.hex()])  # another release may sum up, or encode, otherwise
 STEP_DIGITS = 8  # a file's key begins with the erasure step at which it was made
 MATE_PATIENCE_S = 5.0
 
@@ -63,11 +66,12 @@ class HourFiles:
 
     async def sums_of(self, seat: int) -> OpenedFile | None:
         """What the seat's last pass on this node left, so that the next need send only what has changed."""
-        return next(iter((await self._derived.opened(self._derived.held(SUMS, seat))).values()), None)
+        names = [each for each in self._derived.held(SUMS, seat) if each.key.endswith(MAKER)]
+        return next(iter((await self._derived.opened(names)).values()), None)
 
     async def keep_sums(self, seat: int, slots: range, erasure_step: int, sums: bytes) -> None:
         await or_none(self._derived.remove(*self._derived.held(SUMS, seat)))
-        await self._keep(KeepHour(DerivedName(SUMS, seat, slots[0], slots[-1], ""), erasure_step, [sums]))
+        await self._keep(KeepHour(DerivedName(SUMS, seat, slots[0], slots[-1], MAKER), erasure_step, [sums]))
 
     def _mates(self, seat: int) -> Sequence[str]:
         layout, away = self._calendar.placement(), self._calendar.page.away
