@@ -131,7 +131,7 @@ class Router:
             lambda some: self._unite_for(self._to_owners, some) if self.has_rows() else self._to_owners.send(some),
             lambda: convoys.linger_s() or (own_gap_s() if self.has_rows() else 0),
             convoys.linger_s,
-            senders=lambda: len(calendar.placement().grid.row(self._seat)),
+            senders=lambda: len(calendar.placement().grid.feeders(self._seat)),
         )
         to_hubs = _Leg(calendar, network, Spread, lambda window: self._corners(window, column_first=True))
         pooling = Batcher(
