@@ -7,6 +7,7 @@ import pytest
 
 from shoal.arrays import runs
 from shoal.arrays.keyed_counts import Counts
+from shoal.collectives import standing
 from shoal.collectives.standing import Deposit, KeyLayout, StandingSum
 from shoal.collectives.threads import run_team
 from shoal.records.record import mixed
@@ -24,12 +25,13 @@ def some_keys(seed, seat):
 @pytest.mark.parametrize(("size", "cores", "in_all"), [(4, 1, 0), (19, 1, 0), (19, 1, 1e12), (36, 2, 0)])
 def test_each_seat_hears_of_just_the_topics_in_which_it_now_has_counts(size, cores, in_all, monkeypatch):
     monkeypatch.setattr(runs, "IN_CACHE", 4)
+    monkeypatch.setattr(standing, "_KEYS_AT_ONCE", 100)
 
     def work(team):
-        kept, sent, heard = StandingSum(LAYOUT), Counts.none(), []
+        kept, sent, heard = StandingSum(LAYOUT), Counts.empty(), []
         for turn in range(3):
             now = Counts.of(some_keys(turn, team.seat))
-            deposit, sent = Deposit(kept, now.minus(sent), lambda totals: totals.keys[totals.counts >= MANY]), now
+            deposit, sent = Deposit(kept, [now.minus(sent)], lambda sums: sums.keys[sums.counts >= MANY]), now
             heard.append(team.ask(deposit, in_all=in_all)[0].tolist())
         return heard
 

@@ -126,13 +126,13 @@ def check_cells(rng):
     counter, expected = cells.Cells(index), list(plain_cells(index))
     for key, counted, _ in expected:
         counts[key] += int(counted)
-    first = counter.change()
+    first = Counts.sum(counter.change())
     assert as_dict(first) == +counts
     repeats = index.tokens[np.array([bool(own & Own.REPEAT) for *_, own in expected], bool)]
     assert counter.take_repeats().tolist() == (repeats << WORD_BITS | repeats >> MESSAGE_BITS).tolist()
     check_marking(rng, index, counter, expected)
     index.uses, index.volume = rng.permutation(index.uses), rng.permutation(index.volume)
-    assert as_dict(first.plus(counter.change())) == as_dict(cells.Cells(index).change())
+    assert as_dict(Counts.sum([first, *counter.change()])) == as_dict(Counts.sum(cells.Cells(index).change()))
     index.starts = index.starts + rng.integers(-1, 2, len(index.starts)) * rng.integers(2)
     index.tokens = rng.choice([rng.permutation, np.sort])(index.tokens + np.uint64(rng.integers(3)))
     index.activity = index.activity * rng.integers(2)

@@ -20,8 +20,14 @@ class Counts(NamedTuple):
     counts: Array
 
     @classmethod
-    def none(cls) -> "Counts":
-        return cls(np.zeros(0, np.uint64), np.zeros(0, np.int32))
+    def empty(cls, room: int = 0) -> "Counts":
+        """Any `room` is to be filled, and then `cut_to` what was needed."""
+        return cls(np.empty(room, np.uint64), np.empty(room, np.int32))
+
+    def cut_to(self, size: int) -> "Counts":
+        for column in self:
+            column.resize(size, refcheck=False)
+        return self
 
     @classmethod
     def of(cls, keys: Keys) -> "Counts":
@@ -36,11 +42,6 @@ class Counts(NamedTuple):
         return cls(keys[:found].copy(), counts[:found].copy())
 
     @classmethod
-    def joined(cls, parts: Sequence["Counts"]) -> "Counts":
-        """Of parts that follow each other."""
-        return cls(*map(np.concatenate, zip(*parts, strict=True)))
-
-    @classmethod
     def sum(cls, parts: Sequence["Counts"]) -> "Counts":
         half = len(parts) // 2
         return cls.sum(parts[:half]).plus(cls.sum(parts[half:])) if half else parts[0]
@@ -48,9 +49,8 @@ class Counts(NamedTuple):
     def plus(self, other: "Counts") -> "Counts":
         if not len(self.keys) or not len(other.keys):
             return self if len(self.keys) else other
-        size = len(self.keys) + len(other.keys)
-        whole = Counts(np.empty(size, np.uint64), np.empty(size, np.int32))
-        return whole.take(slice(merging.plus(*self, *other, *whole)))
+        whole = Counts.empty(len(self.keys) + len(other.keys))
+        return whole.cut_to(merging.plus(*self, *other, *whole))
 
     def minus(self, other: "Counts") -> "Counts":
         return self.plus(Counts(other.keys, -other.counts))
@@ -70,7 +70,7 @@ class RunningCounts:
     """
 
     def __init__(self, low_bits: int = 0) -> None:
-        self.blocks, self.low_bits = [Counts.none()], low_bits
+        self.blocks, self.low_bits = [Counts.empty()], low_bits
 
     def add(self, change: Counts) -> None:
         parts, old, self.blocks = self.parted(change.keys), self.blocks[::-1], []
@@ -78,7 +78,7 @@ class RunningCounts:
             whole = old.pop().plus(change.take(part))
             spans = blocks(whole.keys, self.low_bits, _CACHES_A_BLOCK)
             self.blocks += [whole.take(at) for at in spans if at.stop > at.start]
-        self.blocks = self.blocks or [Counts.none()]
+        self.blocks = self.blocks or [Counts.empty()]
 
     def parted(self, keys: Keys) -> list[slice]:
         """Sorted keys, cut into a part for each block."""

@@ -5,7 +5,7 @@ which of its askers have counts in which topics, and passes a notice on to just 
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -18,6 +18,8 @@ from shoal.arrays.ordering import Keys
 from shoal.arrays.runs import cut
 from shoal.collectives.keyed_sum import Piece, Reply, narrowed
 from shoal.native import merging
+
+_KEYS_AT_ONCE = 1 << 19
 
 
 class KeyLayout(NamedTuple):
@@ -55,38 +57,47 @@ class StandingSum:
 class Deposit:
     """Adds our `change` to a standing sum. The result is the sorted notices of the topics in which we now have counts.
 
-    An owner has each block of its totals turned into sorted notices by `publish`.
+    The change is one block or more, in order, and is emptied as it is used. An owner has each block of its totals
+    turned into sorted notices by `publish`.
     """
 
     kept: StandingSum
-    change: Counts
+    change: list[Counts]
     publish: Callable[[Counts], Keys]
     hop: int = 0
 
     def pieces(self, starts: Keys) -> list[Piece]:
-        keys, counts = self.change.keys, narrowed(self.change.counts)
+        counts = narrowed(np.concatenate([block.counts for block in self.change]))
+        keys = np.concatenate([block.keys for block in self._taken()])
         return [[keys[at], counts[at]] for at in cut(keys, starts, self.kept.layout.low_bits)]
 
     def merged(self, pieces: Sequence[Piece]) -> tuple["Deposit", Reply]:
-        layout, holdings, askers = self.kept.layout, self.kept.holdings[self.hop], len(pieces)
-        parts = [Counts(keys, counts.astype(np.int32)) for keys, counts in pieces]
-        asker_bits = max(layout.below_field, askers.bit_length())
-        holdings.add(Counts.sum([self._by_topic(part, asker_bits, asker) for asker, part in enumerate(parts)]))
-        whole = replace(self, change=Counts.sum(parts), hop=self.hop + 1)
-        return whole, partial(_dealt, holdings, layout, asker_bits, askers)
+        layout, holdings, askers, change = self.kept.layout, self.kept.holdings[self.hop], len(pieces), []
+        asker_bits, longest = max(layout.below_field, askers.bit_length()), max((keys for keys, _ in pieces), key=len)
+        step = _KEYS_AT_ONCE // askers + 1
+        for spans in zip(*(cut(keys, longest[step::step], layout.low_bits) for keys, _ in pieces), strict=True):
+            each = zip(pieces, spans, strict=True)
+            parts = [Counts(keys[at], counts[at].astype(np.int32)) for (keys, counts), at in each]
+            holdings.add(Counts.sum([self._by_topic(part, asker_bits, asker) for asker, part in enumerate(parts)]))
+            change.append(Counts.sum(parts))
+        return replace(self, change=change, hop=self.hop + 1), partial(_dealt, holdings, layout, asker_bits, askers)
 
     def result(self, replies: Sequence[Array]) -> Array:
         return np.concatenate(replies)
 
     def answered(self) -> Array:
-        self.kept.owned.add(self.change)
+        for block in self._taken():
+            self.kept.owned.add(block)
         return np.concatenate(list(map(self.publish, self.kept.owned.blocks)))
+
+    def _taken(self) -> Iterator[Counts]:
+        while self.change:
+            yield self.change.pop(0)
 
     def _by_topic(self, part: Counts, asker_bits: int, asker: int) -> Counts:
         """A holding's key is a topic, with the asker in its lowest bits."""
-        size = (1 + bool(self.kept.layout.field)) * len(part.keys)
-        topics = Counts(np.empty(size, np.uint64), np.empty(size, np.int32))
-        return topics.take(slice(merging.by_topic(*part, self.kept.layout.low_bits, asker_bits, asker, *topics)))
+        topics = Counts.empty((1 + bool(self.kept.layout.field)) * len(part.keys))
+        return topics.cut_to(merging.by_topic(*part, self.kept.layout.low_bits, asker_bits, asker, *topics))
 
 
 def _dealt(holdings: RunningCounts, layout: KeyLayout, asker_bits: int, askers: int, notices: Keys) -> list[Array]:

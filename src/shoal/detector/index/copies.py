@@ -18,12 +18,12 @@ class TextCounts:
     """Users by text: the team's `sum`, and what this seat has `sent` to it."""
 
     def __init__(self) -> None:
-        self.sum, self.sent = StandingSum(KeyLayout(MESSAGE_BITS)), Counts.none()
+        self.sum, self.sent = StandingSum(KeyLayout(MESSAGE_BITS)), Counts.empty()
 
     def deposit(self, users: Counts) -> Deposit:
         """Makes these this seat's counts. The result is those of its texts that are copied."""
         change, self.sent = users.minus(self.sent), users
-        return Deposit(self.sum, change, lambda totals: totals.keys[totals.counts >= FEWEST_COPIERS])
+        return Deposit(self.sum, [change], lambda totals: totals.keys[totals.counts >= FEWEST_COPIERS])
 
 
 class LongTexts:

@@ -79,11 +79,11 @@ class Cells:
         self._went = ahead.postings.went if ahead.postings else []
         self._repeats = list[Array]()
 
-    def change(self) -> Counts:
-        went = np.sort(self._went.pop()) if self._went else Counts.none().keys
-        return Counts.joined(list(self._changes(went)))
+    def change(self) -> list[Counts]:
+        went = np.sort(self._went.pop()) if self._went else Counts.empty().keys
+        return list(self._changes(went))
 
-    def send(self, change: Counts, publish: Callable[[Counts], Array], team: Team, *along: Ask) -> list[Array]:
+    def send(self, change: list[Counts], publish: Callable[[Counts], Array], team: Team, *along: Ask) -> list[Array]:
         """The notices that concern this seat, and then the results of the asks that went along."""
         results = team.ask(Deposit(self._sum, change, publish), *along, in_all=self._in_all)
         if self._index.ahead:
@@ -132,7 +132,7 @@ class Cells:
             self._repeats.append(repeats[:repeated].copy())
             here, dropped = _through_word(dropped, index.tokens[at.stop - 1])
             yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
-        yield Counts.none().minus(Counts.of(dropped))
+        yield Counts.empty().minus(Counts.of(dropped))
 
     def _tables(self) -> tuple[Array, ...]:
         """What `cells.recount` needs to know of each word, message and user, and of each number of times.

@@ -96,7 +96,6 @@ def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
     change, phrases = cells.change(), Phrases(index, cells.take_repeats())
     publish = partial(notices, bins=index.bins, users=index.totals.users)
     heard, pairs, lines, *visits = cells.send(change, publish, team, phrases.ask, in_fixed_lines(index), *visitors.asks)
-    del change
     fixed, links = np.append(lines, visitors.tokens(*visits)), np.searchsorted(index.tokens, visitors.links)
     tokens, mark, talk = cells.marked(heard, np.append(np.searchsorted(index.tokens, fixed), links))
     dropped = visitors.links[~talk[links]]  # in a room that is not talking of the link
