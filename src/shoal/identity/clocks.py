@@ -127,6 +127,7 @@ class KnownClocks:
         self.table = clocks
         self._by_mark = by_mark(each for each in clocks if each.relay != ANY_RELAY)
         self._left_out = [each for each in clocks if each.relay == ANY_RELAY]
+        self._is_plain = not any(each.against for each in clocks)  # an error then changes only at an entry's edge
         self._found = dict[tuple[int, int], list[WrongClock]]()
 
     def __bool__(self) -> bool:
@@ -182,7 +183,9 @@ class KnownClocks:
             return np.nan if all(each.at_times for each in self.of(mark, ts)) else self.error(mark, ts)
 
         errors, listed = np.full(len(mark), np.nan), np.flatnonzero(self.lists(mark))
-        seconds, places = np.unique(mark[listed] + 1j * np.floor(ts[listed]), return_inverse=True)
+        edges = np.array(sorted({-FOREVER, *(edge for each in self.table for edge in (each.since, each.holds_until))}))
+        since = edges[np.searchsorted(edges, ts[listed], "right") - 1] if self._is_plain else np.floor(ts[listed])
+        seconds, places = np.unique(mark[listed] + 1j * since, return_inverse=True)
         errors[listed] = np.array([usual(int(each.real), each.imag) for each in seconds.tolist()])[places]
         return errors
 

@@ -124,6 +124,7 @@ class Refresher(Results):
         self.residences = Residences(calendar, lambda: keeper.nodes_here)
         planner.cores_in_use = self.residences.cores
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
+        self.tables.between_refreshes = self.reader.checkpoints.between_refreshes = precedence.between_refreshes
         self.lead.in_use_since = lambda: precedence.long_queries_since
         self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
         keeper.storage.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes, long=True))

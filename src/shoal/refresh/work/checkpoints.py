@@ -56,6 +56,7 @@ class Checkpoints:
         self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
         self.clocks: Callable[[], Clocks] = tuple
         self.in_child: Callable[[Callable[[], list[bytes]]], Awaitable[list[bytes]]] = asyncio.to_thread
+        self.between_refreshes: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self._making = Once[DerivedName, list[bytes] | None]()
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.alias_floor, self._is_current)
 
@@ -130,6 +131,7 @@ class Checkpoints:
                 await keep_trying(self._remake_mistimed, "checkpoint aliases by new clocks", LONGEST_PAUSE_S)
             done = state
             await self._calendar.changed.after(seen)
+            await self.between_refreshes()
 
     async def _make_all(self, node: str) -> None:
         page, crews = self._calendar.page, self._calendar.placement().crews

@@ -55,6 +55,13 @@ class Precedence:
         others = (plan.attempt for plan in self._seated if plan.job.kind == "query")
         return new.job.kind != "query" or len({new.attempt, *others}) <= MOST_QUERIES
 
+    async def between_refreshes(self) -> None:
+        """Returns once this node has no seat in one, or has waited long enough."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_WAIT_S):
+                while self.is_refreshing:
+                    await self._changed.after(self._changed.count)
+
     async def until_displaced(self, plan: Plan) -> None:
         while not any(other.displaces(plan) for other in self._seated):
             await self._changed.after(self._changed.count)

@@ -66,6 +66,7 @@ class Tables:
         self._making = Once[tuple[Hashable, int, bool], Prepared]()
         self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._planner.own_cores()))
         self._cores_asked = 1
+        self.between_refreshes: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self._previewed: dict[Window, tuple[str, Callable[[Source, int], Awaitable[Prepared]]]] = {}
 
     def room(self, niceness: int) -> asyncio.Semaphore:
@@ -167,9 +168,11 @@ class Tables:
             await self._sealer.sealed.after(seen)
 
     async def _make_in_turn(self, makings: Iterator[Coroutine[Any, Any, Prepared]], seen: int) -> None:
-        """Stops at the next seal, which may have outdated the rest."""
+        """Stops at the next seal, which may have outdated the rest. A refresh asks for its own, and the rest wait."""
+        await self.between_refreshes()
         while self._sealer.sealed.count == seen and (making := next(makings, None)):
             await asyncio.wait([spawn(making)])
+            await self.between_refreshes()
 
     def _next_tables(self) -> Iterator[Coroutine[Any, Any, Prepared]]:
         """What the next refresh will read, newest first. Between refreshes, that includes what it will look back at.
@@ -189,6 +192,5 @@ class Tables:
                 sources_of(seals, range(first, page.closed + 1), settings), key=lambda each: -each.last
             ):
                 can_wait = Window(source.lane, source.slot) in self._previewed
-                can_wait |= lanes is spare and (source.slot + 1) * settings.window_s == end  # a refresh is under way
                 if source.within is None and not (self._kept(source) or can_wait):
                     yield (self.load if source.last >= settings.slot(start) else self.stubs)(source, niceness=niceness)

@@ -75,8 +75,13 @@ def _limit_memory() -> None:
     """Alone, a child gets MemoryError at its limit. If several run out together, the kernel ends one, not the node."""
     most = int(memory_limit() * MOST_OF_MEMORY)
     resource.setrlimit(resource.RLIMIT_DATA, (most, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    _rank_for_the_kernel(is_urgent=False)
+
+
+def _rank_for_the_kernel(is_urgent: bool) -> None:
+    """If memory runs out, children that are idle or have given up priority are ended before the others."""
     with contextlib.suppress(OSError):
-        Path("/proc/self/oom_score_adj").write_text("1000")
+        Path("/proc/self/oom_score_adj").write_text("600" if is_urgent else "1000")
 
 
 def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
@@ -86,6 +91,7 @@ def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
         if task.sockets:
             notes.sockets = [socket.socket(fileno=each) for each in socket.recv_fds(hatch, 1, task.sockets)[1]]
         os.nice(task.niceness)
+        _rank_for_the_kernel(is_urgent=not task.niceness)
         kind, answer = FrameKind.RETURNED, pickle.dumps(task.work(notes) if task.takes_notes else task.work(), 5)
     except PASSING as error:
         kind, answer = FrameKind.RAISED, pickle.dumps(error)
@@ -96,3 +102,4 @@ def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
     while notes.sockets:
         notes.sockets.pop().close()
     notes.send(answer, kind=kind)
+    _rank_for_the_kernel(is_urgent=False)
