@@ -31,9 +31,9 @@ from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 
 RELAYS, WINDOW_S, PERIOD_S = 400, 150, 900
-WARM_UP_S, LONGEST_RUN_S = 4.0, 8.0
+WARM_UP_S, LONGEST_RUN_S = 7.0, 6.0
 SENDERS, UNDER_WAY_BYTES_A_CORE = 2, 16 << 20
-MOST_CONNECTIONS = 1600
+MOST_CONNECTIONS = 600
 ALL_CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -173,7 +173,7 @@ def main():
     add("measure", choices=measures)
     add("--cores", type=int, nargs="+", default=[1, 2, 4, 8])
     add("--users", type=int, help="default: 2,000,000 for intake, and 166,000 for the refresh")
-    add("--seconds", type=int, default=15, help="of chat, for intake")
+    add("--seconds", type=int, default=24, help="of chat, for intake")
     add("--batch-ms", type=int, default=400, help="of a relay's chat in each request")
     add("--tls", action="store_true", help="for intake")
     arguments = parser.parse_args()

@@ -15,9 +15,19 @@ from shoal.access.table import sha256_of
 from shoal.deploy.certificates import FILES
 from shoal.node.rpc.channel import UPGRADE
 from shoal.node.rpc.dialler import PATH
-from tests.support.cluster import EAGER_FRONTS, PATIENCE_S, json_lines, wait_for
+from tests.support.cluster import EAGER_FRONTS, PATIENCE_S, json_lines, rig, wait_for
 
 START = 1_767_225_600
+FULL_FOR_THREE_LINES = """
+    from shoal.windows.save.intake import Intake, RetryLater
+
+    def take(self, parsed, token, take=Intake.take):
+        if len(parsed.rows) == 3:
+            raise RetryLater("full")
+        return take(self, parsed, token)
+
+    Intake.take = take
+"""
 pytestmark = pytest.mark.skipif(not psutil.LINUX, reason="it looks for the process that holds a socket")
 
 
@@ -153,6 +163,24 @@ def test_a_front_honours_roles_revoking_and_erasure(layout):
     assert (client := Client(layout).moved()).post(said(1, user="eve"))[1]["saved"] == 1
     assert admin.call("POST", "/v1/erasures", json.dumps({"name": "eve"}))[0] == 200
     assert "erased" in client.post(said(1, user="eve"))[1]["rejected"][0]["reason"]
+
+
+def test_a_front_without_tls_keeps_its_connection_through_answers_and_a_full_queue(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(EAGER_FRONTS + FULL_FOR_THREE_LINES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(START)) as cluster:
+        connection = http.client.HTTPConnection(urlsplit(cluster.url("n0")).netloc, timeout=PATIENCE_S)
+
+        def post(body):
+            connection.request(
+                "POST", "/v1/records", body, {"Authorization": f"Bearer {cluster.local.tokens['relay']}"}
+            )
+            answer = connection.getresponse()
+            return answer.status, answer.headers["Retry-After"], answer.headers["Server"], json.loads(answer.read())
+
+        wait_for(lambda: post(said(1))[:3] == (200, None, None), "a front to answer")
+        assert post(said(1, 2, 3)) == (503, "1", None, {"error": "full"})
+        assert post(said(1, 2)) == (200, None, None, {"saved": 2, "late": 0, "rejected": []})
 
 
 def test_a_peer_that_reaches_a_front_is_known_by_its_certificate(layout):

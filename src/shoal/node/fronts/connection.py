@@ -1,8 +1,8 @@
 """One client's connection in a front.
 
-A front knows one kind of request, which is a plain post of records, and one answer, which is that all were saved. At
-anything else the connection becomes a tunnel to the node's own server, from the first byte of that request on. So
-every refusal, and every other call, is the node's own. Saving a record twice is harmless.
+A front knows one kind of request, which is a plain post of records, and two answers: that all were saved, and that the
+node could not save them just now. At anything else the connection becomes a tunnel to the node's own server, from the
+first byte of that request on. So every rejection, and every other call, is the node's own. Saving twice is harmless.
 """
 
 import asyncio
@@ -40,12 +40,12 @@ def plain_post(fields: list[tuple[bytes, bytes]]) -> tuple[str, int] | None:
 
 
 class Posted(NamedTuple):
-    """`answer` is told how many records were saved, or 0."""
+    """`answer` is told how many records were saved, and any reason for a 503, as in `GatheringTaken`."""
 
     secret: str
     body: bytes
     came_at: float
-    answer: Callable[[int], None]
+    answer: Callable[[int, str], None]
 
 
 class FrontRoom:
@@ -102,21 +102,27 @@ class FrontConnection(asyncio.Protocol):
         self._room.free_bytes -= self._size
         return True
 
-    def _answer(self, saved: int) -> None:
+    def _answer(self, saved: int, refusal: str) -> None:
         self._is_posted = False
         if self._transport.is_closing():
             self._end_request()
             return
+        is_reading = not self._transport.get_write_buffer_size()  # its earlier answers
         if saved:
-            del self._unread[: self._size]
-            body = msgspec.json.encode(Receipt(saved, 0, [])).decode()
-            head = f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\nDate: {formatdate(usegmt=True)}"
-            self._transport.write(f"HTTP/1.1 200 OK\r\n{head}\r\n{_GUARDS}\r\n{body}".encode())
-        if self._unread or self._transport.get_write_buffer_size():
+            self._respond("200 OK", Receipt(saved, 0, []))
+        elif refusal:
+            self._respond("503 Service Unavailable\r\nRetry-After: 1", {"error": refusal})
+        if self._unread or not is_reading:
             self._become_tunnel()
         else:
             self._end_request()
             self._after(KEEP_ALIVE_S, self._transport.abort)
+
+    def _respond(self, status: str, answer: object) -> None:
+        del self._unread[: self._size]
+        body = msgspec.json.encode(answer)
+        head = f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\nDate: {formatdate(usegmt=True)}"
+        self._transport.write(f"HTTP/1.1 {status}\r\n{head}\r\n{_GUARDS}\r\n".encode() + body)
 
     def _end_request(self) -> None:
         """A body that has been posted keeps its room until it is answered, even if its client has gone."""

@@ -49,7 +49,7 @@ class _Front:
         while True:
             taken: GatheringTaken = await self._stream.receive()
             for each, saved in zip(self._under_way.pop(taken.number), taken.saved, strict=True):
-                each.answer(saved)
+                each.answer(saved, taken.refusal)
 
     async def _keep_reporting(self) -> None:
         while True:
@@ -68,7 +68,7 @@ class _Front:
     def _gather(self, posted: Posted) -> None:
         lines = count_line_feeds(posted.body, 0, len(posted.body)) + 1
         if (lines - 1) * LEAST_LINE_BYTES > len(posted.body):
-            posted.answer(0)
+            posted.answer(0, "")
             return
         self._gathered[posted.secret].append((posted, lines))
         self._gathered_bytes += len(posted.body)

@@ -35,10 +35,14 @@ class Gathering(NamedTuple):
 
 
 class GatheringTaken(NamedTuple):
-    """How many records each request had, if all were saved in their own windows. 0 makes it a tunnel."""
+    """How many records each request had, if all were saved in their own windows.
+
+    One with 0 gets the `refusal`, since a node that is full must not be sent it again. Without one, it is tunnelled.
+    """
 
     number: int
     saved: list[int]
+    refusal: str = ""
 
 
 class FarEnd(NamedTuple):

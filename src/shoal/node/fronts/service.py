@@ -126,11 +126,11 @@ class Fronts:
 
     async def _listen(self, front: _FrontProcess, messages: FrontStream, hatch: socket.socket, parts: Parts) -> None:
         async def answer(gathering: Gathering) -> None:
-            saved = [0] * len(gathering.first_lines)
+            taken = GatheringTaken(gathering.number, [0] * len(gathering.first_lines))
             try:
-                saved = await take(parts, gathering)
+                taken = await take(parts, gathering)
             finally:
-                messages.send(GatheringTaken(gathering.number, saved))
+                messages.send(taken)
 
         while True:
             message = await messages.receive()

@@ -10,29 +10,33 @@ from numpy.typing import ArrayLike, NDArray
 
 from shoal.access.table import acts_as
 from shoal.ledger.interface import LedgerWentBack
-from shoal.node.fronts.messages import Gathering
+from shoal.node.fronts.messages import Gathering, GatheringTaken
 from shoal.node.http.records import GIVE_UP_AFTER_S, SENDING_ROLES
 from shoal.node.parts import Parts
 from shoal.records.receipt import Receipt
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING
 from shoal.windows.save.backlog import LIVE_FOR_S
 
 
-async def take(parts: Parts, gathering: Gathering) -> list[int]:
-    """The `saved` of its answer. The requests that get 0 will come again, so nothing of them is counted here."""
-    started, saved = time.perf_counter(), [0] * len(gathering.first_lines)
+async def take(parts: Parts, gathering: Gathering) -> GatheringTaken:
+    """The requests that get 0 will come again, so nothing of them is counted here."""
+    started, saved, refusal = time.perf_counter(), [0] * len(gathering.first_lines), ""
     with contextlib.suppress(*PASSING, LedgerWentBack, OSError):
         async with asyncio.timeout(GIVE_UP_AFTER_S):
             token = await parts.access.gate.token_for(gathering.secret)
             parts.eraser.follower.require_caught_up()
             if token and not acts_as(token.role).isdisjoint(SENDING_ROLES) and not parts.keeper.view.is_aside:
-                counts = await _save_live(parts, gathering, token.name)
-                saved = counts if parts.access.gate.honours(token) else saved
+                try:
+                    counts = await _save_live(parts, gathering, token.name)
+                    saved = counts if parts.access.gate.honours(token) else saved
+                except RetryLater as error:
+                    refusal = "" if parts.keeper.view.is_aside else str(error)
     parts.dispatcher.count("clients", gathering.body_bytes)
     for count, waited_s in zip(saved, gathering.waited_s, strict=True):
         if count:
             parts.gauges.note_receipt(Receipt(count, 0, []), waited_s + time.perf_counter() - started)
-    return saved
+    return GatheringTaken(gathering.number, saved, refusal)
 
 
 async def _save_live(parts: Parts, gathering: Gathering, token: str) -> list[int]:
