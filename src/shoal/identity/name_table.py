@@ -10,12 +10,14 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team
+from shoal.identity.agreed import MOST_APART_S
 from shoal.identity.chains import by_seat
 from shoal.identity.checkpoint import Checkpoint, Spans, widest_gap
 from shoal.identity.clock_table import changes
@@ -25,7 +27,7 @@ from shoal.identity.events import NO_EVENTS, Hashes, NameEvent, NameEvents, Plac
 from shoal.identity.repeats import episodes, reach_of
 from shoal.identity.unnamed import Keepers, go_by_gaps, possible_errors, without_repeats
 from shoal.records.record import Alias, stable_hash, stable_hashes
-from shoal.records.reported import packed_relays
+from shoal.records.reported import by_name, without_relay
 
 
 @dataclass(frozen=True)
@@ -147,13 +149,10 @@ class ResolvedNames:
         self._by_name, self._clocks = dict[str, _Resolved](), Clocks()
 
     def events(self, reports: Iterable[Alias], known: KnownClocks, bounds: Bounds) -> NameEvents:
-        by_name, before = defaultdict[str, list[Alias]](list), self._by_name
-        for each in reports:
-            by_name[each.user].append(each)
-        changed = changes(self._clocks, known.table)
+        before, changed = self._by_name, changes(self._clocks, known.table)
         since = min((each.since for each in changed), default=math.inf) - widest_gap([self._clocks, known.table])
         self._by_name, self._clocks = {}, known.table
-        for name, own in by_name.items():
+        for name, own in by_name(reports).items():
             old = before.get(name)
             if old is None or old.reports != own or (changed and max(each.ts for each in own) >= since):
                 old = _Resolved(own, [alias for each in episodes(own, known) for alias in each.standing(known)], [], [])
@@ -206,9 +205,17 @@ class NameHistory:
         return NameEvents.joined([kept if is_own.all() else kept.take(np.flatnonzero(is_own)), *at_hand])
 
     def _own(self, aliases: Sequence[Alias]) -> list[Alias]:
-        (earliest, _, until), names = self._bounds, stable_hashes([each.user for each in aliases])
-        own = (aliases[place] for place in np.flatnonzero(self._keepers_of(names) == self._team.seat).tolist())
-        return [each for each in own if earliest <= each.ts < until]
+        (earliest, _, until), named = self._bounds, by_name(aliases)
+        own = compress(named.values(), (self._keepers_of(stable_hashes(named)) == self._team.seat).tolist())
+        return [each for some in own for each in some if earliest <= each.ts < until]
+
+    def _near_checkpoints(self, reports: list[Alias]) -> list[Alias]:
+        """Those of the names whose episodes may meet a checkpoint's, under any of the clocks. Few can."""
+        named, reach = by_name(reports), MOST_APART_S + max(map(reach_of, self._known.table), default=0)
+        times = ((stable_hash(name), [each.ts for each in own]) for name, own in named.items())
+        spans = Spans.of([(name, min(own) - reach, max(own) + reach) for name, own in times])
+        met = np.concatenate([part.checkpoint.names[part.checkpoint.meeting(spans)] for part in self._parts])
+        return [each for own in compress(named.values(), np.isin(spans.name, met).tolist()) for each in own]
 
     def _to_work_out(self, newest: Sequence[Alias]) -> list[Alias]:
         """The newest reports, those of the outdated episodes, and those of every episode that any of them meets."""
@@ -224,7 +231,7 @@ class NameHistory:
         reports = []
         while new:
             reports += new
-            found = episodes(new, self._known)
+            found = episodes(self._near_checkpoints(new), self._known)
             spans = Spans.of([(stable_hash(own[0].user), since, until) for since, until, own in found])
             new = self._own([alias for part in parts for alias in part.reopen(part.checkpoint.meeting(spans))])
         return reports
@@ -235,7 +242,7 @@ class NameHistory:
             return NO_EVENTS.name
         since = min(each.since - reach_of(each) for each in errors)
         until = max(each.holds_until + reach_of(each) for each in errors)
-        names = stable_hashes(each.user for each in newest if since <= each.ts <= until and not packed_relays(each))
+        names = stable_hashes(each.user for each in without_relay(newest) if since <= each.ts <= until)
         return distinct(np.concatenate([names, *(part.unnamed(since, until) for part in self._parts)]))
 
     def _contested(self) -> NameEvents:

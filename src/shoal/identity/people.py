@@ -1,7 +1,7 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
@@ -31,7 +31,7 @@ from shoal.native import counting
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Alias, decode_stub, stable_hashes
-from shoal.records.reported import packed_relays
+from shoal.records.reported import without_relay
 from shoal.records.table import Table
 
 _NO_ROWS = np.empty(0, np.intp)
@@ -276,6 +276,6 @@ def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[s
     return int(about.sum(dtype=np.uint64))
 
 
-def unnamed_aliases(aliases: Iterable[Alias], start: int, end: int) -> int:
+def unnamed_aliases(aliases: Sequence[Alias], start: int, end: int) -> int:
     """How many of this time name no relay."""
-    return len({(e.user, e.ts, e.same_as) for e in aliases if start <= e.ts < end and not packed_relays(e)})
+    return len({(e.user, e.ts, e.same_as) for e in without_relay(aliases) if start <= e.ts < end})

@@ -9,7 +9,6 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
-from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -18,7 +17,7 @@ from shoal.collectives.team import Team
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
 from shoal.identity.events import Hashes
 from shoal.records.record import Alias, stable_hashes
-from shoal.records.reported import packed_relays, plain
+from shoal.records.reported import packed_relays, plain, without_relay
 
 Keepers = Callable[[Hashes], Array]
 """Gives the seat that has each name's aliases."""
@@ -35,7 +34,7 @@ def possible_errors(known: KnownClocks) -> Clocks:
 
 def go_by_gaps(aliases: Sequence[Alias], known: KnownClocks) -> bool:
     """Unless this holds on some seat, `without_repeats` changes nothing on any."""
-    return bool(possible_errors(known)) and not all(map(packed_relays, aliases))
+    return bool(possible_errors(known)) and bool(without_relay(aliases))
 
 
 def without_repeats(
@@ -44,7 +43,7 @@ def without_repeats(
     """Of some names' aliases from before `until`. Those that name a relay all stay. A collective operation."""
     if not (errors := possible_errors(known)):
         return list(aliases)
-    unnamed = plain(filterfalse(packed_relays, aliases))
+    unnamed = plain(without_relay(aliases))
     times = {each.user: defaultdict[str, set[float]](set) for each in unnamed}
     for each in aliases if unnamed else ():
         if each.user in times:

@@ -5,6 +5,7 @@ as they would without it, so that mark shows one relay that sent these very byte
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +20,7 @@ _LEAST = 2**16  # so that every mark is encoded in as many bytes
 _UNMARKED_FIRST = bytes([MARKED_PREFIX[0] - 1])
 
 
+@lru_cache(4096)
 def mark_for(relay: str | None) -> int:
     return _LEAST + stable_hash(relay) % (NO_RELAY - _LEAST) if relay else NO_RELAY
 

@@ -5,7 +5,9 @@ window has one record for both, with all the relays.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import compress, groupby, repeat
+from operator import attrgetter, not_
 
 import msgspec
 
@@ -80,6 +82,19 @@ def _unpacked(packed: bytes) -> list[ReportedAlias]:
 
 def packed_relays(alias: Alias) -> str:
     return alias.relays if isinstance(alias, ReportedAlias) else ""
+
+
+def without_relay(aliases: Sequence[Alias]) -> list[Alias]:
+    """It makes no Python call for each, since a refresh goes over an hour's."""
+    return list(compress(aliases, map(not_, map(getattr, aliases, repeat("relays"), repeat("")))))
+
+
+def by_name(aliases: Iterable[Alias]) -> dict[str, list[Alias]]:
+    """It is quickest if each name's come in runs, as they do in a sealed window."""
+    found = defaultdict[str, list[Alias]](list)
+    for name, run in groupby(aliases, attrgetter("user")):
+        found[name] += run
+    return found
 
 
 def relays_of(alias: Alias) -> list[str]:
