@@ -24,6 +24,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Who owns a window](rotation.md)
 - [Routing: two hops on a grid, or straight to the owner](routing.md)
 - [Hubs: a few calls a convoy, however wide the grid](hubs.md)
+- [Cheaper ingest: native quotas, convoys and log files](cheaper-ingest.md)
+- [A backfill of many relays, once every sighting is saved](backfill-in-step.md)
 - [Records as blobs](blobs.md)
 - [A restart, then another failure](catching-up.md)
 - [A backlog must not cost more memory than the chat that it holds](backlogs.md)
