@@ -72,8 +72,8 @@ The roofline is about 60 ns a sighting. After convoys, a node's event loop took 
 | The rest of the owner | 9% |
 | Calls between nodes | About 10% |
 
-A request makes about 1,200 Python calls, whatever it carries. In `benchmarks.capacity` the children took another third of all the CPU. There, three of 66 relays have clocks that are wrong
-by more than a window of 12 s, so most messages have a second row, and counting cost three times what detection did.
+A request makes about 1,200 Python calls, whatever it carries. In `benchmarks.capacity` the children took another third of all the CPU. There, one of 66 relays has a clock that is wrong
+by more than a window of 12 s, so each message that it sees has a second row, and counting cost three times what detection did.
 
 We did not build these:
 

@@ -8,11 +8,13 @@ at each hop. A wrong clock only costs calls. See journal/cheaper-ingest.md.
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 
 BEAT_S = 0.4
 LINGER_S = 0.1  # for which a hop waits for the rest of a convoy
 FULL_BYTES = 8 << 20  # of requests, which then go at once
+BYTES_A_TURN, REQUEST_BYTES = 128 << 10, 32 << 10  # any request costs as much as so many bytes more
 LEAST_BYTES_WITH_HUBS = 1 << 20  # in a beat. Less is cheaper to send by a hub
 
 
@@ -22,7 +24,7 @@ class Convoys:
     def __init__(self, wall: Callable[[], float], is_wanted: Callable[[], bool], has_hubs: Callable[[], bool]) -> None:
         self._wall, self._is_wanted, self._has_hubs = wall, is_wanted, has_hubs
         self.size = self._waiting_bytes = 0
-        self._waiting: list[asyncio.Future[None]] = []
+        self._waiting: list[tuple[asyncio.Future[None], int]] = []  # with their sizes
         self._timer: asyncio.TimerHandle | None = None
         self._beat = self._bytes = self._bytes_before = 0
         self._left_at = -math.inf
@@ -44,7 +46,7 @@ class Convoys:
         least_bytes = LEAST_BYTES_WITH_HUBS // (2 if self.are_running else 1)
         if not (self._waiting or (self._is_wanted() and (self._bytes_before >= least_bytes or not self._has_hubs()))):
             return
-        self._waiting.append(turn := loop.create_future())
+        self._waiting.append((turn := loop.create_future(), size))
         self._waiting_bytes += size
         self._timer = self._timer or loop.call_later(BEAT_S - past_s, self._leave)
         if self._waiting_bytes >= FULL_BYTES:
@@ -54,8 +56,19 @@ class Convoys:
     def _leave(self) -> None:
         assert self._timer
         self._timer.cancel()
-        leaving = [turn for turn in self._waiting if not turn.done()]
+        leaving = deque(each for each in self._waiting if not each[0].done())
         self._timer, self._waiting, self._waiting_bytes = None, [], 0
         self.size, self._left_at = len(leaving), asyncio.get_running_loop().time()
-        for turn in leaving:
+        _release(leaving)
+
+
+def _release(leaving: deque[tuple[asyncio.Future[None], int]]) -> None:
+    """A few in each turn of the event loop, so that an analysis's payloads never wait for a whole convoy."""
+    released_bytes = 0
+    while leaving and released_bytes < BYTES_A_TURN:
+        turn, size = leaving.popleft()
+        released_bytes += size + REQUEST_BYTES
+        if not turn.done():
             turn.set_result(None)
+    if leaving:
+        asyncio.get_running_loop().call_soon(_release, leaving)
