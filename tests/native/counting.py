@@ -227,10 +227,9 @@ def check_pairs(rng):
             if message[left] == message[right]:
                 uses[user[left], word[left], word[right]].append([left, right])
     pair, times, halves = phrases.repeated_pairs(message.astype(np.uint64) << WORD_BITS | word, user)
-    tokens = word << MESSAGE_BITS | message.astype(np.uint64)
     found = [sorted(some.tolist()) for some in np.split(halves.T, np.cumsum(times))[:-1]]
-    assert sorted(found) == sorted(sorted(tokens[some].tolist()) for some in uses.values() if len(some) > 1)
-    words = [(left >> MESSAGE_BITS, right >> MESSAGE_BITS) for (left, right), *_ in found]
+    assert sorted(found) == sorted(sorted(some) for some in uses.values() if len(some) > 1)
+    words = [(word[left], word[right]) for (left, right), *_ in found]
     assert len(set(words)) == len(set(pair)) == len(set(zip(words, pair, strict=True)))
 
 

@@ -34,7 +34,7 @@ def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
     weight = np.add.reduceat(weight, pairs, dtype=np.int32)
     starts, lengths = runs(keyword)
     others = _other_signs(keyword[starts], lengths, user, weight)
-    decided = np.count_nonzero(others, axis=1)
+    decided = np.bitwise_count(np.packbits(others != 0).view(f"u{SIGNS // 8}"))
     times = np.ceil(np.sqrt(weight / FULL_WEIGHT)).astype(np.int32) * (decided > 0)
     by_keyword = Matrix((times, np.arange(len(times)), np.append(starts, len(times))), (len(starts), len(times)))
     columns = others + 1, decided > 0, times, times * decided
@@ -48,7 +48,7 @@ def in_company(keyword: Array, user: Array, timed: Array, weight: Array) -> Ask:
 def _other_signs(keywords: Array, lengths: Array, user: Array, weight: Array) -> Array:
     """For each of each keyword's `lengths` users, the signs of the weighted sum of their other keywords' signs."""
     bits = np.unpackbits(mixed(~keywords).astype("<u8").view(np.uint8).reshape(-1, 8), axis=1, count=SIGNS)
-    signs = 2 * bits.astype(np.int8) - 1
+    signs = 2 * bits.astype(np.int32) - 1
     said = Matrix(
         (weight, user, np.cumulative_sum(lengths, include_initial=True)), (len(keywords), user.max(initial=0) + 1)
     )
@@ -56,7 +56,9 @@ def _other_signs(keywords: Array, lengths: Array, user: Array, weight: Array) ->
     others = np.empty((len(user), SIGNS), np.int8)
     for first in range(0, len(user), _PAIRS_AT_ONCE):
         at = slice(first, first + _PAIRS_AT_ONCE)
-        others[at] = np.sign(sums.take(user[at], axis=0) - weight[at, None] * signs.take(keyword[at], axis=0))
+        rest = sums.take(user[at], axis=0)
+        rest -= np.repeat(weight[at], SIGNS).reshape(-1, SIGNS) * signs.take(keyword[at], axis=0)
+        others[at] = (rest > 0).view(np.int8) - (rest < 0).view(np.int8)
     return others
 
 

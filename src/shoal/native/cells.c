@@ -5,7 +5,8 @@
 enum { ROLE_BITS = 2, BINS = 64, ROOM_SHIFT = 8, LOW_BITS = 28, LOW = (1 << LOW_BITS) - 1, BELOW_ROOM = (1 << ROOM_SHIFT) - 1 };
 enum { AGAIN, FIRST, HABIT, DEVOTED, ROLE = DEVOTED };
 enum { COUNTS = 1 << LOW_BITS, OWN_SHIFT = LOW_BITS + 1, OWN_HABIT = 1 << OWN_SHIFT, OWN_REPEAT = 2 << OWN_SHIFT, COPY_SHIFT = 31 };
-enum { CHUNK = 2048, AHEAD = 64 }; /* tokens that go through each step together, and whose messages are fetched early */
+enum { CHUNK = 2048, AHEAD = 192 }; /* tokens that go through each step together, and whose messages are fetched early */
+enum { FAR_BYTES = 4096 };         /* how far ahead an array is fetched, where it is read in fits and starts */
 
 /* Lists the places of the flags that are 1. There must be room for 64 more flags. */
 static inline size_t flagged(uint8_t *flags, size_t count, uint32_t *restrict places) {
@@ -57,10 +58,12 @@ typedef struct {
 
 static bool fetch_messages(Chunk *chunk) {
     const uint64_t *tokens = (const uint64_t *)chunk->b[TOKENS].buf + chunk->first, *all = chunk->b[MESSAGES].buf;
+    const uint32_t *cells = (const uint32_t *)chunk->b[CELLS].buf + chunk->first;
     uint64_t *restrict messages = chunk->messages;
     size_t left = ITEMS(chunk->b[TOKENS], uint64_t) - chunk->first, known = ITEMS(chunk->b[MESSAGES], uint64_t), at = 0;
     for (size_t end = Py_MIN(CHUNK, left - Py_MIN(left, AHEAD)); at < end; at++) {
         __builtin_prefetch((void *)((uintptr_t)all + (tokens[at + AHEAD] & LOW) * sizeof *all));
+        if (at % 8 == 0) __builtin_prefetch(cells + at), __builtin_prefetch((void *)((uintptr_t)(tokens + at) + FAR_BYTES));
         if ((tokens[at] & LOW) >= known) return false;
         messages[at] = all[tokens[at] & LOW];
     }
@@ -272,6 +275,7 @@ HOT static size_t mark_tokens(const Py_buffer *b, uint8_t is_talk, uint8_t in_an
     size_t found = 0;
     for (size_t word = 0; word + 1 < ITEMS(b[STARTS], uint64_t); word++) {
         uint64_t key = tokens[starts[word]] & ~(uint64_t)LOW, bins = 0;
+        __builtin_prefetch(tokens + starts[Py_MIN(word + 8, ITEMS(b[STARTS], uint64_t) - 1)]);
         uint8_t of_bin[BINS + 1] = {0};
         while (notice < last && *notice < key) notice++;
         for (size_t bin; notice < last && (bin = (*notice ^ key) >> ROOM_SHIFT) <= EVERY_BIN; notice++)
@@ -294,12 +298,14 @@ HOT static size_t mark_tokens(const Py_buffer *b, uint8_t is_talk, uint8_t in_an
             }
             for (uint32_t *at = places, *end = at + flagged(flags, count, places); at < end; at++, found++) {
                 uint32_t cell = cells[*at];
+                __builtin_prefetch((void *)((uintptr_t)(cells + *at) + FAR_BYTES));
                 uint32_t mark = ((of_bin[bin_of(cell)] | of_bin[EVERY_BIN]) & (in_any_room | (talk[*at] - 1))) | in_room[*at];
-                listed[found] = tokens[first + *at], marks[found] = mark | cell >> OWN_SHIFT << MARK_BITS;
+                listed[found] = first + *at, marks[found] = mark | cell >> OWN_SHIFT << MARK_BITS;
             }
         }
         for (; own < notice; own++) board[(*own & LOW) >> ROOM_SHIFT] = 0;
     }
+    for (size_t at = 0; at < found; at++) listed[at] = tokens[listed[at]];
     return found;
 }
 

@@ -5,7 +5,7 @@
 
 enum { LOW_BITS = 28, LOW = (1 << LOW_BITS) - 1, COUNTS = 1 << LOW_BITS }; /* as in cells.c */
 enum { PLACE_BITS = 9, RANKED = 1 << PLACE_BITS }; /* a sort key's lowest bits are free for its place among its user's */
-enum { BLOCK = 1024, AHEAD = 64 };
+enum { BLOCK = 1024, AHEAD = 192 }; /* items that go through each step together, and fetches that are under way */
 
 enum { WORDS, WORD_STARTS, SUMS, TO_SUM };
 
@@ -88,7 +88,7 @@ HOT static bool order_rows(const Py_buffer *b) {
         if (keep[row]) rows[ends[user[row]]++] = row;
     for (size_t one = 0, start = 0; one < users; start = ends[one++]) {
         for (size_t at = start; at < ends[one]; at++) {
-            size_t row = rows[at], soon = rows[Py_MIN(at + AHEAD, size - 1)];
+            size_t row = rows[at], soon = rows[Py_MIN(at + AHEAD / 3, size - 1)];
             __builtin_prefetch(room + soon), __builtin_prefetch(checks + soon), __builtin_prefetch(words + soon);
             uint64_t key = room[row] >> (64 - ROOM_BITS) << ROOM_SHIFT | (uint64_t)bin[row] << BIN_SHIFT;
             items[at - start] = (Item){key | (checks[row] >> (64 - BIN_SHIFT) & -RANKED), checks[row], row, words[row + 1] - words[row]};

@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts, times_each
+from shoal.arrays.runs import distinct, firsts, times_each
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import WORD_BITS, Index, is_address, message_of, word_of
@@ -71,14 +71,15 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     tokens, mark, talk = _shortlist(index, team)
     bursting = np.flatnonzero(_has(mark, Mark.ANY_BURST))
     said, is_clear = message_of(tokens.take(bursting)), _has(mark.take(bursting), Mark.CLEAR_ANY_BURST)
+    visit = np.repeat(np.arange(len(index.visits), dtype=np.int32), index.in_room.take(index.visits))
     scripted = _is_scripted(index, said)
-    scripted[is_clear] |= _on_errand(index, said[is_clear])
+    scripted[is_clear] |= _on_errand(index, visit, said[is_clear])
     talk[np.searchsorted(index.tokens, tokens[bursting[scripted]])] = False
     mark[bursting[scripted]] |= _SCRIPTED
     burst = np.flatnonzero(_has(mark, Mark.BURST))
     mark[burst[times_each(message_of(tokens[burst]), len(index.row)) >= 2]] |= _IN_COMPANY
     kept = np.flatnonzero(_is_habit(mark) | _has(mark, _KEPT))
-    return _weighed(index, tokens.take(kept), mark.take(kept)), talk
+    return _weighed(index, visit, tokens.take(kept), mark.take(kept)), talk
 
 
 def count_ahead(index: Index, team: Team) -> None:
@@ -107,7 +108,7 @@ def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
     return tokens, mark, talk
 
 
-def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
+def _weighed(index: Index, visit: Array, tokens: Array, mark: Array) -> Entries:
     """Those of the kept tokens that weigh enough."""
     message = message_of(tokens)
     user = index.user.take(message)
@@ -116,7 +117,7 @@ def _weighed(index: Index, tokens: Array, mark: Array) -> Entries:
     fixed = np.flatnonzero(_has(mark, _FIXED))
     weight[fixed[is_address(word_of(tokens[fixed]))]] = FULL_WEIGHT  # padding does not dilute a link
     local = np.flatnonzero(_has(mark, Mark.TALK) | _has(mark, Mark.LOCAL_HABIT) & ~_has(mark, _TIMED))
-    local = local[2 * _in_same_visit(index, message[local], message[weight > 0]) < index.in_room[message[local]]]
+    local = local[2 * _in_same_visit(visit, message[local], message[weight > 0]) < index.in_room[message[local]]]
     weight[local] = _weight_of(REGULAR * weight[local] / FULL_WEIGHT)
     kept = np.flatnonzero(weight > 0)
     tokens, mark, user, weight = (column.take(kept) for column in (tokens, mark, user, weight))
@@ -136,18 +137,16 @@ def _is_scripted(index: Index, message: Array) -> Array:
     return np.asarray(is_scripted)
 
 
-def _on_errand(index: Index, message: Array) -> Array:
+def _on_errand(index: Index, visit: Array, message: Array) -> Array:
     """Tokens of bursts, from someone who is in the room for nothing else. Its regulars take up a topic among others."""
-    errands = _in_same_visit(index, message, message)
+    errands = _in_same_visit(visit, message, message)
     return np.asarray((errands >= 2) & (errands >= ERRAND * index.in_room.take(message)))
 
 
-def _in_same_visit(index: Index, messages: Array, counted: Array) -> Array:
-    """For each of the `messages`: how many different ones of the `counted` its user sent in its room."""
-    is_counted = np.zeros(len(index.row), np.uint8)
-    is_counted[counted] = 1
-    by_visit = np.add.reduceat(is_counted, index.visits, dtype=np.int32)
-    return np.repeat(by_visit, index.in_room.take(index.visits)).take(messages)
+def _in_same_visit(visit: Array, messages: Array, counted: Array) -> Array:
+    """For each of the `messages`: how many different ones of the `counted` have its `visit`."""
+    theirs = visit.take(messages)
+    return np.bincount(visit.take(distinct(counted.astype(np.int32))), minlength=theirs.max(initial=0) + 1).take(theirs)
 
 
 def _swept(index: Index, word: Array, message: Array) -> Array:
