@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 import shoal as api
 from shoal.deploy.local import cluster as local
 from tests.support.browser import browser_page, go, look_up, part
-from tests.support.campaigns import ROOMS, SETTINGS, at, crew_of, drops_in, line_of, long_result, play
+from tests.support.campaigns import ROOMS, SETTINGS, at, crew_of, drops_in, feed, line_of, long_result, play
 from tests.support.cluster import Rig, rig, shoal, shoal_json, wait_for
 from tests.support.events import subscribed
 from tests.support.scripted import member_lists, sighting
@@ -73,8 +73,10 @@ def test_a_campaign_whose_parts_show_in_periods_has_one_id():
             cluster.close_through(at(hour + 1))
         wait_for(lambda: len(client.queue().groups) == 4, "each raid to have an id")
 
+        feed(cluster, range(8, 16), "alpha")
+        cluster.latest(lambda each: each["to"] == at(16))
         cluster.request("PATCH", "/v1/settings", json={"long_every_s": 3600})
-        (campaign,) = (result := play(cluster, range(8, 16), "alpha"))["groups"]
+        (campaign,) = (result := long_result(cluster, lambda each: each["to"] == at(16)))["groups"]
         assert [(row.id, row.members) for row in client.queue(full=True).groups] == [(campaign["id"], crew)]
         assert campaign["id"] in {
             json.loads(cluster.request("GET", f"/v1/results/{n}"))["groups"][0]["id"] for n in (1, 3, 5, 7)

@@ -3,6 +3,8 @@
 import json
 import os
 
+import pytest
+
 import shoal as api
 from tests.support.campaigns import HOUR, SETTINGS, at, chat, crew_of, drops_in, long_result, play
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -30,9 +32,11 @@ def renames():
     return [*hopper, *drops, freeing, sighting("newcomer", at(11), "alpha00", "is this name free")]
 
 
-def test_a_cluster_finds_what_one_machine_finds_in_the_raw_records():
+@pytest.mark.parametrize(("nodes", "parts"), [(3, 1), (2, 3)])
+def test_a_cluster_finds_what_one_machine_finds_in_the_raw_records(nodes, parts, tmp_path, monkeypatch):
+    with_room(tmp_path, monkeypatch, f"parts_for = lambda *_: {parts}")
     records = [*chat(range(12), "alpha", "beta"), *renames()]
-    with rig(3, **SETTINGS) as cluster:
+    with rig(nodes, **SETTINGS) as cluster:
         assert cluster.call("GET", "/v1/results/long").status == 404
         earlier = play(cluster, range(9), "alpha", "beta", more=renames())
         result = play(cluster, range(9, 12), "alpha", "beta", more=renames())
@@ -159,15 +163,27 @@ def test_summaries_expire_with_their_messages_and_long_results_with_the_others()
         wait_for(lambda: not files_with(cluster.directory, "alpha05"), "the files to go")
 
 
-def test_a_node_with_too_little_memory_searches_the_newest_hours(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.long.seat as seat; seat.MOST_KEYS = 2_000")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+def with_room(folder, monkeypatch, change):
+    (folder / "sitecustomize.py").write_text(f"import shoal.refresh.long.room as room; room.{change}")
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+
+
+def test_a_node_with_little_memory_searches_the_newest_hours_and_says_when_none_fits(tmp_path, monkeypatch):
+    with_room(tmp_path, monkeypatch, "claim_memory = lambda _: 400_000")
     with rig(1, **SETTINGS) as cluster:
         result = play(cluster, range(5))
         first = (result["from"] - START) // HOUR
         assert result["long"]["shortened"] and 0 < first < 5
         assert result["messages"] == len(chat(range(first, 5)))
         verified(cluster)
+
+        cluster.save([sighting(f"m{n}", at(5) + n / 10, f"user{n}") for n in range(6_000)])
+        cluster.close_through(at(6))
+        assert "too little free memory" in wait_for(lambda: cluster.status()["long"]["failure"], "the failure")
+        assert "long_failing" in [each["cause"] for each in cluster.status()["troubles"]]
+        assert cluster.latest()["messages"] == 6_000
+        assert play(cluster, range(6, 8))["long"]["shortened"]
+        assert not cluster.status()["long"]["failure"]
 
 
 def test_copies_with_wrong_times_count_once_across_the_hours():

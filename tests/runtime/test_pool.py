@@ -57,6 +57,25 @@ async def test_a_cancelled_task_in_an_endless_loop_is_stopped(pool):
     await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
 
 
+async def test_only_a_task_that_pauses_stands_still_and_it_is_neither_woken_nor_taken_for_hung(pool, monkeypatch):
+    heard, looks = asyncio.Queue(), []
+    correspondents = [Correspondent(lambda _: None, heard.put_nowait, looks.append, pauses=it) for it in (True, False)]
+    tasks, processes = [], []
+    for each in correspondents:
+        tasks.append(asyncio.create_task(pool.converse(spin, each)))
+        processes.append(psutil.Process(int(await heard.get())))
+    pool.pause(True)
+    paused, enough = next(child for child in pool._busy if child.is_paused), len(looks) + 3
+    monkeypatch.setattr(paused, "hangs", lambda _: True)
+    await asyncio.to_thread(wait_for, lambda: len(looks) > enough, "the pool to look at its tasks")
+    assert [each.status() == psutil.STATUS_STOPPED for each in processes] == [True, False]
+    assert not tasks[0].done()
+    pool.pause(False)
+    assert processes[0].status() != psutil.STATUS_STOPPED
+    for task in tasks:
+        task.cancel()
+
+
 async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
     child = psutil.Process(await pool.run(os.getpid))
     for tasks, process in ((2, child), (3, child.parent())):  # more than are idle, so that the forker is needed

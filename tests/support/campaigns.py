@@ -54,13 +54,17 @@ def chat(hours, *crews):
     ]
 
 
-def play(cluster, hours, *crews, more=()):
-    """Feeds the hours on the replay clock, and returns the long result that ends with them."""
+def feed(cluster, hours, *crews, more=()):
     for hour in hours:
         cluster.close_through(at(hour))
         own = [each for each in more if at(hour) <= each["ts"] < at(hour + 1)]
         assert not cluster.save([*chat([hour], *crews), *own])["rejected"]
     cluster.close_through(at(hours.stop))
+
+
+def play(cluster, hours, *crews, more=()):
+    """Feeds the hours on the replay clock, and returns the long result that ends with them."""
+    feed(cluster, hours, *crews, more=more)
     return long_result(cluster, lambda result: result["to"] == at(hours.stop))
 
 

@@ -27,10 +27,12 @@ def long_run(
     """The seat's messages and users, and on the root what is found. A collective operation."""
     lanes, whole, settings = [read_lane(own, scope, team.seat) for own in files if own], scope.question, scope.settings
     names = NameTable([alias for lane in lanes for alias in lane.aliases])
-    hours = [
-        CountedHour.of(_holdings(lanes, names, _around(hour, result, scope), settings.window_s), hour, settings, team)
-        for hour in hours_of(whole.start, whole.end)
-    ]
+
+    def count(hour: Question) -> CountedHour:
+        holdings = _holdings(lanes, names, _around(hour, result, scope), settings.window_s)
+        return CountedHour.of(lambda _: holdings, 1, hour, settings, team)
+
+    hours = list(map(count, hours_of(whole.start, whole.end)))
     people = RangePeople(hours, names, whole, scope.nearby, settings.alias_life, team)
     found = long_pass(people.summaries, whole.start, whole.end, team, lambda wanted: _said(wanted, people, lanes))
     return (sum(hour.census.messages for hour in hours), len(people.totals)), found.findings

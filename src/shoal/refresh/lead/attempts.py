@@ -101,7 +101,7 @@ class Attempts:
                 raise RetryLater(why)
             level = logging.DEBUG if job.kind == "early" else logging.WARNING
             log.log(level, "Attempt %d at the range that ends at %s has ended, because %s.", number, end, why)
-            if outcome.error and (errors := errors + 1) == MOST_ERRORS:
+            if outcome.error and ((errors := errors + 1) == MOST_ERRORS or job.kind == "long"):
                 raise CannotAnalyse(outcome.error)
             if outcome.dropped == name and not outcome.error:
                 break

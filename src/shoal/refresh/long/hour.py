@@ -1,11 +1,14 @@
 """What one seat keeps of an hour's counted messages. The cluster and the central run both make it here. No I/O."""
 
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
+from msgspec.structs import replace
 
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
@@ -17,6 +20,7 @@ from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import decode_message, stable_hashes
 from shoal.records.table import Table
+from shoal.refresh.long.parts import ByPerson
 from shoal.refresh.work.census import Census, slot_starts
 from shoal.refresh.work.examine import Holdings, measuring
 from shoal.refresh.work.hearing import RelayHearing
@@ -40,48 +44,69 @@ class HourPeople(msgspec.Struct, array_like=True):
     counts: bytes
 
     @classmethod
-    def of(cls, table: Table, other_names: dict[str, list[str]]) -> "HourPeople":
+    def of(cls, table: Table, other_names: Mapping[str, set[str]]) -> "HourPeople":
         """It takes each person's middle message, which is the least likely to lie at a change of names."""
         said = np.bincount(table.user, minlength=len(table.names))
         rows = np.lexsort((table.id, table.ts, table.user))[np.cumsum(said) - said // 2 - 1]
         messages = list(map(decode_message, table.records(rows)))
         nicks = {name: each.nick for name, each in zip(table.names, messages, strict=True) if each.nick}
         counts = loud.counts_in(table).astype(np.int64).tobytes()
-        return cls(table.names, [each.user for each in messages], table.ts[rows].tolist(), nicks, other_names, counts)
+        others = {name: sorted(other_names[name]) for name in other_names.keys() & table.names}
+        return cls(table.names, [each.user for each in messages], table.ts[rows].tolist(), nicks, others, counts)
 
 
 class CountedHour(NamedTuple):
-    """The relays that were `compared` are given by their marks."""
+    """The relays that were `compared` are given by their marks. Each share of the `people` has a summary."""
 
     census: Census
     compared: list[int]
-    people: HourPeople
-    summary: HourSummary
+    people: list[HourPeople]
+    summaries: list[HourSummary]
 
     @classmethod
-    def of(cls, holdings: Holdings, hour: Question, settings: Settings, team: Team) -> "CountedHour":
-        """Counts the hour as a range of its own, and sums it up. A collective operation."""
-        nearby = holdings.nearby._replace(stamps=holdings.stamps)
-        hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
-        readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
-        people = counted(holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree)
-        census = Census.of(people, (), (), hearing.relays, (), 0)
-        census.doubts = msgspec.structs.replace(census.doubts, aliases_without_relay=holdings.unnamed_aliases or 0)
+    def of(
+        cls, load: Callable[[int], Holdings], parts: int, hour: Question, settings: Settings, team: Team
+    ) -> "CountedHour":
+        """Counts the hour as a range of its own, and sums it up. `load` gives each part. A collective operation."""
+        tables, other_names, compared = ByPerson(parts), defaultdict[str, set[str]](set), set[int]()
+
+        def count(holdings: Holdings) -> Census:
+            nearby = holdings.nearby._replace(stamps=holdings.stamps)
+            hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
+            readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
+            people = counted(holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree)
+            tables.add(people.table)
+            compared.update(people.word.compared.tolist())
+            for person, names in people.other_names.items():
+                other_names[person].update(names)
+            own = Census.of(people, (), (), hearing.relays, (), 0)
+            return replace(own, doubts=replace(own.doubts, aliases_without_relay=holdings.unnamed_aliases or 0))
+
+        first, *rest = (count(load(part)) for part in range(parts))  # each has all the relays and aliases
+        census = replace(Census.merged([first, *rest]), relays=first.relays)
+        census.doubts = replace(census.doubts, aliases_without_relay=first.doubts.aliases_without_relay)
         with team.phase("summaries", "counts"):
-            summary = summarize(people.table, word_table([WordUsers.of(people.table)], team))
-            return cls(census, people.word.compared.tolist(), HourPeople.of(people.table, people.other_names), summary)
+            words = word_table(list(map(WordUsers.of, tables)), team)
+            shares = [(HourPeople.of(table, other_names), summarize(table, words)) for table in tables]
+        return cls(census, sorted(compared), [people for people, _ in shares], [summary for _, summary in shares])
+
+    @property
+    def keys(self) -> int:
+        return sum(len(each.keys.key) for each in self.summaries)
 
     @property
     def sections(self) -> list[bytes]:
-        people = self.people
-        names = {*map(founding_name, people.names), *people.spoke_as}.union(*people.other_names.values())
-        counts = zstandard.compress(msgspec.msgpack.encode((self.census, self.compared, people)), 1)
-        return [np.sort(stable_hashes(names)).tobytes(), counts, self.summary.encode()]
+        names = set[str]()
+        for people in self.people:
+            names.update(map(founding_name, people.names), people.spoke_as, *people.other_names.values())
+        counts = zstandard.compress(msgspec.msgpack.encode((self.census, self.compared, self.people)), 1)
+        return [np.sort(stable_hashes(names)).tobytes(), counts, *(each.encode() for each in self.summaries)]
 
     @classmethod
     def read(cls, sections: list[bytes]) -> "CountedHour":
-        counts = msgspec.msgpack.decode(zstandard.decompress(sections[1]), type=tuple[Census, list[int], HourPeople])
-        return cls(*counts, HourSummary.decode(sections[2]))
+        shape = tuple[Census, list[int], list[HourPeople]]
+        counts = msgspec.msgpack.decode(zstandard.decompress(sections[1]), type=shape)
+        return cls(*counts, list(map(HourSummary.decode, sections[2:])))
 
 
 def hours_of(start: int, end: int) -> list[Question]:

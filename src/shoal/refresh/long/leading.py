@@ -7,6 +7,8 @@ since a version is published by a compare-and-swap on the head that its job bega
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -38,7 +40,8 @@ from shoal.windows.erasures import number_at
 from shoal.windows.liveness import Liveness
 
 LANE = 6  # the first of its crew that is well leads; other duties have the lanes before it
-FIRST_PAUSE_S, LONGEST_PAUSE_S, PAUSE_AFTER_FAILURE_S = 0.5, 30.0, 900.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S, PAUSE_AFTER_FAILURE_S = 0.5, 30.0, 3_600.0
+BRIEF_S, PAUSE_FOR_A_WASTED_S = 30.0, 10  # a second try that fails after longer than that is paid for with rest
 QUIET_S, LONGEST_WAIT_S = 1.0, 120.0
 LONGEST_REASON = 200
 SMALL_LANE_RECORDS = 1_000_000  # in a whole range; a pass over these takes a second or so
@@ -79,17 +82,20 @@ class LongLead:
         archive, calendar, pause_s = self._archive, self._calendar, FIRST_PAUSE_S
         while True:
             await calendar.until(lambda page: self._is_ours(page) and not page.is_erasing)
-            seen = archive.changed.count, calendar.changed.count
+            seen, began = (archive.changed.count, calendar.changed.count), math.inf
             try:
                 await self._expire()
                 if await self._is_due():
                     await self._until_quiet()
+                    began = time.monotonic()
                     await self._lead()
             except Replaced:
                 await asyncio.sleep(FIRST_PAUSE_S)
             except PASSING as error:
                 log.warning("The long result has to wait: %s", error)
-                await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+                wasted_s = max(time.monotonic() - began - BRIEF_S, 0) * (pause_s > FIRST_PAUSE_S)
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+                await asyncio.sleep(pause_s + min(wasted_s * PAUSE_FOR_A_WASTED_S, PAUSE_AFTER_FAILURE_S))
             else:
                 pause_s = FIRST_PAUSE_S
                 await first_done(archive.changed.after(seen[0]), calendar.changed.after(seen[1]))

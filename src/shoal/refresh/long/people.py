@@ -58,14 +58,15 @@ class RangePeople:
         self._team, self._life, self._whole = team, life, WholeRange.of(asked, around)
         self._history = NameHistory(names, KnownClocks(around.clocks), self._whole.bounds(life), team)
         self.contested_names, self.held_since = self._history.contested_names, dict[str, float]()
-        spoke_as = [name for hour in hours for name in hour.people.spoke_as]
-        shown = iter(self._ask(spoke_as, [ts for hour in hours for ts in hour.people.spoke_at], self._speakers))
-        renamings = [dict(zip(hour.people.names, shown, strict=False)) for hour in hours]
-        totals = _totals([hour.people for hour in hours], renamings)
+        shares = [share for hour in hours for share in hour.people]
+        spoke_as = [name for share in shares for name in share.spoke_as]
+        shown = iter(self._ask(spoke_as, [ts for share in shares for ts in share.spoke_at], self._speakers))
+        renamings = [dict(zip(share.names, shown, strict=False)) for share in shares]
+        totals = _totals(shares, renamings)
         seats = team.seats_of(stable_hashes(map(founding_name, totals))).tolist()
         leaving = {person: seat for person, seat in zip(totals, seats, strict=True) if seat != team.seat}
         self.totals = self._with_arrivals(totals, leaving)
-        summaries = zip((hour.summary for hour in hours), renamings, strict=True)
+        summaries = zip((each for hour in hours for each in hour.summaries), renamings, strict=True)
         self.summaries = self._moved(
             [each.renamed([now[old] for old in each.names]) for each, now in summaries], leaving
         )

@@ -117,6 +117,13 @@ class LongReading(QueryReading):
         seals += (each for each in found if isinstance(each, Seal))
         return [e for e in seals if e.slot in slots and e.records], [e for e in found if isinstance(e, Window)]
 
+    async def _stored(self, source: Source) -> bytes:
+        """Nothing for a large one. The seat asks for each by itself, so that the node never holds a whole hour."""
+        if source.is_small:
+            return await super()._stored(source)
+        await source.locate(self._reader.objects)
+        return b""
+
     async def _survey(self, lane: int) -> tuple[RangeSurvey, int]:
         """The hours need no cutting, and the seat surveys the seals itself."""
         return RangeSurvey(), 0

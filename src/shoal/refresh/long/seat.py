@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, starmap
 from typing import Any
 
 import msgspec
@@ -16,8 +16,10 @@ from shoal.identity.clocks import FOREVER, WrongClock
 from shoal.identity.nearby import Nearby
 from shoal.records.question import Question
 from shoal.records.record import Message, decode_message
+from shoal.refresh.long import room
 from shoal.refresh.long.concluding import long_result
 from shoal.refresh.long.hour import CountedHour, hours_of
+from shoal.refresh.long.parts import part_of
 from shoal.refresh.long.people import RangePeople
 from shoal.refresh.long.reading import (
     AskHour,
@@ -32,23 +34,24 @@ from shoal.refresh.long.reading import (
 from shoal.refresh.long.summaries import HOUR, MAKER
 from shoal.refresh.long.survey import SealSurvey
 from shoal.refresh.result import AliasGap, CoveredWindow, LongRun, Result
+from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.prepared import Prepared
+from shoal.refresh.work.query_reading import AskStretch, AskSurvey, Fetched, StretchRead
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import stretch_of
 from shoal.refresh.work.tables import TooLarge
-from shoal.runtime.memory import memory_limit
+from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import Notes
 from shoal.windows.calendar import Page
 from shoal.windows.derived import DerivedName, key_of
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import ALL, Only, unpack
+from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
-
-BYTES_A_KEY = 160  # that a pass needs at its peak
-MOST_KEYS = memory_limit() // 2 // BYTES_A_KEY
 
 
 class _FoundLost(Exception):
@@ -66,6 +69,8 @@ def sit_in_long_pass(plan: Plan, member: int, page: Page, erased: Erased, notes:
             continue  # hours that were kept may have records of those windows, and a window counts wholly or not at all
         except TooLarge as error:
             return error
+        except MemoryError:
+            return TooLarge("has too little free memory for the search")
 
 
 class LongSeat:
@@ -77,11 +82,12 @@ class LongSeat:
             found = [ask(AskSeals(lane)) for lane in self._lanes]
             self._seals, self._lost = [seal for seals, _ in found for seal in seals], set[Window]()
             self._learn_lost(window for _, lost in found for window in lost)
-        self._counted = 0
+        self._counted, self._part = 0, (0, 1)
+        self._room = room.claim_memory(plan.hosts.count(plan.hosts[team.seat]))
 
     def result(self) -> Result | None:
         job, team, settings = self._job, self._team, self._settings
-        loader = StretchLoader(self._ask, team, self._plan, settings, self._erased)
+        loader = StretchLoader(self._ask_for_loader, team, self._plan, settings, self._erased)
         self._stop_at(loader.alias_gaps)
         survey = SealSurvey(
             self._seals, {each for each in self._lost if each.lane in self._lanes}, job.scope, self._page
@@ -90,7 +96,7 @@ class LongSeat:
         inputs = key_of([*(name.key for name in names.values()), *map(str, sorted(self._lost))])
         if inputs == job.unless_inputs or records < job.unless_below:
             return None
-        hours = self._hours_that_fit(names, loader)
+        hours = self._hours_that_fit(names, survey, loader)
         scope = self._scope_of(hours, is_shortened := len(hours) < len(names))
         until = look_ahead(scope.end, scope.read_through, settings)
         question, around = Question(scope.start, scope.end), Nearby(scope.since, until, (), job.clocks, scope.elsewhere)
@@ -111,13 +117,20 @@ class LongSeat:
         self._ask(AskToKeepSums(self._settings.slots(scope.start, scope.end), sums))
         return found
 
-    def _hours_that_fit(self, names: dict[Scope, DerivedName], loader: StretchLoader) -> dict[Scope, CountedHour]:
-        """The newest, for as long as every seat has the memory to search them. They are in order of time."""
-        hours, room = dict[Scope, CountedHour](), MOST_KEYS
+    def _hours_that_fit(
+        self, names: dict[Scope, DerivedName], survey: SealSurvey, loader: StretchLoader
+    ) -> dict[Scope, CountedHour]:
+        """The newest, for as long as every seat has the memory to count and search them. They are in order of time."""
+        hours, keys = dict[Scope, CountedHour](), 0
         for hour in reversed(names):
-            hours[hour] = self._hour(hour, names[hour], loader)
-            if self._team.agree((room := room - len(hours[hour].summary.keys.key)) < 0, any):
+            parts = room.parts_for(*survey.of_hour(hour)[:2], self._room - keys * room.BYTES_A_KEPT_KEY)
+            found = self._hour(hour, names[hour], parts, loader)
+            if not found or self._team.agree((keys := keys + found.keys) * room.BYTES_A_KEY > self._room, any):
                 break
+            hours[hour] = found
+        loader.let_go()
+        if names and not hours:
+            raise TooLarge("or another node has too little free memory for even one hour of its lanes")
         return dict(reversed(hours.items()))
 
     def _scope_of(self, hours: Collection[Scope], is_shortened: bool) -> Scope:
@@ -136,7 +149,7 @@ class LongSeat:
         hours = [stretch_of(job.scope, each.start, each.end, job.links, settings) for each in spans]
         with self._team.phase("seal and read", "counts"):
             sums = self._team.sum(np.array(list(map(survey.of_hour, hours)), np.int64))
-        for hour, (records, marks) in zip(hours, sums.tolist(), strict=True):
+        for hour, (records, _, marks) in zip(hours, sums.tolist(), strict=True):
             if records:
                 slots = settings.slots(hour.start, hour.end)
                 names[hour] = DerivedName(HOUR, self._team.seat, slots[0], slots[-1], self._key(hour, marks))
@@ -168,19 +181,51 @@ class LongSeat:
         reach_s = max((link.most for link in self._job.links), default=0) + self._settings.longest_horizon_s
         return hour.since <= self._job.scope.start + reach_s
 
-    def _hour(self, hour: Scope, name: DerivedName, loader: StretchLoader) -> CountedHour:
-        """Counting needs every seat, since a renamed person's messages lie in several lanes."""
+    def _hour(self, hour: Scope, name: DerivedName, parts: int, loader: StretchLoader) -> CountedHour | None:
+        """Counting needs every seat, since a renamed person's messages lie in several lanes. None if one cannot."""
         with self._team.phase("seal and read", "counts"):
             sections = self._ask(AskHour(name))
-            if self._team.agree(bool(sections), all):
-                return CountedHour.read(sections)
-        holdings = loader.load(hour, ALL, None)
-        self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
-        made = CountedHour.of(holdings, Question(hour.start, hour.end), self._settings, self._team)
+            lacks, cannot, parts = self._team.agree(
+                np.array([not sections, not parts, parts]), np.maximum.reduce
+            ).tolist()
+        if cannot or not lacks:
+            return None if lacks else CountedHour.read(sections)
+
+        def load(part: int) -> Holdings:
+            if max(parts, self._part[1]) > 1:
+                loader.let_go()
+            self._part = part, parts
+            holdings = loader.load(hour, ALL, None)
+            self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
+            if parts > 1:
+                loader.let_go()
+            return holdings
+
+        made = CountedHour.of(load, parts, Question(hour.start, hour.end), self._settings, self._team)
         if not sections:
             self._ask(AskToKeep(name, made.sections))
         self._counted += 1
         return made
+
+    def _ask_for_loader(self, ask: AskSurvey | AskStretch) -> object:
+        """Fetches the sources that the node's answer left out, and keeps of each only the part being counted."""
+        (part, parts) = self._part
+
+        def filled(source: Source, content: bytes | Prepared | None) -> Fetched:
+            if not isinstance(content, bytes):
+                return Fetched(source, content)
+            if (sealed := content or self._ask(AskSource(source))) is None:
+                raise RetryLater("a window was lost while its hour was being read")
+            return Fetched(
+                source, part_of(sealed, Window(source.lane, source.slot), part, parts) if parts > 1 else sealed
+            )
+
+        if not isinstance(ask, AskStretch):
+            return self._ask(ask)
+        answer: StretchRead = self._ask(ask._replace(wants_all=parts == 1))
+        for side in answer.reading.parts, answer.reading.nearby:
+            side[:] = starmap(filled, side)
+        return answer
 
     def _stop_at(self, unread: Sequence[AliasGap | CoveredWindow]) -> None:
         with self._team.phase("seal and read", "counts"):

@@ -30,6 +30,14 @@ class _HourInput(NamedTuple):
     mark: int
 
 
+class HourLoad(NamedTuple):
+    """An hour's `own` stored records, all that it has to `read`, and a sum that changes with any of those."""
+
+    own: int
+    read: int
+    marks: int
+
+
 class SealSurvey:
     """`seals` are those of every window that the range may read. The `lost` windows cannot be read."""
 
@@ -52,14 +60,15 @@ class SealSurvey:
                 seal.slot if seal.late_alias is None else seal.late_alias, seal.slot, 0, _mark(seal.aliases)
             )
 
-    def of_hour(self, hour: Scope) -> tuple[int, int]:
-        """Its stored records, and a sum that changes with anything that it reads. Both add up over the seats."""
+    def of_hour(self, hour: Scope) -> HourLoad:
         settings, is_read = self._page.settings, np.zeros(len(self._marks), np.bool_)
         for slots in hour.stretches(settings):
             is_read |= (self._first < slots.stop) & (slots.start <= self._last)
         own = settings.slots(hour.start, hour.end)
         is_own = (self._first < own.stop) & (own.start <= self._last)
-        return int(self._records[is_own].sum()), int(self._marks[is_read].sum())
+        return HourLoad(
+            *(int(each.sum()) for each in (self._records[is_own], self._records[is_read], self._marks[is_read]))
+        )
 
     def sources(self, window: Window) -> list[Source]:
         """Those that may have the lane's messages of that slot."""

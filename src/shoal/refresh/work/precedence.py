@@ -62,6 +62,18 @@ class Precedence:
                 while self.is_refreshing:
                     await self._changed.after(self._changed.count)
 
+    async def pause_in_refreshes(self, pause: Callable[[bool], None]) -> None:
+        """For a long result, which stands still in each for as long as anything waits for one."""
+        try:
+            while True:
+                if self.is_refreshing:
+                    pause(True)
+                    await self.between_refreshes()
+                    pause(False)
+                await self._changed.after(self._changed.count)
+        finally:
+            pause(False)
+
     async def until_displaced(self, plan: Plan) -> None:
         while not any(other.displaces(plan) for other in self._seated):
             await self._changed.after(self._changed.count)

@@ -121,6 +121,9 @@ class QueryReading:
             reading.alias_gaps += (gap for gap in gaps if settings.slot(gap.start) < settings.slot(scope.start))
         return reading
 
+    async def _stored(self, source: Source) -> bytes:
+        return await source.fetch(self._reader.objects)
+
     async def _stretch(self, ask: AskStretch) -> StretchRead:
         async def fetch(source: Source) -> Fetched:
             if source.key in ask.held:
@@ -129,7 +132,7 @@ class QueryReading:
             if ready and ready.suits(self._plan.cores):
                 self._mapped.append(ready)
                 return Fetched(source, ready)
-            return Fetched(source, await source.fetch(self._reader.objects))
+            return Fetched(source, await self._stored(source))
 
         if ask.progress:
             self._tell(ask.progress)

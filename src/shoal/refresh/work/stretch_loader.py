@@ -87,6 +87,10 @@ class StretchLoader:
             unnamed_aliases=unnamed * is_first,
         )
 
+    def let_go(self) -> None:
+        """Of the last stretch's tables."""
+        self._held = {}
+
     def _made(self, reading: Reading[Fetched, Fetched]) -> tuple[list[Loaded], list[Loaded]]:
         """The tables of the stretch's own sources, and of those around it, but for any that are dealt."""
         cores, memory = self._plan.cores, QueryMemory()

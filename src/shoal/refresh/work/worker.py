@@ -129,6 +129,8 @@ class Worker:
             giving_way = boxes.values() if gives_way else ()
             period_s = self._calendar.page.timing.every_s if plan.job.kind == "reissue" else math.inf
             holds = [spawn(self._precedence.give_way(box.hold, period_s)) for box in giving_way]
+            if plan.job.kind == "long":
+                holds.append(spawn(self._precedence.pause_in_refreshes(self._pool.pause)))
             try:
                 own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
                 return await first_value(*own, *others, self._displaced(plan))
@@ -214,12 +216,14 @@ class Worker:
         self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
     ) -> Result | None:
         calendar, question, is_long = self._calendar, plan.job.question, plan.job.kind == "long"
+        if own := Resident() if is_long else None:
+            own.dismiss()  # so its process ends with its task, and gives all its memory back
 
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(question.start)
             work = partial(sit_in_query, plan, member, calendar.settings, erased)
             work = partial(sit_in_long_pass, plan, member, calendar.page, erased) if is_long else work
-            if isinstance(result := await self._in_child(work, plan, boxes[member], lost), TooLarge):
+            if isinstance(result := await self._in_child(work, plan, boxes[member], lost, own), TooLarge):
                 raise result
             return result
 
@@ -235,9 +239,8 @@ class Worker:
         lost: asyncio.Future[str],
         resident: Resident | None = None,
     ) -> T:
-        result = await self._pool.converse(
-            work, self._mail.correspondent(plan, box, lost), NICENESS[plan.job.kind], resident
-        )
+        correspondent = self._mail.correspondent(plan, box, lost)._replace(pauses=plan.job.kind == "long")
+        result = await self._pool.converse(work, correspondent, NICENESS[plan.job.kind], resident)
         box.is_at_work = False
         return result
 

@@ -40,13 +40,14 @@ class Correspondent(NamedTuple):
     """`connect` is given the way to send notes to a task, once that has been sent. `hear` is given the task's notes.
 
     `on_waiting` is told twice a second whether the task has been found waiting for a note. The task gets copies of the
-    `sockets`, of which there may be 253.
+    `sockets`, of which there may be 253. If it `pauses`, it stands still while the pool is told to `pause`.
     """
 
     connect: Callable[[Callable[[bytes], None]], None]
     hear: Callable[[bytes], None]
     on_waiting: Callable[[bool], None] = lambda _: None
     sockets: Sequence[socket.socket] = ()
+    pauses: bool = False
 
 
 class _Child(asyncio.Protocol):
@@ -59,6 +60,7 @@ class _Child(asyncio.Protocol):
         self._process: psutil.Process | None = None
         self._pulse, self._has_begun, self._is_pinged = Pulse(), False, False
         self._memory_kills, self._counted_at = 0, -math.inf
+        self.is_paused = False
         tether.setblocking(False)
 
     async def connect(self, connection: socket.socket) -> None:
@@ -122,6 +124,13 @@ class _Child(asyncio.Protocol):
             self._is_pinged = True
             self._send(FrameKind.PING, b"")
         return self._pulse.has_stopped(forker_pid if self.awaits_forker else self.pid, SAMPLE_EVERY_S)
+
+    def pause(self, is_on: bool) -> None:
+        is_on = bool(is_on and self._correspondent and self._correspondent.pauses)
+        if self._process and is_on != self.is_paused:
+            self.is_paused = is_on
+            with contextlib.suppress(psutil.Error):
+                self._process.send_signal(signal.SIGSTOP if is_on else signal.SIGCONT)
 
     def give_up(self) -> None:
         """The task may be to blame only if it has begun, and neither a debugger nor the disk holds the process."""
@@ -269,6 +278,11 @@ class Pool:
         """The same for memory. It is sampled twice a second during tasks, and whenever it is asked for."""
         return max(self._sample_memory(), usage.own_peak_bytes())
 
+    def pause(self, is_on: bool) -> None:
+        """A low priority is not enough for some tasks, since they would still take a core's caches and its twin."""
+        for child in self._busy:
+            child.pause(is_on)
+
     def take_turns(self, is_on: bool) -> None:
         """While it is on, no thread of the node or its children takes a core from another just because it has woken.
 
@@ -299,11 +313,11 @@ class Pool:
         while self._busy:
             await asyncio.sleep(SAMPLE_EVERY_S)
             self._sample_memory()
-            for pid in self._pids():
+            for pid in set(self._pids()).difference(child.pid for child in self._busy if child.is_paused):
                 with contextlib.suppress(psutil.Error):
                     if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
                         process.resume()
-            for child in [child for child in self._busy if child.hangs(self._forker.pid)]:
+            for child in [child for child in self._busy if not child.is_paused and child.hangs(self._forker.pid)]:
                 self._end_hung(child)
 
     def _end_hung(self, child: _Child) -> None:
