@@ -75,6 +75,9 @@ The roofline is about 60 ns a sighting. After convoys, a node's event loop took 
 A request makes about 1,200 Python calls, whatever it carries. In `benchmarks.capacity` the children took another third of all the CPU. There, one of 66 relays has a clock that is wrong
 by more than a window of 12 s, so each message that it sees has a second row, and counting cost three times what detection did.
 
+Three changes to the parser gained nothing, in turns within one process. It took 146 ns a line, 144 with SSE2 scans of strings, 159 with a short cut for ASCII names too, and
+150 when that was also built for AVX2. Separate runs had shown 245 and then 130 ns, which turned out to be the same binary.
+
 We did not build these:
 
 - **One pass of intake for a whole convoy** would save about 7% by the profile, and more where requests are small. One sender's refusal would then fail the others' requests.

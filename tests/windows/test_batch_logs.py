@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import shutil
 
 import pytest
 
@@ -91,6 +92,7 @@ async def test_after_a_kill_only_the_last_megabyte_can_be_lost_unnoticed(start, 
         (overwrite(FRAME_BYTES + 2, b"\xff"), BATCHES[:7]),
         (overwrite(0, bytes(4096)), BATCHES[:6]),
         (os.unlink, BATCHES[:6]),
+        (lambda path: shutil.rmtree(path.parent), BATCHES[:2]),
         (lambda path: os.truncate(path, 3 * FRAME_BYTES), BATCHES[:-1]),
         (overwrite(3 * FRAME_BYTES, bytes(FRAME_BYTES)), BATCHES[:-1]),
         (overwrite(4 * FRAME_BYTES - 9, b"rot"), BATCHES[:-1]),

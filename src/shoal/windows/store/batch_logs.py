@@ -178,6 +178,7 @@ class BatchLogs:
         new = [batch and change(batch) for batch in old]
         if new != old or not all(old) or (log.path.exists() and log.path.stat().st_size != log.bounds[-1]):
             bounds = [0, *accumulate(_HEAD.size + len(batch) for batch in new)]
+            make_folder(self._folder)
             try:
                 write_whole(log.path, b"".join(part for batch in new for part in (_head(log.window, batch), batch)))
             finally:
