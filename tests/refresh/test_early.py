@@ -134,3 +134,15 @@ def test_a_mate_is_ready_for_a_seat_that_is_lost_in_mid_analysis_and_the_others_
         finished = pids(kind="result", state="done", known=True)
         assert (len(finished & early), len(finished & pids(kind="early", team=1))) == (2, 1)
         assert_as_afresh(cluster, result)
+
+
+def test_sliding_ranges_and_their_latest_reissues_share_one_process(spy):
+    pids = spy()
+    with rig(1, clock=START, every_s=150) as cluster:
+        for end in START + 150, START + 300, START + 450:
+            cluster.save([*chatter(20, end - 150, end), sighting(f"late{end}", max(end - 200, START))])
+            cluster.close_through(end)
+            path = f"/v1/results/{2 * (end - START) // 150 - 1}"
+            wait_for(lambda path=path: cluster.call("GET", path).status == 200, "a result and a reissue")
+        assert len(pids(kind="result")) == 1
+        assert_as_afresh(cluster, cluster.latest())

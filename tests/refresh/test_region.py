@@ -4,6 +4,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.records.question import Question
 from shoal.refresh.work.plan import Job
@@ -32,7 +33,7 @@ def keeper_of(name, zones=3, trip_s=0.1, records=4_000, nodes=NODES):
             round_trips_s={mate: 0.001 if zone_of[mate] == zone_of[name] else trip_s for mate in ring[1:3] + ring[-2:]}
         ),
         seals=SimpleNamespace(
-            known={Window(lane, 0): SimpleNamespace(records=records) for lane in layout.lanes_of(name)}
+            known={Window(lane, 0): SimpleNamespace(records=records, parts=()) for lane in layout.lanes_of(name)}
         ),
     )
 
@@ -109,3 +110,13 @@ def test_absent_nodes_lanes_are_read_by_mates_and_shared_evenly_inside_their_reg
         assert set(shares) <= set(plan.grid.column(seat))
         load.update({plan.hosts[share]: 1 / len(shares) for share in shares})
     assert max(load.values()) < 1.2 * NODES / (NODES - len(absent))
+
+
+@pytest.mark.parametrize(("records", "is_whole", "is_ready"), [(1e5, 0, 0), (2.4e6, 1, 1), (3.1e6, 1, 0), (4e6, 0, 0)])
+def test_a_lost_seat_is_shared_out_only_if_it_is_small_or_fits_on_no_mate(records, is_whole, is_ready, monkeypatch):
+    monkeypatch.setattr("shoal.refresh.work.region.memory_limit", lambda: 8e9)
+    keeper = keeper_of("n0", zones=1, records=records / 6)
+    keeper.calendar.page = replace(keeper.calendar.page, closed=5)
+    plan = plan_for("a", JOB, keeper, {"n4", "n5"})
+    assert (not plan.split, bool(planner_of(keeper).lanes_of_a_mate())) == (is_whole, is_ready)
+    assert not is_whole or max(map(plan.hosts.count, plan.hosts)) == 2

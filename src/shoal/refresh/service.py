@@ -121,7 +121,7 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        self.residences = Residences(calendar, lambda: keeper.nodes_here)
+        self.residences = Residences(calendar, lambda: keeper.nodes_here, self.tables.forget_spares)
         planner.cores_in_use = self.residences.cores
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.tables.between_refreshes = self.reader.checkpoints.between_refreshes = precedence.between_refreshes

@@ -127,14 +127,14 @@ class Plan(msgspec.Struct, frozen=True):
         layout: Placement,
         lead: str,
         absent: Collection[str],
-        mates_are_ready: bool = False,
+        most_extra: int = 2,
     ) -> "Plan":
-        """A mate that has kept an absent member's tables ready, and fills no third seat, keeps all its users too."""
+        """A mate fills at most so many seats beside its own, unless all do."""
         hosts, seats_filled = [], Counter[str]()
         for name in layout.names:
             present = (other for other in layout.ring_from(name) if other == lead or other not in absent)
             host = next(present)
-            if seats_filled[host] > 1:  # a long run of absent members is shared out
+            if seats_filled[host] >= most_extra:  # a long run of absent members is shared out
                 host = min((host, *present), key=seats_filled.__getitem__)
             hosts.append(name if name == lead or name not in absent else host)
             seats_filled[hosts[-1]] += hosts[-1] != name
@@ -142,12 +142,13 @@ class Plan(msgspec.Struct, frozen=True):
         plan = cls(
             attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width
         )
-        stand_ins = {name: host for name, host in zip(layout.names, hosts, strict=True) if host != name}
-        if mates_are_ready:
-            stand_ins = {
-                n: host for n, host in stand_ins.items() if host != mate_of(n, layout) or seats_filled[host] > 1
-            }
-        return plan.splitting({lane for lane, home in enumerate(homes) if home in stand_ins})
+        return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
+
+    def keeping_whole(self, most_lanes: float) -> "Plan":
+        """A node that reads at most so many lanes keeps all their users."""
+        read = Counter(self.hosts[seat] for seat in self.lanes)
+        split = {lane: seats for lane, seats in self.split.items() if read[self.hosts[self.lanes[lane]]] > most_lanes}
+        return replace(self, split=split)
 
     def splitting(self, lanes: Set[int], within_columns: bool = False) -> "Plan":
         """Shares these lanes' users among the least loaded seats that their readers have links to anyway."""

@@ -28,7 +28,8 @@ SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in reco
 ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied at this price
 LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
 LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
-MEMORY_A_RECORD_WITH_A_MATE = 3584  # of a seat's range: two seats' tables for two horizons take under half of that
+MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
+MEMORY_A_RECORD_WITH_A_MATE = 3072  # of a seat's range: two seats' tables then take under half of the memory
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -56,8 +57,10 @@ class Planner:
         if job.kind == "long":  # each seat keeps its lanes and all their users, so that its summaries still hold
             return replace(Plan.made(attempt, job, self._calendar.placement(), root or self._name, absent), split={})
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
-        plan = self._seated(attempt, job, absent, root or self._name)
-        records_a_seat = self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts))
+        plan = self._seated(attempt, job, absent, root or self._name, self._most_whole_lanes(slots))
+        records_a_seat = (
+            self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts) if plan.split else plan.hosts)
+        )
         fewer, cores, more = (cores_for(records_a_seat * each, self.own_cores()) for each in (1 / LEEWAY, 1, LEEWAY))
         return replace(plan, cores=next((each for each in (fewer, more) if each == self.cores_in_use()), cores))
 
@@ -65,22 +68,28 @@ class Planner:
         """Those that this node reads in a job over the whole cluster, or over its region."""
         layout = self._calendar.placement()
         lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
+        lanes.update(lane for lane in self._mates_lanes() if layout.roster.homes[lane] in self._calendar.page.avoided)
         if (near := self._near()) and self._is_light(self._last_horizon(), len(near)):
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)
 
     def lanes_of_a_mate(self) -> list[int]:
-        """Those that this node would analyse whole if their own node were lost."""
-        layout = self._calendar.placement()
-        homes = enumerate(layout.roster.homes) if self._keeps_mates_ready() else ()
-        return [lane for lane, home in homes if home != self._name == mate_of(home, layout)]
-
-    def _keeps_mates_ready(self) -> bool:
-        """The nodes are taken to be alike. If the lead is wrong about that, a mate only has more to read."""
-        layout = self._calendar.placement()
+        """Those that this node would analyse whole if their node were lost, if it can afford to keep them ready."""
+        lanes, layout = self._mates_lanes(), self._calendar.placement()
         records = self._records_a_lane(self._last_horizon()) * len(layout.crews) / len(layout.names)
-        is_affordable = LEAST_KEPT_WHOLE <= records <= memory_limit() / MEMORY_A_RECORD_WITH_A_MATE
-        return is_affordable and not (layout.by_zone and self._has_far_zones())
+        return lanes if records * MEMORY_A_RECORD_WITH_A_MATE <= memory_limit() else []
+
+    def _mates_lanes(self) -> list[int]:
+        layout = self._calendar.placement()
+        homes = enumerate(layout.roster.homes) if self._most_whole_lanes(self._last_horizon()) else ()
+        lanes = [lane for lane, home in homes if home != self._name == mate_of(home, layout)]
+        return [] if layout.by_zone and self._has_far_zones() else lanes
+
+    def _most_whole_lanes(self, slots: range) -> float:
+        """That one node has the memory for, or 0 if seats are small enough to share out. All are taken as alike."""
+        layout, records = self._calendar.placement(), self._records_a_lane(slots)
+        is_large = records * len(layout.crews) >= LEAST_KEPT_WHOLE * len(layout.names)
+        return memory_limit() / (records * MEMORY_A_RECORD) if is_large else 0
 
     def _has_far_zones(self) -> bool:
         return max(self._zone_trips_s().values(), default=0) >= FAR_S
@@ -89,13 +98,15 @@ class Planner:
         page = self._calendar.page
         return range(page.closed + 1 - page.timing.horizon_s // page.settings.window_s, page.closed + 1)
 
-    def _seated(self, attempt: str, job: Job, absent: Collection[str], root: str) -> Plan:
+    def _seated(self, attempt: str, job: Job, absent: Collection[str], root: str, most_whole: float) -> Plan:
         layout = self._calendar.placement()
         if root == self._name and (plan := self._plan_in_region(attempt, job, absent)):
             return plan
         if layout.by_zone and self._has_far_zones():
             return _plan_by_zone(attempt, job, layout, layout.by_zone, root, absent)
-        return Plan.made(attempt, job, layout, root, absent, self._keeps_mates_ready())
+        return Plan.made(attempt, job, layout, root, absent, most_extra=1 if most_whole else 2).keeping_whole(
+            most_whole
+        )
 
     def _plan_in_region(self, attempt: str, job: Job, absent: Collection[str]) -> Plan | None:
         layout = self._calendar.placement()
@@ -137,7 +148,8 @@ class Planner:
         page, lanes = self._calendar.page, self._calendar.placement().lanes_of(self._name)
         slots = list(page.opened_in(range_slots.start, range_slots.stop))
         seals = [seal for lane in lanes for slot in slots if (seal := self._seals.known.get(Window(lane, slot)))]
-        return len(slots) * sum(seal.records for seal in seals) / max(len(seals), 1)
+        earlier = sum(part.records for seal in seals for part in seal.parts if part.last < range_slots.start)
+        return len(slots) * (sum(seal.records for seal in seals) - earlier) / max(len(seals), 1)
 
 
 def _holder(layout: Placement, lane: int, among: Collection[str]) -> str | None:

@@ -19,7 +19,8 @@ from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Calendar
 
 MOST_RANGES = 2  # of one seat: the one that is being prepared, and the one before it, which may be reissued
-SHARE_OF_MEMORY, SHARE_WITH_TABLES = 0.4, 0.6
+SHARE_OF_MEMORY = 0.4  # for one seat's work on one range
+SHARE_WITH_TABLES = 0.7  # for all that is kept
 BYTES_A_RECORD = 600  # that a range's processes hold, with the pages that they keep for its analysis
 
 
@@ -32,6 +33,7 @@ class _Residence:
     question: Question
     erasure_step: int
     in_use_by: Plan | None = None
+    is_spare: bool = False
 
     def shares(self, question: Question) -> float:
         """Of that range."""
@@ -40,18 +42,19 @@ class _Residence:
 
 
 class Residences:
-    def __init__(self, calendar: Calendar, nodes_here: Callable[[], int]) -> None:
-        self._calendar, self._nodes_here = calendar, nodes_here
+    def __init__(
+        self, calendar: Calendar, nodes_here: Callable[[], int], forget_spare_tables: Callable[[], None]
+    ) -> None:
+        self._calendar, self._nodes_here, self._forget_spare_tables = calendar, nodes_here, forget_spare_tables
         self._all, self._freed = list[_Residence](), Signal()
         self.clearings = 0
 
     @property
-    def _most_bytes(self) -> float:
-        memory = min(memory_limit(), share_of_machine(self._nodes_here()))
-        return min(SHARE_OF_MEMORY * memory, SHARE_WITH_TABLES * memory - MemoryFile.bytes_in_all())
+    def _memory(self) -> int:
+        return min(memory_limit(), share_of_machine(self._nodes_here()))
 
     def has_room_for(self, records: int) -> bool:
-        return records * BYTES_A_RECORD <= self._most_bytes and not self._calendar.page.is_erasing
+        return records * BYTES_A_RECORD <= SHARE_OF_MEMORY * self._memory and not self._calendar.page.is_erasing
 
     def cores(self) -> int | None:
         """How many processes have kept the newest range's work."""
@@ -77,9 +80,12 @@ class Residences:
         self._dismiss_outdated()
         may_keep = self.has_room_for(records) and clearings == self.clearings
         if not may_keep or not (residence := self._chosen(plan, seat)):
+            self._make_room(records * BYTES_A_RECORD)
             yield [None] * plan.cores
             return
-        residence.question, residence.in_use_by = plan.job.question, plan
+        residence.question, residence.in_use_by, residence.is_spare = plan.job.question, plan, bool(plan.rehearsal)
+        if not residence.processes[0].child:
+            self._make_room(plan.hosts.count(plan.hosts[seat]) * records * BYTES_A_RECORD)
         try:
             yield residence.processes
         finally:
@@ -88,11 +94,14 @@ class Residences:
             self._make_room()
 
     def _chosen(self, plan: Plan, seat: int) -> _Residence | None:
-        """A reissue takes only the processes that made its range, since the others are for ranges to come."""
+        """A reissue takes processes only if that leaves them as useful to the next refresh as they were."""
         question, suiting = plan.job.question, self._suiting(plan, seat)
         free = sorted((each for each in suiting if not each.in_use_by), key=lambda each: each.shares(question))
         if plan.job.kind == "reissue":
-            return free[-1] if free and free[-1].question == question else None
+            settings, end = self._calendar.settings, self._calendar.settings.end_after(plan.job.read_through)
+            is_recent = 2 * (question.end - settings.start_of(end)) > end - settings.start_of(end)
+            is_fit = free and (free[-1].question == question or (is_recent and free[-1].shares(question) > 1 / 2))
+            return free[-1] if is_fit else None
         if free and free[-1].shares(question) > 1 / 2:
             return free[-1]
         if len(suiting) >= (1 if plan.rehearsal else MOST_RANGES):
@@ -103,13 +112,17 @@ class Residences:
         self._all.append(_Residence(plan.whole_lanes(seat), processes, question, self._calendar.page.erasure_step))
         return self._all[-1]
 
-    def _make_room(self) -> None:
-        """The newest ranges stay."""
-        room = self._most_bytes
-        for each in sorted(self._all, key=lambda each: -each.question.end):
-            room -= sum(process.nbytes for process in each.processes)
-            if room < 0 and not each.in_use_by:
+    def _make_room(self, more_bytes: int = 0) -> None:
+        """Older ranges go first, then what is kept for a mate. What the next refresh needs stays."""
+        newest = max((each.question.end for each in self._all), default=0)
+        held = {each: sum(process.nbytes for process in each.processes) for each in self._all}
+        excess = sum(held.values()) + MemoryFile.bytes_in_all() + more_bytes - SHARE_WITH_TABLES * self._memory
+        for each in sorted(self._all, key=lambda each: each.question.end):
+            if excess > 0 and not each.in_use_by and (each.is_spare or each.question.end < newest):
+                excess -= held[each]
                 self._dismiss(each)
+        if excess > 0:
+            self._forget_spare_tables()
 
     def dismiss_all(self) -> None:
         """One that is at work ends with its job."""
@@ -119,7 +132,7 @@ class Residences:
 
     def _dismiss_outdated(self) -> None:
         page = self._calendar.page
-        oldest = page.closed_through - page.timing.every_s - CATCH_UP_AFTER_S
+        oldest = page.closed_through - max(page.timing.every_s, page.timing.horizon_s / 2) - CATCH_UP_AFTER_S
         for each in list(self._all):
             if each.question.end < oldest or each.erasure_step != page.erasure_step:
                 self._dismiss(each)

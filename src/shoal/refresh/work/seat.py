@@ -23,6 +23,7 @@ from shoal.refresh.work.seat_memo import SeatMemo, resident_memo
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import MOST_LISTED_WINDOWS, stretches_of
 from shoal.refresh.work.tables import TooLarge
+from shoal.refresh.work.warming import cool_down
 from shoal.runtime.processes.child import Notes
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import ALL
@@ -61,6 +62,8 @@ def sit(
         examine_early(holdings, job.question, settings, team, memo.ahead or Ahead())
         return None
     result = examine(holdings, job.question, settings, team, job.unless, partial(detect_in_range, ahead=memo.ahead))
+    if is_resident and not settings.at(job.question.end).is_quick:  # an early pass will warm it again
+        cool_down()
     return _as_sealed(result, post.await_release(), team) if job.kind == "refresh" else result
 
 

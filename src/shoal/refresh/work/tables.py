@@ -153,6 +153,11 @@ class Tables:
         ready = self._ready.items()
         self._ready = {at: kept for at, kept in ready if all(each.digest in digests for each in kept.source.objects)}
 
+    def forget_spares(self) -> None:
+        """A mate's. They are made again after the next seal."""
+        spare = set(self._planner.lanes_of_a_mate()).difference(self._planner.lanes_to_keep_ready())
+        self._ready = {place: kept for place, kept in self._ready.items() if kept.source.lane not in spare}
+
     def _oldest_kept(self) -> int:
         """A refresh that is running a little late must still find its tables."""
         page = self._calendar.page

@@ -1,6 +1,9 @@
 """What a seat's process can do for its analysis while it waits for the range to close."""
 
+import ctypes
 import mmap
+import platform
+import threading
 import time
 
 import numpy as np
@@ -13,6 +16,7 @@ BYTES_A_RECORD = 512
 """The analysis's peak, beside its tables."""
 MOST_BYTES = 384 << 20
 """The allocator keeps this much when it is freed."""
+COOL_AFTER_S = 0.5
 _STEP_BYTES = 4 << 20
 
 
@@ -26,3 +30,9 @@ def warm_up(records: int, until: float) -> None:
     while len(held) * _STEP_BYTES < min(records * BYTES_A_RECORD, MOST_BYTES) and time.monotonic() < until:
         held.append(np.empty(_STEP_BYTES, np.uint8))
         held[-1][:: mmap.PAGESIZE] = 0
+
+
+def cool_down() -> None:
+    """Gives the allocator's free pages back to the system, a moment after this process has answered."""
+    if platform.libc_ver()[0] == "glibc":
+        threading.Timer(COOL_AFTER_S, ctypes.CDLL(None).malloc_trim, [0]).start()
