@@ -7,7 +7,7 @@ import pytest
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.detector.agreement import compare
-from shoal.detector.long import sums
+from shoal.detector.long import grow, own_keys, propose, screen, sums
 from shoal.detector.long.history import LongHistory
 from shoal.detector.long.raw import summaries_of
 from shoal.detector.long.search import long_pass
@@ -98,3 +98,15 @@ def test_seats_with_nothing(chat, hours, count):
         long_pass(hours[:count], 0, 3600, Team.solo(), lambda _: []).findings
     )
     assert found[2].members <= guilty
+
+
+def test_tight_bounds_cut_the_same_things_on_any_team(chat, monkeypatch):
+    for module, bounds in (
+        (screen, {"MOST_WATCHED": 200, "MOST_STRONG": 10}),
+        (propose, {"FULL_TENSOR": 1000, "FULL_USER": 4}),
+        (own_keys, {"MOST_IN_ALL": 300}),
+        (grow, {"LEAST_BUDGET": 1}),
+    ):
+        for name, bound in bounds.items():
+            monkeypatch.setattr(module, name, bound)
+    assert crews_in(long_findings(chat, 3)) == crews_in(long_findings(chat)) != []

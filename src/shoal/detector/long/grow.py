@@ -9,14 +9,14 @@ from shoal.arrays.runs import distinct, firsts, matches
 from shoal.collectives.team import Team
 from shoal.detector.long.acts import LongActs, quantile_bins
 from shoal.detector.long.columns import WHOLE, least, looked_up, paired, surprise
-from shoal.detector.long.keys import SCRIPTED, SPARE, SPARE_BITS, KeyKind, kind_of
+from shoal.detector.long.keys import SCRIPTED, SPARE, KeyKind, kind_of
 from shoal.detector.long.own_keys import HeldKeys, OwnKeys, shared_keys
 from shoal.detector.long.parting import untied
 from shoal.detector.long.screen import MANY, Watched, is_talk
 from shoal.detector.long.sums import FEWEST_VOICES, OwnedKeys
 
 WIDENINGS = 3
-MOST_CANDIDATES = 1 << SPARE_BITS
+MOST_CANDIDATES = 1 << 14
 FAINT_ACT = 80
 """In the units of `FULL_ACT`. A visit with less is no act at all."""
 MODEST = 0.3

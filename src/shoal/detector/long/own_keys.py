@@ -17,7 +17,7 @@ from shoal.detector.long.sums import FEWEST_VOICES, OwnedKeys
 
 LEAST_PURITY, PURE = 0.2, 0.7
 """The shares of a key's uses that make it a candidate's own, and that show ordinary talk to all but lack it."""
-MOST_OWN_KEYS = 1024
+MOST_OWN_KEYS, MOST_IN_ALL = 1024, 1 << 19
 
 
 class OwnKeys(NamedTuple):
@@ -36,13 +36,13 @@ class OwnKeys(NamedTuple):
         candidate, key, uses, voices = shared_keys(acts.history, acts.rows.candidate[act], entry, team)
         every = cls(candidate, key, uses, voices, looked_up(owned.keys, owned.totals.uses, key))
 
-        def strongest(columns: list[Array]) -> list[Array]:
-            own = cls(*columns)
+        def strongest(parts: list[list[Array]]) -> list[Array]:
+            own = cls(*end_to_end(parts))
             own = own.take(np.lexsort((own.key, -own.uses * own.weight, own.candidate)))
-            return list(own.take(places(own.candidate) < MOST_OWN_KEYS))
+            return list(own.take(places(own.candidate) < min(MOST_OWN_KEYS, MOST_IN_ALL // max(acts.count, 1))))
 
         own = every.take((voices >= FEWEST_VOICES) & (uses >= LEAST_PURITY * every.in_all))
-        return cls(*team.combine(list(own), end_to_end, strongest))
+        return cls(*team.combine(list(own), strongest))
 
     @property
     def weight(self) -> Array:

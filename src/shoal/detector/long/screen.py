@@ -15,14 +15,15 @@ from shoal.detector.long.history import LongHistory
 from shoal.detector.long.keys import SCRIPTED, KeyKind, kind_of
 from shoal.detector.long.sums import FEWEST_VOICES, Manners, OwnedKeys
 
-MOST_WATCHED = 1 << 16
-WATCHED, STRONG = 4, 9
+MOST_WATCHED, MOST_STRONG = 1 << 14, 1 << 11
+"""Of each kind of key. They bound what the root and every seat must hold, in a network of any size."""
+WATCHED, STRONG, SURE = 4, 9, 31
 """In nats of surprise. A key that is watched but not strong is proposed only if it keeps company with another."""
 LEAST_ROOMS = 2.5
 MANY = 300
 MOST_OFFERED = 24
 """The keys of one user that are tried for company."""
-_STRENGTHS, _LOT_BITS = 128, 6
+_LOT_BITS = 6
 
 
 class Watched(NamedTuple):
@@ -42,17 +43,24 @@ class Watched(NamedTuple):
 
 
 def screened(history: LongHistory, owned: OwnedKeys, team: Team) -> Watched:
-    """A collective operation. If too many keys pass, the weakest are left out."""
-    strength = _strengths(owned)
-    rank = strength << _LOT_BITS | (owned.keys >> np.uint64(64 - _LOT_BITS)).astype(np.int64)
-    from_top = np.cumsum(team.sum(np.bincount(rank, minlength=_STRENGTHS << _LOT_BITS))[::-1])
-    kept = rank >= max(WATCHED << _LOT_BITS, (from_top > MOST_WATCHED).sum())
-    columns = team.combine([owned.keys[kept], owned.totals.users[kept], strength[kept] >= STRONG], end_to_end)
-    keys, users, is_strong = (column[np.argsort(columns[0])] for column in columns)
+    """A collective operation. If too many keys of one kind pass, the weakest are left out."""
+    strength, kind = _strengths(owned), kind_of(owned.keys).astype(np.int64)
+    rank, ranks = (
+        strength << _LOT_BITS | (owned.keys >> np.uint64(64 - _LOT_BITS)).astype(np.int64),
+        SURE + 1 << _LOT_BITS,
+    )
+    counts = team.sum(np.bincount(kind * ranks + rank, minlength=len(KeyKind) * ranks)).reshape(-1, ranks)
+    least = np.maximum(WATCHED << _LOT_BITS, (np.cumsum(counts[:, ::-1], 1) > MOST_WATCHED).sum(1))
+    own = [column[rank >= least[kind]] for column in (owned.keys, owned.totals.users, strength)]
+    columns = team.combine(own, end_to_end)
+    keys, users, strength = (column[np.argsort(columns[0])] for column in columns)
     entry, number = history.entries_of(keys)
     how = Manners.of(history, entry)
-    watched = Watched(keys, users, is_strong, entry, number, how.is_passing | how.is_lone, how.is_habit)
-    return watched._replace(is_strong=is_strong | _in_company(history, watched, team))
+    watched = Watched(keys, users, strength >= STRONG, entry, number, how.is_passing | how.is_lone, how.is_habit)
+    strength = np.maximum(strength, STRONG * _in_company(history, watched, team))
+    order = np.lexsort((users, -strength, kind_of(keys)))
+    strength[order[places(kind_of(keys)[order]) >= MOST_STRONG]] = 0
+    return watched._replace(is_strong=strength >= STRONG)
 
 
 def is_talk(core: Array, users: Array, uses: Array, passing: Array, lone: Array, scripted: Array) -> Array:
@@ -61,15 +69,19 @@ def is_talk(core: Array, users: Array, uses: Array, passing: Array, lone: Array,
     return np.asarray((core > MANY) & (passing < 0.6 * uses) & ~is_pushed)
 
 
+def _unusual(hits: Array, tries: Array, chance: Array, least_share: float) -> Array:
+    """The surprise of a share that is also large, and well above chance. Otherwise every common word would pass."""
+    return np.asarray(surprise(hits, tries, chance) * (hits >= np.maximum(least_share, chance + 0.15) * tries))
+
+
 def _strengths(owned: OwnedKeys) -> Array:
-    """Each test asks for a large share as well as a surprising one, or any common word would pass in time."""
     of, kind, is_spread = owned.totals, kind_of(owned.keys), owned.rooms >= LEAST_ROOMS
     strange, passing, lone = (chance[kind] for chance in owned.chances)
     reach = np.log(owned.rooms)
     tests = [
-        surprise(of.strange, of.stays, strange) * (of.strange >= 0.4 * of.stays),
-        surprise(of.passing, of.stays, passing) * (of.passing >= 0.7 * of.stays),
-        surprise(of.lone, of.uses, lone) * (of.lone >= 0.7 * of.uses) * (is_spread | (of.uses >= 2.5 * of.users)),
+        _unusual(of.strange, of.stays, strange, 0.4),
+        _unusual(of.passing, of.stays, passing, 0.7),
+        _unusual(of.lone, of.uses, lone, 0.7) * (is_spread | (of.uses >= 2.5 * of.users)),
         of.repeaters * (1 + reach) * (of.repeaters > FEWEST_VOICES) * (of.repeated >= 0.5 * of.uses) * is_spread,
         (WATCHED + (kind == KeyKind.LINK)) * (kind <= KeyKind.NAME) * (of.users <= MANY) * is_spread,
     ]
@@ -77,7 +89,7 @@ def _strengths(owned: OwnedKeys) -> Array:
     scripted = of.uses * (1 << kind & SCRIPTED > 0)
     talk = is_talk(of.users, of.users, of.uses, of.uses * (of.passing / of.stays), of.lone, scripted)
     strength = np.maximum(np.maximum.reduce(tests) * ~talk, roaming * (~talk | (of.roamers <= MANY)))
-    return np.asarray(np.minimum(strength, _STRENGTHS - 1).round(3).astype(np.int64))
+    return np.asarray(np.minimum(strength, SURE).round(3).astype(np.int64))
 
 
 def _in_company(history: LongHistory, watched: Watched, team: Team) -> Array:

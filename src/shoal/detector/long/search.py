@@ -27,7 +27,7 @@ from shoal.detector.timing.shape import shown_pattern
 
 PLAUSIBLE = 0.02
 """A less likely candidate is not looked at again, nor shown as rejected."""
-MOST_PLAUSIBLE, PARTINGS = 4096, 4
+MOST_PLAUSIBLE, PARTINGS = 2048, 4
 MOST_REJECTED = 10
 
 
