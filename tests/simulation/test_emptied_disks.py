@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import gc
 
 import pytest
 from msgspec.structs import replace
 
 from shoal.runtime.tasks import or_none
+from shoal.windows.save import crew
 from shoal.windows.save.crew import Recall
 from shoal.windows.save.owner import Save
 from shoal.windows.seal.open_windows import OpenSlots, Peek
+from shoal.windows.seal.union import Union
 from shoal.windows.settings import Settings, Window
 from tests.simulation.disk import Platter
 from tests.simulation.node import Machine
@@ -388,3 +391,25 @@ def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what
 
     perform_with_loss(script)
     assert states == ["missing"]
+
+
+def test_failed_tries_at_a_seal_keep_no_records_until_the_next_collection():
+    """The simulator collects nothing while it runs, and an idle node may not for many minutes."""
+
+    def held():
+        unions, testimonies = (
+            [each for each in gc.get_objects(0) if type(each) is kind] for kind in (Union, crew.Testimony)
+        )
+        return sum(bool(each.uncut_bytes) for each in unions) + sum(bool(each.batches) for each in testimonies)
+
+    async def script(stage):
+        assert await stage.save(stage.record())
+        await asyncio.sleep(1)
+        await empty_together(stage, stage.a, stage.b)
+        await stage.close()
+        await asyncio.sleep(30)
+        before = held()
+        await asyncio.sleep(60)
+        assert held() < before + 10
+
+    perform_with_loss(script)

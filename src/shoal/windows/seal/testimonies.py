@@ -50,6 +50,7 @@ async def hear_crew(
                 start(name, testimony.more)
             if testimony.batches:
                 await take(testimony.batches)
+                testimony.batches = []  # or an error below would keep them
         if has_all or sum(vouching) >= quorum(crew) or (len(vouching) == len(crew) and blank < quorum(crew)):
             return
     if blank >= quorum(crew):

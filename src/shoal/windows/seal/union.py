@@ -171,6 +171,10 @@ class Union:
         return pack(self._window, itertools.chain(self._own.taken(), self.instalments.taken()), self._settings)
 
     def close(self) -> None:
+        """It lets go of its records too, since a failed sealing stays in a cycle with its error."""
+        self._own, self.instalments = Distinct(self._settings.window_s), Instalments(self._settings.window_s)
+        self._held.clear()
+        self._packed.clear()
         if self._file:
             with contextlib.suppress(OSError):
                 self._file.close()
