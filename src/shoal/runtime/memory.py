@@ -51,8 +51,11 @@ def keep_large_arrays() -> None:
 
 
 def allocate_on(cores: int) -> None:
-    """Lets so many threads allocate at once, which nearly doubles intake on eight cores. Call it before any thread."""
-    if platform.libc_ver()[0] == "glibc":
+    """Lets so many threads allocate at once, which nearly doubles intake on eight cores. Call it before any thread.
+
+    Each keeps its own freed memory. Two seldom wait for each other, so they still share.
+    """
+    if cores > 2 and platform.libc_ver()[0] == "glibc":
         ctypes.CDLL(None).mallopt(M_ARENA_MAX, cores)
 
 

@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast
 
 from shoal.detector.ahead import Ahead
 from shoal.identity.memo import CountingMemo
+from shoal.refresh.work.warming import load_constants
 from shoal.runtime.memory import keep_large_arrays
 
 T = TypeVar("T")
@@ -34,4 +35,5 @@ class SeatMemo:
 def resident_memo() -> SeatMemo:
     """This process's."""
     keep_large_arrays()
+    load_constants()
     return SeatMemo(lasts=True)

@@ -9,6 +9,7 @@ import time
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.detector.everyday import is_everyday
 from shoal.detector.judge.model import judge
 from shoal.detector.screen.cells import repeat_limits
 
@@ -20,12 +21,17 @@ COOL_AFTER_S = 0.5
 _STEP_BYTES = 4 << 20
 
 
+def load_constants() -> None:
+    """Otherwise the whole team would wait, in several rounds, for whichever process first needed one."""
+    judge(), repeat_limits(), is_everyday(np.empty(0, np.uint64))
+
+
 def warm_up(records: int, until: float) -> None:
     """Has the pages that so many records will need mapped, and leaves them with the allocator. `until` is monotonic.
 
     On a virtual machine, first touches take nearly as long as the analysis. Pages that are mapped cost nothing here.
     """
-    judge(), repeat_limits()
+    load_constants()
     held = list[Array]()
     while len(held) * _STEP_BYTES < min(records * BYTES_A_RECORD, MOST_BYTES) and time.monotonic() < until:
         held.append(np.empty(_STEP_BYTES, np.uint8))
