@@ -100,6 +100,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [From 319 machines to 400 and 1,000](thousand-machines.md)
 - [A third off a seat's CPU](seat-cpu.md)
 - [Seats as child processes, and failure that is seen and not inferred](seat-processes.md)
+- [One node on every core](every-core.md)
+- [The last window, in instalments](last-window.md)
 - [A shorter path through the index and the screen](screen-speed.md)
 - [The cost of a node with little to do](idle-cost.md)
 - [A central run on every core](central-cores.md)
