@@ -17,11 +17,12 @@ from shoal.node.fronts.messages import FrontStream, Gathering, GatheringTaken, t
 from shoal.node.http.web import STALL_S
 from shoal.node.tls import server_context
 from shoal.records.parse import parse
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import Notes
 from shoal.runtime.tasks import spawn
 
-MOST_BYTES = 64 << 20  # of requests under way. Further ones go to the node, which has its own bounds
+MOST_BYTES = min(64 << 20, memory_limit() // 64)  # of requests under way. Further ones go to the node
 GATHER_S, GATHERED_BYTES = 0.1, 12 << 20
 LEAST_LINE_BYTES = 32  # on average. A body of shorter lines is not all records, and each rejection is slow to word
 REPORT_EVERY_S = 1.0

@@ -37,10 +37,12 @@ class _Previewed:
     def __init__(self) -> None:
         self.parts = list[asyncio.Task[PreparedPart | None]]()
         self.draft, self.stored = asyncio.Future[Seal](), asyncio.Future[Seal | None]()
-        self.is_void = asyncio.Event()
 
-    def is_stored_as(self, seal: Seal) -> bool:
-        return self.stored.done() and (stored := self.stored.result()) is not None and stored.copies == seal.copies
+    def may_be_sealed_as(self, seal: Seal | None) -> bool:
+        """Given any seal that is known. Once a store has failed, only the usual reading can find the window missing."""
+        if not self.stored.done():
+            return seal is None
+        return (stored := self.stored.result()) is not None and (seal is None or stored.copies == seal.copies)
 
 
 class LastWindows:
@@ -54,7 +56,7 @@ class LastWindows:
     async def drafted(self, window: Window) -> Drafted:
         """Its digest and holders may be provisional, and then only `Tables` can load its main source."""
         followed, seal = self._followed.get(window), self._keeper.seals.known.get(window)
-        if not followed or followed.is_void.is_set() or (seal and not followed.is_stored_as(seal)):
+        if not (followed and followed.may_be_sealed_as(seal)):
             return await self._sealer.drafted(window)
         return await first_value(self._provisional(followed), self._sealer.drafted(window))
 
@@ -101,7 +103,7 @@ class LastWindows:
         step = self._calendar.page.erasure_step
         erasing = self._calendar.until(lambda page: page.erasure_step != step)
         try:
-            await first_done(self._read_and_keep(window, followed), followed.is_void.wait(), erasing)
+            await first_done(self._read_and_keep(window, followed), erasing)
         finally:
             del self._followed[window]
             if not followed.stored.done():
@@ -146,6 +148,5 @@ class LastWindows:
         if (prepared := await self._prepared(followed)) and prepared.suits(cores):
             return prepared
         if not (stored := await asyncio.shield(followed.stored)):
-            followed.is_void.set()
             raise RetryLater("the window's owner has not stored it")
         return await self._tables.load(replace(source, objects=(StoredObject(stored.digest, stored.holders),)), cores)
