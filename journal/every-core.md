@@ -18,7 +18,8 @@ datagram sockets, and never wake the node. A query's still pass through it, sinc
 |---|---|---|---|---|
 | 8 nodes of 4 processes, before | 19,936 | 33 | 3.0 to 3.6 | 10.1 to 11.3 |
 | After | 1,490 | 17 | 2.0 to 2.4 | 8.7 to 10.1 |
-ONECORE
+| 12 nodes of one process, before | 2,992 | 19 | 2.5 to 3.6 | 5.0 to 7.0 |
+| After | 2,992 | 19 | 2.4 to 4.3 | 5.1 to 7.9 |
 
 The nodes' CPU includes sealing and publishing. On one core, handing the node a step's letters at once gained nothing that shows.
 A profile of that path is flat: the channel, TLS and the write to the child have about a third each. I did not build holding letters
