@@ -46,7 +46,10 @@ def examples(scene: Scene) -> tuple[Rows, Rows]:
     survey = candidates(scene.summaries, Team.solo()).survey
     features, storylines = features_of(survey), [*scene.truth.groups, *scene.truth.decoys]
     actors, core, names = actors_of(survey, features), survey.acts.core, survey.acts.history.names
-    kinds, members = [each.kind for each in storylines] + ["talk"], [set(each.members) for each in storylines]
+    kinds, members = [each.kind for each in storylines] + ["talk"], [set() for _ in storylines]
+    for (name, _, _), numbers in scene.written.items():
+        for number in numbers:
+            members[number].add(name)
     visits = zip(core.user.tolist(), core.room.tolist(), (core.ts // 3600).tolist(), strict=True)
     acts = [(names[user], scene.written.get((names[user], room, hour), ())) for user, room, hour in visits]
     shown, label = np.full(core.count, -1), np.full(core.count, -1)

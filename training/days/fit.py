@@ -40,7 +40,9 @@ def gathered(pool: Executor, scenes: int, chats: Sequence[Path]) -> tuple[Rows, 
 
 
 def _examples_of(seed: int, chats: Sequence[Path]) -> tuple[Rows, Rows]:
-    return examples(scene(seed, chats))
+    whole = scene(seed, chats)
+    groups, members = zip(examples(whole), examples(whole.few_hours(seed)), strict=True)
+    return Rows.joined(groups), Rows.joined(members)
 
 
 def weights_from(groups: Rows, members: Rows, credit: list[str], left_out: Set[str] = frozenset()) -> LongWeights:

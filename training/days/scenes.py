@@ -43,6 +43,13 @@ class Scene(NamedTuple):
                 written.setdefault(visit, set()).add(number)
         return cls(list(summaries_of(table, Team.solo())), chat.truth(), written)
 
+    def few_hours(self, seed: int) -> "Scene":
+        """What a new cluster would have seen of it."""
+        rng = random.Random(seed)
+        summaries = self.summaries[rng.randrange(len(self.summaries)) :][: rng.choice([1, 1, 2, 4, 8])]
+        hours = {int(each.visits.hour[0]) for each in summaries}
+        return Scene(summaries, self.truth, {visit: some for visit, some in self.written.items() if visit[2] in hours})
+
 
 def scene(seed: int, chats: Sequence[Path]) -> Scene:
     """The same seed and files give the same scene. Real chat lends only its words."""

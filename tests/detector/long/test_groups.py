@@ -5,10 +5,14 @@ import random
 import pytest
 
 from shoal.casework.evidence import EvidenceTally
+from shoal.collectives.team import Team
+from shoal.detector.long.raw import long_from_messages
+from shoal.records.table import Table
 from shoal.traffic.days.chat import DaysOfChat
 from shoal.traffic.days.habits import habit
 from shoal.traffic.days.town import DAY, HOUR, Saying
-from shoal.traffic.scenario import DEFAULT_START
+from shoal.traffic.scenario import DEFAULT_START, Scenario
+from tests.support.chat import generated
 from tests.support.days import crews_in, dripping, in_order, long_findings, small_town, table_of
 
 LINK = "https://bright-coins.example/join"
@@ -50,6 +54,11 @@ def test_single_lines_in_rooms_at_random_give_no_group(users, rooms, lines):
     texts = (" ".join(f"w{int(5000 ** rng.random())}" for _ in range(rng.randint(3, 12))) for _ in range(lines))
     said = [Saying(rng.uniform(0, DAY - 1), f"u{rng.randrange(users)}", f"#{rng.randrange(rooms)}", it) for it in texts]
     assert long_findings(DaysOfChat(DEFAULT_START, DEFAULT_START + DAY, sorted(said), [])).groups == []
+
+
+def test_a_large_networks_first_minutes_give_no_group():
+    records, truth = generated(Scenario(users=40_000, groups=0, decoys=False))
+    assert long_from_messages(Table.of(records), truth.start, truth.end, Team.solo()).findings.groups == []
 
 
 def test_the_habits_of_communities_give_no_group():

@@ -33,6 +33,20 @@ def _evidence(survey: LongSurvey, manner: str) -> Array:
     return np.asarray((nats - np.log(survey.acts.history.in_all.visits)) / np.log(10))
 
 
+def _out_of_place(survey: LongSurvey) -> Array:
+    """The same for strangers, against other visits as brief. A common word may be kept from no longer ones."""
+    sums, in_all = survey.sums, survey.acts.history.in_all
+    chances = {"strange": _unknown(survey), "passing": np.asarray(in_all.passing_visits / in_all.brief_visits)}
+    nats = [surprise(sums[f"all_{manner}"], sums["all_stays"], chance + 0.1) for manner, chance in chances.items()]
+    return np.asarray((np.maximum(*nats) - np.log(in_all.visits)) / np.log(10))
+
+
+def _unknown(survey: LongSurvey) -> Array:
+    """How often anybody who says one line seems a stranger. It is high in a range too short to show usual rooms."""
+    in_all = survey.acts.history.in_all
+    return np.full(survey.acts.count, in_all.strange_one_liners / in_all.one_liners)
+
+
 def _concentration(survey: LongSurvey) -> Array:
     """The same against the members doing so much of the saying, less the ways to pick them and their scripts."""
     sums, in_all = survey.sums, survey.acts.history.in_all
@@ -97,6 +111,8 @@ LONG_FEATURES = [LongFeature(*each) for each in (
     ("passing", _FOR, lambda s: s.per("all_passing", "all_stays"),
      "Those who post this come to {:.0%} of its rooms only to do so."),
     ("passing_evidence", _FOR, lambda s: _evidence(s, "passing")),
+    ("out_of_place", _FOR, _out_of_place),
+    ("unknown", _AGAINST, _unknown),
     ("rooms", _FOR, lambda s: _spread(s, "in_room"), "The posts are spread as if evenly over {:,.1f} rooms."),
     ("of_network", _FOR, lambda s: _spread(s, "in_room") / min(s.acts.history.in_all.rooms, 20)),
     ("rooms_each", _FOR, lambda s: s.typical("log_stays"), "A typical member posts this in {:.1f} rooms."),
@@ -138,7 +154,7 @@ LONG_NAMES = [feature.name for feature in LONG_FEATURES]
 SAID_AS = {"strange_evidence": "strange", "of_network": "rooms", "concentration": "repeats"}
 """What these features count for is put down to a plainer one."""
 SAID_AS |= dict.fromkeys(["lone_evidence", "out_of_character"], "lone")
-SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms"], "passing")
+SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms", "out_of_place", "unknown"], "passing")
 
 
 def features_of(survey: LongSurvey) -> Array:
@@ -153,6 +169,11 @@ def scores(features: Array) -> Array:
 
 
 def is_beyond_chance(features: Array) -> Array:
-    """Whether each candidate shares more than words that independent people might happen to say."""
-    is_scripted = features[:, [LONG_NAMES.index("linked"), LONG_NAMES.index("phrased")]].max(1) >= 0.5
-    return np.asarray((scores(features) > 0) | is_scripted & (features[:, LONG_NAMES.index("script")] >= 1.2))
+    """Whether each candidate shares more than what independent people might happen to say.
+
+    Until the range shows people's usual rooms, one post from each member says nothing, unless it has a link.
+    """
+    value = dict(zip(LONG_NAMES, features.T, strict=True))
+    is_scripted = (np.maximum(value["linked"], value["phrased"]) >= 0.5) & (value["script"] >= 1.2)
+    can_tell = (value["unknown"] < 0.5) | (value["repeats"] * value["bunched"] >= 1.8) | (value["linked"] >= 0.5)
+    return np.asarray((value["concentration"] > 0) | can_tell & (is_scripted | (value["out_of_place"] > 0)))

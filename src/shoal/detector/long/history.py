@@ -49,12 +49,19 @@ class Lives(NamedTuple):
 
 
 class InAll(NamedTuple):
-    """The whole team's counts, each at least 1. `room_squares` adds up the square of each room's users."""
+    """The whole team's counts, each at least 1. `room_squares` adds up the square of each room's users.
+
+    The last four count the visits of one line and of a few, and those of each that are their user's only one there.
+    """
 
     users: int
     visits: int
     stays: int
     room_squares: int
+    one_liners: int
+    strange_one_liners: int
+    brief_visits: int
+    passing_visits: int
 
     @property
     def rooms(self) -> float:
@@ -89,6 +96,8 @@ class LongHistory:
         stays = _stays(visits, stay, team)
         keys[0] = number[keys[0]]
         counts = [firsts(stays.user).sum(), len(stay), len(stays.user), stays.room_users.sum()]
+        for lines in (1, WARM_UP + 1):
+            counts += [(visits.said <= lines).sum(), ((stays.said <= lines) & (stays.hours == 1)).sum()]
         in_all = InAll(*np.maximum(team.sum(np.array(counts)), 1).tolist())
         return cls(names, _lives(visits, stays, len(names)), stays, visits, stay, _by_key(keys), in_all)
 
