@@ -28,6 +28,8 @@ from tests.support.traces import files_with
             ["devil.example/x", "evil.example.org/x", "http://evil.example@bank.example/x", "a.example/evil.example"],
         ),
         ("t.example/scam", ["https://t.example/scam?utm=1", "t.example/scam/12"], ["t.example/scampi", "t.example"]),
+        ("free-nitro.example", ["https://a.free-nitro.example/x", "at Free-Nitro.example."], ["free nitro.example"]),
+        ("nitro.example", ["nitro.example-fans"], ["free-nitro.example"]),
         ("192.0.2.7", ["http://192.0.2.7/x", "at 192.0.2.7"], ["http://192.0.2.77/x"]),
         ("比特币", ["免费比特币啊"], ["比赛"]),
     ],

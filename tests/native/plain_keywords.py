@@ -68,7 +68,9 @@ _TOKEN = re.compile(
                 # A script without spaces is part of a link where it starts a segment or a value.
                 (?: [^\ <>"|{PICTURE}{STOP}{_UNSPACED}]++ | (?<=[/=_\-]) [{_UNSPACED}{MARK}]++ )*+ )
     | (?P<spaced> [{_LATIN}] (?P<gap>[\ .,_/+\-{SYMBOL}]) [{_LATIN}] (?:(?P=gap)[{_LATIN}])+ (?![.']?[{_SPACED}]) )
-    | (?P<word> \#?[{_SPACED}][{_SPACED}{MARK}]*+
+    | (?P<word> (?= [{_LATIN}0-9]++ (?:\.[{_LATIN}0-9]++)*+ - )  # a host's name with a hyphen
+                (?:[{_LATIN}0-9\-]{{1,63}}+\.){{1,5}} [{_LATIN}]{{2,24}}+ (?!\.?[{_SPACED}{MARK}])
+              | \#?[{_SPACED}][{_SPACED}{MARK}]*+
                 (?: (?: (?:[*~`]|__|\|\|){{1,8}}+ | [.'_@$] ) [{_SPACED}][{_SPACED}{MARK}]*+ )*+
               | \#[{_UNSPACED}][{_SPACED}{_UNSPACED}{MARK}_]*+
               | {KATAKANA}[{KATAKANA}{MARK}]*+ )

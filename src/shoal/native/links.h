@@ -25,6 +25,16 @@ static inline Shape after_host(Shape at) {
     return at > end + 1 && *at == '=' ? end : NULL;
 }
 
+/* A host's name by itself, which a word's rules would cut at its hyphens. NULL if none starts here. */
+static Shape after_bare_host(Shape at) {
+    Shape host = NULL, end;
+    for (int left = rules.most_labels; left && (end = after_at_most(at, LABEL, rules.longest_label)) > at && *end == '.'; left--) {
+        end = after_at_most(at = end + 1, LATIN, rules.longest_last_label);
+        if (end - at >= 2 && !is(end[*end == '.'], SPACED | MARKS)) host = end;
+    }
+    return host;
+}
+
 /* NULL if none starts here. A script without spaces is part of a link where it starts a segment or a value. */
 static inline Shape after_link(const Seen *text, Shape at) {
     Shape end = after_word(at, "www.");

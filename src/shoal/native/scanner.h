@@ -49,7 +49,10 @@ static inline Shape after_token(const Seen *text, Shape at, Token *token) {
     Shape end;
     if (is(*at, LABEL) && (end = after_link(text, at))) return *token = LINK, end;
     if (is(*at, LATIN) && is(at[1], GAP) && (end = after_spaced_out(at))) return *token = SPACED_OUT, end;
-    if (is(*at, SPACED)) return after_spaced_word(at, token);
+    if (is(*at, SPACED)) {
+        Shape host = *(end = after_spaced_word(at, token)) == '-' ? after_bare_host(at) : NULL;
+        return host && host > end ? host : end;
+    }
     switch (*at) {
     case '#':
         if (is(at[1], SPACED)) return after_spaced_word(at + 1, token);
