@@ -47,7 +47,8 @@ def test_an_account_has_all_of_a_persons_names_and_their_groups(cluster):
         library.Client(cluster.directory),
         [e for e in cluster.messages(START, END) if e["user"] == "crew00"],
     )
-    client.verdict(cluster.group, "watch", "odd")
+    client.verdict(cluster.group, "watch", "odd", excepting=["crew01"])
+    assert [(each.verdict, each.ruled) for each in client.account("crew01").groups] == [(None, "excepted")]
     found = shoal_json("account", "CREW00", "--cluster", cluster.directory)
     assert (found["names"], found["nicks"], found["messages"]) == (["crew00", "guest"], [ESCAPING], len(theirs))
     assert (found["first_seen"], found["last_seen"]) == (START + 2, max(each["ts"] for each in theirs))

@@ -98,11 +98,7 @@ def _standings(report: Report, group: Group) -> dict[str, Facts]:
     def standing(ruled: str) -> Facts:
         return {"ruled": ruled} | {fact: whole[fact] if ruled == "yes" else "" for fact in ("verdict", "reason")}
 
-    return (
-        dict.fromkeys(group.members, standing("no" if cover.is_known else "unknown"))
-        | dict.fromkeys(cover.excepted, standing("excepted"))
-        | dict.fromkeys(cover.ruled, standing("yes"))
-    )
+    return {member: standing(ruled) for member, ruled in cover.by_member.items()}
 
 
 def _of_group(report: Report, group: Group) -> Facts:

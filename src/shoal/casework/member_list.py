@@ -58,6 +58,12 @@ class Cover(msgspec.Struct):
         """How many members nobody has looked at."""
         return len(self.unruled) - len(self.excepted)
 
+    @property
+    def by_member(self) -> dict[str, str]:
+        """Whether each was ruled on: `yes`, `no`, `excepted` or `unknown`."""
+        unruled = dict.fromkeys(self.unruled, "no" if self.is_known else "unknown")
+        return unruled | dict.fromkeys(self.excepted, "excepted") | dict.fromkeys(self.ruled, "yes")
+
 
 class Lineup:
     """A group's members as one range shows them."""

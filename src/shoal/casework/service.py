@@ -21,7 +21,7 @@ from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
-from shoal.casework.history import History, Matches
+from shoal.casework.history import History, Match, Matches
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
 from shoal.casework.member_lists import MemberLists
@@ -148,6 +148,13 @@ class Casework:
             each for each in verdicts if each.group in (report.verdicts or {})
         )
         return await asyncio.to_thread(with_covers, report, member_lists) if report.verdicts else report
+
+    async def ruled(self, match: Match) -> str:
+        """Whether the group's verdict covers the member who was looked up."""
+        if result := await self._refresher.archive.result(match.result.version):
+            cover = ((await self.report(result, match.group)).covers or {}).get(match.group)
+            return cover.by_member.get(match.member or "", "no") if cover else "no"
+        return "unknown"
 
     async def filtered(self, report: Report, by: Filter) -> Report:
         if by == Filter():

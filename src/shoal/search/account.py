@@ -61,11 +61,11 @@ async def _groups_of(casework: Casework, person: str, allow_missing: bool) -> tu
         pages += filter(None, [page.next])
     verdicts = {each.group: each.standing for each in await casework.decisions.verdicts_of(sorted(seen))}
 
-    def group(id_: str, matches: list[Match]) -> AccountGroup:
+    async def group(id_: str, matches: list[Match]) -> AccountGroup:
         last = max(matches, key=lambda each: (each.result.end, each.result.version))
         span, ruling = (min(each.result.start for each in matches), last.result.end), verdicts.get(id_)
-        return AccountGroup(
-            id_, last.result.version, last.size, list(last.keywords), *span, ruling.verdict if ruling else None
-        )
+        ruled = await casework.ruled(last) if ruling else "no"
+        verdict = ruling.verdict if ruling and ruled == "yes" else None
+        return AccountGroup(id_, last.result.version, last.size, list(last.keywords), *span, verdict, ruled)
 
-    return sorted(map(group, seen, seen.values()), key=lambda each: -each.last_seen), unreadable
+    return sorted([await group(*each) for each in seen.items()], key=lambda each: -each.last_seen), unreadable

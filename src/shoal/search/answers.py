@@ -82,7 +82,10 @@ class Conversation(SearchedRange, kw_only=True):
 
 
 class AccountGroup(msgspec.Struct):
-    """A group as the newest `version` with this member has it, and the time that such versions span."""
+    """A group as the newest `version` with this member has it, and the time that such versions span.
+
+    Its `verdict` is given only if it covers this member. `ruled` says whether it does, as an export does.
+    """
 
     id: str
     version: int
@@ -91,6 +94,7 @@ class AccountGroup(msgspec.Struct):
     first_seen: int
     last_seen: int
     verdict: str | None
+    ruled: str
 
 
 class Account(SearchedRange, kw_only=True):
