@@ -1,5 +1,6 @@
 """Values that pass between processes through mapped files, with their arrays never copied again."""
 
+import fcntl
 import io
 import mmap
 import os
@@ -44,6 +45,8 @@ class Mapped(Generic[T]):
         with path.open("ab") as file:
             if inode not in (None, os.fstat(file.fileno()).st_ino):
                 raise FileNotFoundError(f"{path} has been closed, and now names another file")
+            fcntl.flock(file, fcntl.LOCK_EX)  # or another writer would move the end, by which the spans go
+            file.seek(0, os.SEEK_END)
             write(b"")  # an empty file cannot be mapped
             Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
             return cls(path, write(outline.getvalue()), spans)
