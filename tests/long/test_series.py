@@ -38,6 +38,16 @@ def test_a_range_is_what_lasts_until_the_next(retain_s, span_s):
     assert schedule.range_to(10 * DAY, page_of(retain_s=retain_s)).start == 10 * DAY - span_s
 
 
+def test_only_a_large_hour_on_the_wall_clock_waits_for_the_horizon_after_it():
+    def waits(records, after_s, **settings):
+        long, head = LongHead(records=records, hours=2), Head(reviewed=DAY + after_s)
+        return schedule.waits_for_copies(DAY, long, head, page_of(**settings))
+
+    assert waits(15_000_000, 0)
+    assert not any([waits(15_000_000, 900), waits(900_000, 0), waits(15_000_000, 0, clock=0)])
+    assert not waits(15_000_000, 0, horizon_s=3600)  # or it would wait for ever
+
+
 def test_a_new_cluster_retains_its_long_horizon():
     assert settings_for(3, long_horizon_s=2 * DAY).retain_s == 2 * DAY + 3600
     assert settings_for(3, long_horizon_s=600).long_every_s == 600

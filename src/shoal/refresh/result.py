@@ -213,7 +213,7 @@ class Erasures(msgspec.Struct):
 
 
 class LongRun(msgspec.Struct, frozen=True):
-    """How a long result was made. Of its `hours` with records, `counted_hours` had no summary that still held.
+    """How a long result was made. Of its horizon's `hours` with records, `counted_hours` had to be read.
 
     They store so many `records`. `copies_elsewhere` has those of each hour, by its start. It expires with the version
     `as_of`, which was the newest of a period then, and nobody is in it who had gone by the `erasure` of that number.

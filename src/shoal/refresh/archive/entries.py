@@ -30,7 +30,7 @@ class LongHead(VersionNumbers, frozen=True, kw_only=True):
     """The head of the long results. An erasure raises its `term`, so that none which was begun before is published.
 
     The newest was begun after the periods' version `as_of`, at this `erasure_step`, and has these `inputs` and stored
-    `records`. `failure` says why the range that ends at `failed_end` could not be analysed.
+    `records` in so many `hours`. `failure` says why the range that ends at `failed_end` could not be analysed.
     """
 
     format: Literal[1] = 1
@@ -40,6 +40,7 @@ class LongHead(VersionNumbers, frozen=True, kw_only=True):
     erasure_step: int = 0
     inputs: str = ""
     records: int = 0
+    hours: int = 0
     has_gaps: bool = False
     failed_end: int = 0
     failure: str | None = None

@@ -118,7 +118,7 @@ class LongLead:
         if end == long.failed_end:
             return asyncio.get_running_loop().time() >= self._retry_at
         if end > max(long.done, page.first * page.settings.window_s):
-            return schedule.range_to(end, page) is not None
+            return bool(schedule.range_to(end, page)) and not schedule.waits_for_copies(end, long, head, page)
         last = max(self._looked_at, _LookedAt(long.version, long.as_of, long.erasure_step))
         if long.version and (page.erasure_step > last.erasure_step or (long.has_gaps and head.version > last.as_of)):
             return True
@@ -204,7 +204,7 @@ class LongLead:
         pointer = replace(await self._publisher.store(result, Memory()), as_of=head.version)
         after = replace(long, version=version, latest=version, done=result.end, failed_end=0, failure=None)
         after = replace(after, as_of=began.version, erasure_step=page.erasure_step, has_gaps=bool(coverage.unread))
-        after = replace(after, inputs=result.inputs, records=result.long.records)
+        after = replace(after, inputs=result.inputs, records=result.long.records, hours=result.long.hours)
         await self._archive.long.advance(long, after, {pointer.key: msgspec.json.encode(pointer)})
         log.info("Published the long result %d, for the range that ends at %s.", version, moment(result.end))
         return after

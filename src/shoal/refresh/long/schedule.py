@@ -7,10 +7,22 @@ from shoal.refresh.work.scope import look_back
 from shoal.windows.calendar import Page
 from shoal.windows.settings import LONG_LEVEL
 
+LARGE_HOUR_RECORDS = 2_000_000  # in one lane; counting these takes about 10 s
+
 
 def newest_end(head: Head, page: Page) -> int:
     """That of the newest long range whose windows the lead has reviewed, or 0 if there are no long results."""
     return head.reviewed // every_s * every_s if (every_s := _every_s(page)) else 0
+
+
+def waits_for_copies(end: int, long: LongHead, head: Head, page: Page) -> bool:
+    """An hour is counted again once the horizon after it has closed. A large one waits for that, and is counted once.
+
+    A replay clock may stop at any time, so it never waits.
+    """
+    settings, horizon_s = page.settings, page.settings.at(end).horizon_s
+    is_large = long.records > LARGE_HOUR_RECORDS * long.hours * settings.lanes
+    return is_large and settings.clock is None and head.reviewed - end < horizon_s <= settings.long_every_s // 2
 
 
 def next_end(long: LongHead, page: Page) -> int | None:

@@ -106,7 +106,7 @@ class LongSeat:
         covered = survey.coverage(scope, self._lanes)
         if result := long_result(found, hours, people, covered, scope, around, settings, team):
             elsewhere = {each.start: each.elsewhere for each in hours if each.elsewhere}
-            result.inputs, result.long = inputs, LongRun(len(hours), self._counted, records, elsewhere, is_shortened)
+            result.inputs, result.long = inputs, LongRun(len(names), self._counted, records, elsewhere, is_shortened)
         return result
 
     def _search(self, people: RangePeople, scope: Scope, survey: SealSurvey) -> LongFound:
