@@ -60,3 +60,17 @@ about deletion, so the range leaves out its first hour instead.
 
 `benchmarks/long_results.py` fed three days of 3,400 users, with 584,327 messages and 11 campaigns, and then erased a member. On 7 and 24 nodes, 1% of the lines came late and a node was killed.
 All three runs gave the same members, keywords and scores, and each passed `verify --long`. The 24 nodes shared two cores, so their periods' own analysis was switched off.
+
+`benchmarks/long_lane.py` gave one node a full lane's three days, which is 33 million messages, on one core of a busy machine.
+
+| Work | CPU, s | Memory of all the node's processes |
+|---|---|---|
+| The first long result, which counts all 72 hours | 128 | 932 MiB |
+| Each later one, which counts two hours | 10.8 and 12.4 | 1,632 MiB |
+| The rest of that hour, with each message's copies in one request and no mates | 22 and 24 | 1,250 MiB |
+
+A node of a real cluster spent 238 s an hour under release 0.4.0, so this adds 5% to that. Against the benchmark's own cheap intake it adds half. The effect on the refresh's lag was not measured.
+A pass begins after a refresh and lasts under 20 s, so the two seldom meet.
+
+One lane of 83,000 users had 7.5 million messages in its hour. With 1,700 MiB allowed, it was counted exactly in 78 s of CPU and 1,504 MiB. Counting each such hour twice would add 23% to
+such a node, so a large hour waits for the horizon after it. Once is still 12%, before the search.

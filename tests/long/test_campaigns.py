@@ -1,6 +1,7 @@
 """What analysts do with the groups of long results: the queue, evidence, verdicts, rules, events and backups."""
 
 import json
+import os
 import re
 
 from playwright.sync_api import expect
@@ -12,6 +13,13 @@ from tests.support.campaigns import ROOMS, SETTINGS, at, crew_of, drops_in, feed
 from tests.support.cluster import Rig, rig, shoal, shoal_json, wait_for
 from tests.support.events import subscribed
 from tests.support.scripted import member_lists, sighting
+
+FILES_NO_LONG_RESULT = """
+from shoal.refresh.archive.head import is_long
+from shoal.refresh.groups.filing import Filing
+read = Filing._read
+Filing._read = lambda self, versions: read(self, [each for each in versions if not is_long(each)])
+"""
 
 
 def raid(hour, members):
@@ -63,7 +71,9 @@ def test_a_campaign_reaches_the_queue_and_the_webhooks_and_its_verdict_outlasts_
         assert [each["id"] for each in newest["groups"]] == [id]
 
 
-def test_a_campaign_whose_parts_show_in_periods_has_one_id():
+def test_a_campaign_whose_parts_show_in_periods_has_one_id_even_before_it_is_filed(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(FILES_NO_LONG_RESULT)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     crew = crew_of("alpha", 24)
     raids = [each for turn in range(4) for each in raid(2 * turn, crew[6 * turn : 6 * turn + 6])]
     with rig(1, **SETTINGS, long_every_s=0) as cluster:

@@ -130,7 +130,7 @@ class GroupRecall:
         ruled, same = await asyncio.gather(self._archive.ruled.read(), self._archive.restored.read())
         filed, summaries = await self._store.summaries()
         gone = same.stop_gaps
-        if ruled or filed.lacking(head):
+        if ruled or filed.lacking(head) or filed.lacking(self._archive.long.head):
             folding = await self._ahead_of(head, filed, ruled, (), gone & summaries.keys())
             summaries |= {id: record.summary for id, record in folding.records.items()}
             gone |= folding.restored.keys()
