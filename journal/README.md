@@ -70,6 +70,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Ranges that slide, and groups with the same words](detection-ranges.md)
 - [Hard groups in large networks](detection-large.md)
 - [Long ranges](long-ranges.md)
+- [Long results on the cluster](long-results.md)
 - [The long detector](long-detector.md)
 - [Queries in parts](queries-in-parts.md)
 - [Loud senders](loud-senders.md)
