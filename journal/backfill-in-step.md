@@ -6,12 +6,13 @@ it fell from over 30,000 sightings a core-second to about 12,000. All figures ar
 | Build | Backfill, s | Sightings a core-second afterwards | Worst lag, s | Peak memory, GiB |
 |---|---|---|---|---|
 | 0.4.0 | About 110 | 30,000 | 9.6 | 0.9 |
-| Level 5, as first built | Not done after 360 | | | |
+| Level 5, as first built | Not done after 300 | | | |
 | With cheap refusals, native quotas and convoys | Not done after 240 | | | |
 | With log files too | Not done after 270 | | | |
 | With relays kept in step, and the smaller changes below | 118 | 51,000 | 6.4 | 1.4 |
+| The same with work before the close, while the machine was three times as busy | 124 | 42,000 | 7.1 | 1.6 |
 
-The last step's changes were measured only together, and that build also had other work on the analysis. Tables hold each message's sightings, so memory stays higher.
+The fifth row's changes were measured only together, and that build also had other work on the analysis. Tables hold each message's sightings, so memory stays higher.
 
 ## The causes
 
@@ -29,7 +30,7 @@ next window's owner. That made the refresh slow, backlog gives way to a refresh,
 | **A quarter to four shares, by the distance from the other senders' median** | A sender that always claims to be a minute behind gets four shares. It does nothing for a node with one relay. |
 
 We first took the median of recent requests. That trails all the senders, so in a test with four of them everybody seemed ahead, and the fastest ran away.
-The run above had that version, with a hundred relays a node.
+The fifth row had that version, with a hundred relays a node.
 
 **Smaller costs**, as shares of the event loop's samples before the change:
 

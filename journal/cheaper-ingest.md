@@ -39,6 +39,9 @@ The benchmark used to list the nodes' processes once, and so missed every child 
 
 The second run for the log files also had the owner's work on threads, and a profiler attached, so it may hide a small gain.
 
+Small nodes gain no CPU over release 0.4.0, since their cost is their 33 calls and replies a second. With equal times, 25 of them took 0.037 of a core each with 0.4.0, and
+0.039 with 0.5.0. They wrote 200 and 71 bytes for a sighting.
+
 **The owner.** Billing used numpy, and inserted into a sorted array of all the lane's accounts at each batch. The filter of copies had one hash table of sightings, so each
 of its three passes missed the cache once for every sighting. Now a message's sightings lie together, and a pass misses twice for the whole message.
 
