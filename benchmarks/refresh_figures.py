@@ -1,5 +1,6 @@
 """What the refresh benchmark prints."""
 
+import math
 import statistics
 from typing import NamedTuple
 
@@ -70,14 +71,13 @@ def print_acknowledgements(reports, start, stop, refreshes):
             print(f"slowest acknowledgement after {refresh.fault}: {worst_s} s")
 
 
-def is_whole(messages, facts, network):
+def is_whole(messages, facts, network, closed_within_s=CLOSED_WITHIN_S):
     """A first result cannot have what cut-off relays still held at the period's end. The grace is for delivery.
 
     It may have what was said in the grace, if a slow clock dated that earlier. A reissue must take it out.
     """
-    slow_clocks = sum(error < 0 for error in (facts.wrong_clocks or {}).values())
-    in_grace = truth(network, facts.end, facts.end + CLOSED_WITHIN_S).unique_messages if slow_clocks else 0
-    early = in_grace * min(slow_clocks * network.people.cohort_relays.shape[1] / network.scenario.relays, 1)
+    slow = [relay for relay, error in enumerate(network.clocks.error_s) if error < 0] if network.clocks else []
+    early = truth(network, facts.end, facts.end + closed_within_s, relays=slow).unique_messages if slow else 0
     on_time = facts.unique_messages - held_back(network, facts.start, facts.end, facts.end)
     return LEAST_SHARE * on_time <= messages <= facts.unique_messages + early
 
@@ -97,7 +97,8 @@ def print_answers(refreshes, network):
         marks = score(facts, [group.members for group in result.groups])
         share = result.messages / facts.unique_messages
         missing = sum(window.state == "missing" for window in result.coverage.windows)
-        right &= is_whole(result.messages, facts, network) and not missing
+        closed_within_s = max(math.ceil(refresh.lag_s - sum(result.cost.seconds.values())), CLOSED_WITHIN_S)
+        right &= is_whole(result.messages, facts, network, closed_within_s) and not missing
         print(
             f"version {result.version}: {share:.3%} of sighted messages, {missing} windows missing; "
             f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}; "

@@ -1,5 +1,6 @@
 """What a perfect detector would report for a range, worked out without making any text."""
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Literal
@@ -46,14 +47,16 @@ class Truth(msgspec.Struct, kw_only=True):
     wrong_clocks: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
-def truth(network: Network, start: int, end: int, workers: int = 1) -> Truth:
+def truth(network: Network, start: int, end: int, workers: int = 1, relays: Sequence[int] = ()) -> Truth:
+    """Of what these relays sighted, or else any."""
     check_range(start, end)
     spoke = np.zeros(network.scenario.users, bool)
     messages = 0
     acted: dict[str, tuple[Troupe, set[int]]] = {}
     with ThreadPoolExecutor(workers) as threads:
         for spell in network.weather.spells(start, end):
-            sighted = np.logical_or.reduce(spell.sight(network.people, range(network.scenario.relays)))
+            sight = spell.sight(network.people, range(network.scenario.relays))
+            sighted = np.logical_or.reduce(sight[list(relays)] if relays else sight)
             messages += _count_chatter(network, spell, np.flatnonzero(sighted), spoke, threads)
             script = network.script(spell.period)
             lines = script.between(spell.start, spell.end, sighted)
