@@ -55,3 +55,5 @@ We fitted 13 times on the candidates of 240 scenes, each time without about one 
 
 We had guessed that a plainer judge would carry over better. It did not. The loss lies in a few kinds that are like no other. Left out, 88% of accounts that warm up with small talk
 were missed, 83% of shills in their own rooms, 62% of hijacked accounts and half of brigades. Most apps' signatures, room bots and away notices were accepted. Only more kinds help.
+
+The whole pass, with the final scenes, agrees: `training.days.validate` gave a member F1 of 0.88 for kinds in the fit and 0.78 for kinds left out. We had aimed for 0.9.
