@@ -77,6 +77,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A fitted judge in place of the rules](judge.md)
 - [Teaching the judge real floods and busy rooms](judge-history-and-rooms.md)
 - [A member has evidence of their own](own-evidence.md)
+- [Bounded matching, and cheaper confirming](bounded-matching.md)
+- [Staged talks, and strangers who turn on one user](staged-talks.md)
 
 ## Faults and overload
 

@@ -241,3 +241,5 @@ Two of the other expected failures were wrong answers as well. A talker who kept
 to log(users) for everybody lost talkers who kept every moment, and raising it in every round lost a faint group. So it applies in the last round, to those who miss more moments than members do.
 And somebody whose acts fitted both of two
 parted crews was in both. They are now in neither.
+
+`training.validate` then gave 0.887 and 0.12 innocent groups a run for kinds in the fit, and 0.828 and 1.00 for kinds left out. That run also had the screen that works ahead, and bounded matching.
