@@ -47,7 +47,9 @@ def ids_of(cluster):
 
 
 def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):
-    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S) as cluster, subscribed(cluster) as hook:
+    """There are no long results, since one of those would rightly keep the crews that straddle two tiles."""
+    quick = {"window_s": EVERY_S, "every_s": EVERY_S, "long_every_s": 0}
+    with rig(4, lanes=4, clock=float(START), **quick) as cluster, subscribed(cluster) as hook:
         client = Client(cluster.directory)
         hook.answer = lambda event: (500 if "owed00" in event["group"]["members"] else 200, {})
         tile = live(cluster, 0, posting(0, "plain"), posting(0, "ruled"), straddling("brief", start_of(1)))
