@@ -25,6 +25,7 @@ PROMISES = {
         results.a_version_never_changes,
         results.versions_only_move_forward,
         results.a_reissue_keeps_every_window,
+        results.interim_versions_say_so,
         gaps.outages_are_shown,
         gaps.no_outage_is_invented,
     ],

@@ -114,15 +114,21 @@ def has_gaps(result):
     return bool(missing_windows(result) or result["coverage"]["alias_gaps"])
 
 
+def is_interim(settings, to):
+    """With quick results, only the ranges that tile the time are owed a complete version."""
+    periods_a_range = settings["horizon_s"] // settings["every_s"]
+    return periods_a_range >= 10 and to % (periods_a_range * settings["every_s"]) != 0
+
+
 def periods(settings, start, end):
-    """The range of each refresh that covers some of [start, end]."""
+    """The range of each refresh that covers some of [start, end], but for the interim ones."""
     horizon, later = settings["horizon_s"], settings.get("later")
 
     def every(to):
         return (later if later and to > later["after"] else settings)["every_s"]
 
     ends = [to for to in range(math.floor(start) + 1, int(end + horizon) + 1) if to % every(to) == 0]
-    return [(to - horizon, to) for to in ends if to - horizon <= end]
+    return [(to - horizon, to) for to in ends if to - horizon <= end and not is_interim(settings, to)]
 
 
 def periods_with(settings, times):

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 
 from shoal import __version__
 from tests.promises.counting import describe
-from tests.promises.history import missing_windows
+from tests.promises.history import is_interim, missing_windows
 
 ANSWERS = {  # every status that the API allows a well-formed call
     "send": {200, 422, 503},
@@ -150,6 +150,18 @@ def a_reissue_keeps_every_window(history, oracle):
         if span in previous and (dropped := _sealed(previous[span]).keys() - _sealed(result).keys()):
             yield f"{describe(call)} drops {sorted(dropped)}, which version {previous[span]['version']} counted"
         previous[span] = result
+
+
+def interim_versions_say_so(history, oracle):
+    """They are those between the tiles, and none is reissued."""
+    ends = set()
+    for call in history.versions():
+        end, says_so = call["answer"]["to"], call["answer"].get("interim", False)
+        if says_so != is_interim(history.settings, end):
+            yield f"{describe(call)} ends at {end}, and has interim {says_so}"
+        if says_so and end in ends:
+            yield f"{describe(call)} reissues an interim range"
+        ends.add(end)
 
 
 def groups_match_the_central_run(history, oracle):

@@ -47,6 +47,10 @@ def _with_short_retain(folder, etcd, nodes):
     return local_site(folder, etcd, nodes, ["--retain", str(outages.SHORT_RETAIN_S)])
 
 
+def _with_quick_results(folder, etcd, nodes):
+    return local_site(folder, etcd, nodes, ["--every", "2", "--horizon", "20"])
+
+
 def _in_small_memory(folder, etcd, nodes):
     limit_memory()
     return local_site(folder, etcd, nodes, ["--lanes", "1"])
@@ -90,6 +94,7 @@ SCENARIOS = {
     "folding-beside-erasure-and-backup": Scenario(folding.beside_erasure_and_backup, soak_only=ETCD),
     "folding-at-every-step": Scenario(folding.at_every_step, soak_only=BOTH),
     "folding-beside-expiry": Scenario(folding.beside_expiry, site=_with_short_retain, soak_only=SQLITE),
+    "quick-results": Scenario(single_faults.around_a_tile, site=_with_quick_results, nodes=4, soak_only=ETCD),
     "split-one-way": _ordeal(ordeals.few_cannot_call),
     "split-the-other-way": _ordeal(ordeals.few_cannot_be_called),
     "third-lost": _ordeal(ordeals.third_killed, nodes=7),

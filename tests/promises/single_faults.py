@@ -115,6 +115,17 @@ async def disk_lost_then_owner_killed(stage):
     await owner_killed_at_the_periods_end(stage)
 
 
+async def around_a_tile(stage):
+    """With quick results, a disk is lost, a node dies as a tile ends, and another is paused."""
+    await empty_disk(stage)
+    await stage.healthy()
+    await stage.at(stage.recorder.settings["horizon_s"], stage.grace_s)
+    await _stays_down(stage, stage.any_node(), "at a tile's close")
+    await stage.healthy()
+    await _paused(stage, stage.any_node(), 0)
+    assert any(result.get("interim") for result in stage.recorder.results)
+
+
 async def corrupt_files(stage):
     first, second = stage.random.sample(stage.nodes, 2)
     await _comes_back(stage, first, partial(first.corrupt, stage.random), "with every file corrupt")

@@ -285,6 +285,10 @@ DOCTORINGS = {
         lambda e: e["v1 again"].update(status=404),
     ],
     "a_reissue_keeps_every_window": [lambda e: lose_window(e, "v2", "v2 again")],
+    "interim_versions_say_so": [
+        lambda e: answer(e, "v1").update(interim=True),
+        lambda e: e["header"].update(settings=SETTINGS | {"every_s": 10, "horizon_s": 100}),
+    ],
     "groups_match_the_central_run": [
         lambda e: e["verify"].update(exit=1),
         lambda e: answer(e, "verify")["central"].update(groups=2),
