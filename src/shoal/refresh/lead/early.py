@@ -12,7 +12,7 @@ from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse
-from shoal.refresh.lead.ranges import RunJob, job_for
+from shoal.refresh.lead.ranges import RunJob, job_for, unsettled_from
 from shoal.runtime.tasks import PASSING, first_done
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -72,6 +72,6 @@ class EarlyPasses:
         if self._is_shedding() or schedule.due(head.done, page) or not any(map(page.was_opened, slots)):
             return
         try:
-            await self._run_job(job_for(head, page, end, page.closed_through, "early", head.done))
+            await self._run_job(job_for(head, page, end, page.closed_through, "early", unsettled_from(head, page, end)))
         except (*PASSING, CannotAnalyse) as error:
             log.info("An early pass was given up: %s", error)

@@ -40,6 +40,15 @@ def job_for(head: Head, page: Page, end: int, read_through: int, kind: JobKind, 
     return replace(job, measures_from=measures_from)
 
 
+def unsettled_from(head: Head, page: Page, end: int) -> int:
+    """From where a range's first version measures clocks: the end of the last range that can be reissued.
+
+    A slow clock dates its copies in earlier periods, which an interim version will not measure again.
+    """
+    ends = range(head.done, page.settings.start_of(end), -page.settings.at(end).every_s)
+    return next((each for each in ends if not page.is_interim(each)), min(head.done, ends.stop))
+
+
 class Ranges:
     def __init__(
         self,
@@ -61,7 +70,8 @@ class Ranges:
         try:
             async with self._errors.judged(end):
                 remembering = asyncio.ensure_future(self._publisher.prepare(head))
-                job = job_for(head, self._calendar.page, end, end, "refresh", head.done)
+                page = self._calendar.page
+                job = job_for(head, page, end, end, "refresh", unsettled_from(head, page, end))
                 result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
                 after = await self._with_clocks(after, result, job)
