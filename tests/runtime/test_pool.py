@@ -208,3 +208,13 @@ async def test_a_resident_that_does_not_stop_or_has_been_killed_holds_up_no_task
     os.kill(await cancelled_in(pool, resident, remember), signal.SIGKILL)
     await asyncio.to_thread(wait_for, lambda: not resident.child.is_alive, "the node to notice")
     assert await remembered_by(pool, resident) == []
+
+
+def test_every_message_to_an_inbox_that_has_closed_is_a_passing_failure():
+    with inboxes_for(2) as (first, _):
+        writing = first[-1].dup()
+    with writing:
+        inbox = Inbox([writing] * 3, 0, lambda: None)
+        for _ in range(2):
+            with pytest.raises(RetryLater):
+                inbox.send(1, b"sums")

@@ -83,8 +83,8 @@ class Inbox:
                     unsent[0] = unsent[0][PIECE_BYTES:]
         except BlockingIOError:
             return
-        except ConnectionError as error:
-            raise RetryLater("another process of its seat has ended") from error
+        except OSError as error:
+            raise RetryLater(f"another process of its seat cannot be reached ({error})") from error
         del self._unsent[number]
 
     def _read(self) -> None:
