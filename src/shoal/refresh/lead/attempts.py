@@ -81,8 +81,8 @@ class Attempts:
                 fit = furthest_from_their_turn(calendar.placement().names, fit, started_at)
             elif len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
                 fit -= unsteady - {name}
-            is_hasty = number == 1 and job.kind == "refresh" and not self._is_shedding()
             plan = self._planned(job, {node: present[node] for node in fit})
+            is_hasty = plan.is_hasty and number == 1 and not self._is_shedding()
             plan = replace(plan, replaces=tuple(tried), is_hasty=is_hasty)
             tried.append(plan.attempt)
             outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
