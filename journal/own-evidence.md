@@ -243,3 +243,9 @@ And somebody whose acts fitted both of two
 parted crews was in both. They are now in neither.
 
 `training.validate` then gave 0.887 and 0.12 innocent groups a run for kinds in the fit, and 0.828 and 1.00 for kinds left out. That run also had the screen that works ahead, and bounded matching.
+
+## Those who repeat a trend
+
+An independent test found that a new word in 600 short lines, from 8,000 users at random, gave a group of the 15 to 30 who had said it twice. That was 3 to 5 innocent groups in each of ten
+scenes, where release 0.4.0 had none. The judge sees only the members, and they were chosen for repeating it. So a candidate with one plain word, most of whose uses are other people's, is now dropped if
+its members' pairs of uses are no more than chance gives. At first I spared candidates with waves, but 2 of 150 such crowds had those by chance too.

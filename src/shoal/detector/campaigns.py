@@ -7,18 +7,19 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
+from shoal.detector.chance import sigmas
 from shoal.detector.confirm.bystanders import without_bystanders
 from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
 from shoal.detector.confirm.match import MatchedMessages, Matcher
-from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
+from shoal.detector.confirm.profile import ALONE, FEWEST_MEMBERS, Profile
 from shoal.detector.confirm.rounds import NO_RIDER, Rider, confirm
 from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.split import parts_of
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Found, Verdict
-from shoal.detector.index.tokens import Index
+from shoal.detector.index.tokens import Index, is_address
 from shoal.detector.judge.features import FEATURES, measure
 from shoal.detector.judge.model import Judge
 from shoal.detector.propose import propose
@@ -108,11 +109,22 @@ class Campaigns:
 def _beats_chance(profile: Profile) -> bool:
     if profile.tally.on_tour and len(profile.tally.texts.text) < FEWEST_MEMBERS:  # notices, or a crowd's greetings
         return False
-    return (
-        profile.score >= LEAST_TIMING_SCORE
-        if profile.tally.by_ticks
-        else bool(len(profile.words) and profile.score > 0)
-    )
+    if profile.tally.by_ticks:
+        return profile.score >= LEAST_TIMING_SCORE
+    return bool(len(profile.words) and profile.score > 0) and not _repeat_by_chance(profile)
+
+
+def _repeat_by_chance(profile: Profile) -> bool:
+    """Whether the members are only those of a crowd who happen to have said its one plain word again.
+
+    If all its uses fell on users at random, a known number of pairs of them would fall on the same user.
+    """
+    sums = profile.tally.sums
+    if profile.own_words >= ALONE or is_address(profile.words).any() or sums.others < sums.acts:
+        return False
+    pairs = sums.acts * (sums.acts / sums.members - 1) / 2
+    by_chance = sigmas(pairs, (sums.acts + sums.others) ** 2 / 2, 1 / profile.index.totals.users) < LEAST_SIGMAS
+    return bool(profile.tally.typical_acts >= 2 and by_chance)
 
 
 def _pattern(profile: Profile) -> str:
