@@ -18,13 +18,14 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
 
 EARLY_LEVEL = 5  # release 0.4.0 knows no such job
-LAST_PASS_BEFORE_S = 10.0  # the period's end; a seat of 100,000 users needs a few of them at its low priority
+LAST_PASS_BEFORE_S, LAST_PASS_SHARE = 10.0, 0.2
+"""The last pass has at least so long, and so much of the window. One that the refresh cuts short leaves it no sums."""
 
 log = logging.getLogger(__name__)
 
 
 class EarlyPasses:
-    """There is one as a period's last window begins, and another just before it ends if windows are long."""
+    """There is one as a period's last window begins, and another shortly before it ends if windows are long."""
 
     def __init__(
         self,
@@ -61,7 +62,7 @@ class EarlyPasses:
         settings, end = page.settings, page.closed_through + page.settings.window_s
         if not settings.ends_period(page.closed):
             await self._make_pass(end)
-        left_s = end - LAST_PASS_BEFORE_S - self._liveness.now()
+        left_s = end - max(LAST_PASS_BEFORE_S, LAST_PASS_SHARE * settings.window_s) - self._liveness.now()
         if settings.clock is None and left_s > LAST_PASS_BEFORE_S and not settings.at(end).is_quick:
             await asyncio.sleep(left_s)
             await self._make_pass(end)
