@@ -35,7 +35,7 @@ Each was mended, and none of the mends can be tried at that size on one machine.
 
 ## The second run, at 5eb3b88d
 
-Both clusters ran at once, with no backlog, and took 100 core-hours. Running them together was a mistake: the hosts were much busier than before, and I cannot say how much of that was my own load.
+Both clusters ran at once, with no backlog. This run and the third took 100 core-hours. Running them together was a mistake: the hosts were much busier than before, and I cannot say how much of that was my own load.
 
 | 24 two-core machines | Lag, s | Counts after the close, MB |
 |---|---|---|
@@ -48,7 +48,7 @@ Keeping a lost seat whole took the frozen node's refresh from 41.6 s to 26.5. Th
 
 The 12 eight-core machines first fell behind. The hosts stole up to four of their eight cores while Shoal used one, although eight busy loops ran at 40% to 90% of one loop's speed. I guessed that waking the intake's threads
 was the cause, and restarted with those turned off on half of the machines. That changed nothing that I could see: the stolen time was 0.1 to 2.9 cores without them, and 0.4 to 4.0 with. Fresh pages were not the cause either. Their lags were then 33.7, 24.0 and 36.7 s.
-Every one of six refreshes lost its first attempt, to a live node that had been silent for between one and two seconds. A profile of who held the interpreter's lock showed no single long step. So the second question has no good answer yet.
+Every one of seven refreshes lost its first attempt to a live node, which had usually been silent for under two seconds. A profile of who held the interpreter's lock showed no single long step. So the second question has no good answer yet.
 
 ### Noticing a frozen seat sooner
 
@@ -64,7 +64,7 @@ It may still pay with 400 small seats, which are cheap to share out.
 
 I gave the last early pass 30 s in place of 10, and restarted the same 24 nodes under load. The lags were 16.0, 13.8, 24.5 and 39.3 s, and their counts were not checked. So the longer time did not show a gain.
 
-The restart left several ranges to reissue, and the long pass was tried again. Reissues that do not fit in the resident processes take two more, and five seats ran out of memory. Two nodes fell silent meanwhile, one of them the next lead. Early passes
+The restart left several ranges to reissue, and the long pass was tried again. Reissues that do not fit in the resident processes take two more, and seats ran out of memory at least five times. Two nodes fell silent meanwhile, one of them the next lead. Early passes
 have the lowest priority, so they were starved and cut short again. A result every 150 s makes this worse than the default would, since each late record then touches more ranges.
 
 ## What to do next
