@@ -8,6 +8,7 @@ import pytest
 from shoal.records.record import Message, encode
 from shoal.records.table import Table
 from shoal.runtime.mapped import LONG_BYTES, Mapped, MemoryFile
+from shoal.runtime.network import RetryLater
 
 
 def test_a_parcelled_table_gives_its_records_back_without_holding_them_in_memory(tmp_path):
@@ -37,6 +38,6 @@ def test_a_child_does_not_write_to_the_file_that_has_taken_a_closed_ones_number(
     childs_copy = pickle.loads(pickle.dumps(MemoryFile()))
     with (tmp_path / "ledger").open("wb") as other:
         assert childs_copy.path.name == str(other.fileno())
-        with pytest.raises(FileNotFoundError):
+        with pytest.raises(RetryLater):
             childs_copy.add(b"table")
     assert (tmp_path / "ledger").read_bytes() == b""

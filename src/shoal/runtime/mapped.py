@@ -1,5 +1,6 @@
 """Values that pass between processes through mapped files, with their arrays never copied again."""
 
+import contextlib
 import fcntl
 import io
 import mmap
@@ -8,9 +9,12 @@ import pickle
 import sys
 import tempfile
 import weakref
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import ClassVar, Generic, TypeVar, cast
+from typing import IO, ClassVar, Generic, TypeVar, cast
+
+from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
 
@@ -28,6 +32,7 @@ class Mapped(Generic[T]):
     path: Path
     outline: slice
     spans: list[slice]
+    inode: int | None = None
 
     @classmethod
     def of(cls, value: T, path: Path, inode: int | None = None) -> "Mapped[T]":
@@ -42,17 +47,15 @@ class Mapped(Generic[T]):
             def persistent_id(self, part: object) -> slice | None:
                 return write(part) if isinstance(part, bytes) and len(part) >= LONG_BYTES else None
 
-        with path.open("ab") as file:
-            if inode not in (None, os.fstat(file.fileno()).st_ino):
-                raise FileNotFoundError(f"{path} has been closed, and now names another file")
+        with _opened(path, "ab", inode) as file:
             fcntl.flock(file, fcntl.LOCK_EX)  # or another writer would move the end, by which the spans go
             file.seek(0, os.SEEK_END)
             write(b"")  # an empty file cannot be mapped
             Packer(outline, 5, buffer_callback=lambda buffer: spans.append(write(buffer))).dump(value)
-            return cls(path, write(outline.getvalue()), spans)
+            return cls(path, write(outline.getvalue()), spans, inode)
 
     def read(self) -> T:
-        with self.path.open("rb") as file:
+        with _opened(self.path, "rb", self.inode) as file:
             view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
         return cast(T, _Unpacker(self, view).load())
 
@@ -61,6 +64,21 @@ class Mapped(Generic[T]):
         value = self.read()
         self.path.unlink()
         return value
+
+
+@contextlib.contextmanager
+def _opened(path: Path, mode: str, inode: int | None) -> Iterator[IO[bytes]]:
+    """A child may run on after its task is cancelled. The node has then closed its files, and reuses their numbers."""
+    with contextlib.ExitStack() as stack:
+        try:
+            file = stack.enter_context(path.open(mode))
+        except OSError as error:
+            if inode is None:
+                raise
+            raise RetryLater(f"a file of the node's cannot be opened ({error})") from error
+        if inode not in (None, os.fstat(file.fileno()).st_ino):
+            raise RetryLater(f"{path} has been closed, and now names another file")
+        yield file
 
 
 class MemoryFile:
@@ -81,7 +99,7 @@ class MemoryFile:
         self._all.add(self)
 
     def add(self, value: T) -> Mapped[T]:
-        """For a child. One whose task was cancelled may run on for a moment, and must not write to a reused number."""
+        """For a child."""
         return Mapped.of(value, self.path, self._inode)
 
     @property
