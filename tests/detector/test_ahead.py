@@ -84,6 +84,11 @@ def facts(table, question, team, ahead=None):
     return [functools.reduce(lambda hashes, more: mixed(hashes) + more.astype(np.uint64), each) for each in rows]
 
 
+def assert_as_from_nothing(each, table, question):
+    for parts, whole in zip(zip(*each, strict=True), facts(table, question, Team.solo()), strict=True):
+        assert np.array_equal(np.sort(np.concatenate(parts)), np.sort(whole))
+
+
 class Lost(Exception):
     pass
 
@@ -127,8 +132,7 @@ def test_any_history_gives_what_a_central_run_gives_from_nothing(seed, monkeypat
         with contextlib.suppress(*[Lost, SeatEnded] * (mishap == "lost")):
             each = run_team(size, step, width=width, cores=cores)
             if not is_early:
-                for parts, whole in zip(zip(*each, strict=True), facts(table, question, Team.solo()), strict=True):
-                    assert np.array_equal(np.sort(np.concatenate(parts)), np.sort(whole))
+                assert_as_from_nothing(each, table, question)
 
 
 def test_a_campaign_that_lies_wholly_after_the_work_ahead_is_found():
@@ -158,3 +162,23 @@ def test_little_but_the_change_is_sorted_and_sent(earlier, monkeypatch):
 
     assert max(run_team(3, work)) < 0.4
     assert sum(rows[3:]) < 0.06 * sum(rows[:3])
+
+
+@pytest.mark.parametrize("payloads", [0, 3, 4, 5, 7])
+def test_passes_that_are_cut_short_leave_the_sums_of_the_one_before(payloads):
+    table = everything()[0]
+    aheads = [Ahead() for _ in range(3)]
+
+    def work_ahead(known, until, payloads, team):
+        if payloads is not None:
+            lose_after(team, payloads)
+        prepare(share(known.take(known.ts < until), team), PERIOD, team, aheads[team.seat])
+        return team.received["counts"]
+
+    first = sum(run_team(3, functools.partial(work_ahead, table, PERIOD.end - 30, None)))
+    for until in PERIOD.end - 200, PERIOD.end - 10:
+        with pytest.raises((Lost, SeatEnded)):
+            run_team(3, functools.partial(work_ahead, changed(table, np.random.default_rng(until)), until, payloads))
+    assert sum(run_team(3, functools.partial(work_ahead, table, PERIOD.end, None))) < 0.4 * first
+    each = run_team(3, lambda team: facts(share(table, team), PERIOD, team, aheads[team.seat]))
+    assert_as_from_nothing(each, table, PERIOD)

@@ -46,6 +46,11 @@ class Counts(NamedTuple):
         half = len(parts) // 2
         return cls.sum(parts[:half]).plus(cls.sum(parts[half:])) if half else parts[0]
 
+    @classmethod
+    def joined(cls, blocks: Sequence["Counts"]) -> "Counts":
+        """Of blocks whose keys follow each other."""
+        return cls(*map(np.concatenate, zip(*blocks, strict=True)))
+
     def plus(self, other: "Counts") -> "Counts":
         if not len(self.keys) or not len(other.keys):
             return self if len(self.keys) else other

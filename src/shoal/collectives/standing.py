@@ -48,6 +48,14 @@ class StandingSum:
         self.layout, self.owned = layout, RunningCounts(layout.low_bits)
         self.holdings = defaultdict[int, RunningCounts](partial(RunningCounts, layout.low_bits))
 
+    def copy(self) -> "StandingSum":
+        """It shares the blocks, which a deposit replaces and never changes."""
+        copy = StandingSum(self.layout)
+        copy.owned.blocks = list(self.owned.blocks)
+        for hop, holding in self.holdings.items():
+            copy.holdings[hop].blocks = list(holding.blocks)
+        return copy
+
     @property
     def nbytes(self) -> int:
         return sum(each.nbytes for each in (self.owned, *self.holdings.values()))

@@ -20,6 +20,11 @@ class TextCounts:
     def __init__(self) -> None:
         self.sum, self.sent = StandingSum(KeyLayout(MESSAGE_BITS)), Counts.empty()
 
+    def copy(self) -> "TextCounts":
+        copy = TextCounts()
+        copy.sum, copy.sent = self.sum.copy(), self.sent
+        return copy
+
     def deposit(self, users: Counts) -> Deposit:
         """Makes these this seat's counts. The result is those of its texts that are copied."""
         change, self.sent = users.minus(self.sent), users

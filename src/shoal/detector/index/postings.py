@@ -53,7 +53,7 @@ class SortedTokens:
         went = np.empty(self.messages.length[numbers < 0].sum(), np.uint64)
         tokens, cells, at = self._after(len(added))
         end, gone = postings.mend(tokens, cells, at.start, at.stop, numbers, added, went)
-        return SortedTokens(messages, tokens, cells, slice(at.start - len(added), end), [went[:gone]])
+        return SortedTokens(messages, tokens, cells, slice(at.start - len(added), end), [*self.went, went[:gone]])
 
     def _after(self, room: int) -> tuple[Array, Array, slice]:
         """Arrays that hold the same, after at least so much free room."""

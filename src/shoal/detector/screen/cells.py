@@ -72,7 +72,7 @@ class Cells:
     """
 
     def __init__(self, index: Index) -> None:
-        ahead = index.ahead or Ahead(lasts=False)
+        ahead = self._ahead = index.ahead or Ahead(lasts=False)
         ahead.cells = ahead.cells or (StandingSum(LAYOUT), index.totals.messages * index.totals.length / _TOKENS_A_KEY)
         self._index, (self._sum, self._in_all) = index, ahead.cells
         self._cells = ahead.postings.cells if ahead.postings else np.zeros(len(index.tokens), np.uint32)
@@ -80,14 +80,18 @@ class Cells:
         self._repeats = list[Array]()
 
     def change(self) -> list[Counts]:
-        went = np.sort(self._went.pop()) if self._went else Counts.empty().keys
+        return self._ahead.owed(self._recount)
+
+    def _recount(self) -> list[Counts]:
+        (went := np.concatenate([Counts.empty().keys, *self._went])).sort()
+        self._went.clear()
         return list(self._changes(went))
 
     def send(self, change: list[Counts], publish: Callable[[Counts], Array], team: Team, *along: Ask) -> list[Array]:
         """The notices that concern this seat, and then the results of the asks that went along."""
-        results = team.ask(Deposit(self._sum, change, publish), *along, in_all=self._in_all)
-        if self._index.ahead:
-            self._index.ahead.settle()
+        results = team.ask(Deposit(added_to := self._sum.copy(), change, publish), *along, in_all=self._in_all)
+        self._sum = added_to  # which frees the old blocks
+        self._ahead.settle((added_to, self._in_all))
         return results
 
     def take_repeats(self) -> Array:
