@@ -6,12 +6,20 @@ import os
 import pytest
 
 import shoal as api
+from shoal.refresh.long.hour import CountedHour
+from shoal.windows.derived import read_sections
 from tests.support.campaigns import HOUR, SETTINGS, at, chat, crew_of, drops_in, long_result, play
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, member_lists, sighting
 from tests.support.traces import files_with
 
 FIRST = 100_000_000_001
+SEARCHES_TWO_HOURS = """
+from shoal.refresh.long import seat
+def search(summaries, start, end, *more, usual=seat.long_pass):
+    return bytearray(1 << 60) if end - start > 7200 else usual(summaries, start, end, *more)
+seat.long_pass = search
+"""
 
 
 def verified(cluster, *flags):
@@ -184,6 +192,28 @@ def test_a_node_with_little_memory_searches_the_newest_hours_and_says_when_none_
         assert cluster.latest()["messages"] == 6_000
         assert play(cluster, range(6, 8))["long"]["shortened"]
         assert not cluster.status()["long"]["failure"]
+
+
+def test_a_seat_that_needs_more_memory_than_it_expected_tries_again_with_fewer_hours(tmp_path, monkeypatch):
+    with_room(tmp_path, monkeypatch, "claim_memory = lambda _: 800_000" + SEARCHES_TWO_HOURS)
+    with rig(1, **SETTINGS) as cluster:
+        result = play(cluster, range(4))
+        assert (result["from"], result["messages"]) == (at(2), len(chat([2, 3])))
+        assert result["long"]["shortened"]
+
+
+def test_an_hour_that_is_counted_in_parts_judges_a_contested_name_by_all_that_it_said(tmp_path, monkeypatch):
+    """Each b becomes c just as an a becomes b. Only the line that b said before shows them to be two people."""
+    with_room(tmp_path, monkeypatch, "parts_for = lambda *_: 4")
+    records = []
+    for a, b, c in ((f"a{n}", f"b{n}", f"c{n}") for n in range(12)):
+        records += [{"ts": at(0) + 600, "user": new, "same_as": old} for new, old in ((b, a), (a, a), (c, b), (b, b))]
+        records += [sighting(name, at(0) + second, name) for name, second in ((a, 100), (b, 200), (c, 900))]
+    with rig(2, **SETTINGS) as cluster:
+        result, whole = play(cluster, range(1), more=records), cluster.query(START, at(1))
+        assert (result["users"], result["messages"]) == (whole["users"], whole["messages"]) == (124, 436)
+        kept = [CountedHour.read(read_sections(path, None)) for path in summaries_on_disk(cluster)]
+        assert len({name for hour in kept for share in hour.people for name in share.names}) == 124
 
 
 def test_copies_with_wrong_times_count_once_across_the_hours():

@@ -30,7 +30,7 @@ def long_run(
 
     def count(hour: Question) -> CountedHour:
         holdings = _holdings(lanes, names, _around(hour, result, scope), settings.window_s)
-        return CountedHour.of(lambda _: holdings, 1, hour, settings, team)
+        return CountedHour.of([holdings], [], hour, settings, team)
 
     hours = list(map(count, hours_of(whole.start, whole.end)))
     people = RangePeople(hours, names, whole, scope.nearby, settings.alias_life, team)

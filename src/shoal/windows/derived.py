@@ -101,6 +101,12 @@ class DerivedFiles:
         """In order of slots. Any of them may turn out to be damaged or stale."""
         return sorted(name for name in self._held if name.kind == kind and lane in (None, name.lane))
 
+    async def folder(self) -> Path | None:
+        """It is there afterwards. Others may keep only files with no name in it."""
+        if self._folder:
+            await asyncio.to_thread(self._folder.mkdir, exist_ok=True)
+        return self._folder
+
     def holds(self, name: DerivedName) -> bool:
         return name in self._held
 

@@ -1,7 +1,7 @@
 """What one seat keeps of an hour's counted messages. The cluster and the central run both make it here. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Iterable, Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -65,24 +65,27 @@ class CountedHour(NamedTuple):
 
     @classmethod
     def of(
-        cls, load: Callable[[int], Holdings], parts: int, hour: Question, settings: Settings, team: Team
+        cls, parts: Iterable[Holdings], tables: list[Table] | ByPerson, hour: Question, settings: Settings, team: Team
     ) -> "CountedHour":
-        """Counts the hour as a range of its own, and sums it up. `load` gives each part. A collective operation."""
-        tables, other_names, compared = ByPerson(parts), defaultdict[str, set[str]](set), set[int]()
+        """Counts the hour as a range of its own, and sums it up. A collective operation.
+
+        The counted messages wait in `tables`. An empty list will do if there is only one part.
+        """
+        other_names, compared = defaultdict[str, set[str]](set), set[int]()
 
         def count(holdings: Holdings) -> Census:
             nearby = holdings.nearby._replace(stamps=holdings.stamps)
             hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
             readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
             people = counted(holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree)
-            tables.add(people.table)
+            tables.append(people.table)
             compared.update(people.word.compared.tolist())
             for person, names in people.other_names.items():
                 other_names[person].update(names)
             own = Census.of(people, (), (), hearing.relays, (), 0)
             return replace(own, doubts=replace(own.doubts, aliases_without_relay=holdings.unnamed_aliases or 0))
 
-        first, *rest = (count(load(part)) for part in range(parts))  # each has all the relays and aliases
+        first, *rest = map(count, parts)  # each has all the relays and aliases
         census = replace(Census.merged([first, *rest]), relays=first.relays)
         census.doubts = replace(census.doubts, aliases_without_relay=first.doubts.aliases_without_relay)
         with team.phase("summaries", "counts"):

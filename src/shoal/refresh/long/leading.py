@@ -44,6 +44,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S, PAUSE_AFTER_FAILURE_S = 0.5, 30.0, 3_600.0
 BRIEF_S, PAUSE_FOR_A_WASTED_S = 30.0, 10  # a second try that fails after longer than that is paid for with rest
 QUIET_S, LONGEST_WAIT_S = 1.0, 120.0
 LONGEST_REASON = 200
+MOST_CAUTION = 4
 SMALL_LANE_RECORDS = 1_000_000  # in a whole range; a pass over these takes a second or so
 LEAST_NEWS = 0.01  # of a larger range's records; fewer late ones wait for the next range
 
@@ -152,7 +153,7 @@ class LongLead:
         try:
             started = asyncio.get_running_loop().time()
             job = await self._job(question, long, head, page)
-            if result := await first_value(self._run_job(job), self._until_outdated(question, page)):
+            if result := await first_value(self._run_within_memory(job), self._until_outdated(question, page)):
                 doubt_gaps(self._liveness, result.coverage, started)
                 long = await self._publish(result, long, head, page)
         except (*PASSING, Replaced):
@@ -165,6 +166,17 @@ class LongLead:
             await self._archive.long.advance(long, replace(long, failed_end=end, failure=reason))
         else:
             self._looked_at = _LookedAt(long.version, head.version, page.erasure_step)
+
+    async def _run_within_memory(self, job: Job) -> Result | None:
+        """Seats go by what usual chat needs. If one runs out, all try again with smaller parts and fewer hours."""
+        while True:
+            try:
+                return await self._run_job(job)
+            except TooLarge as error:
+                if job.caution >= MOST_CAUTION:
+                    raise
+                log.warning("The long result is tried again with less at a time, because %s.", error)
+                job = replace(job, caution=2 * job.caution)
 
     async def _job(self, question: Question, long: LongHead, head: Head, page: Page) -> Job:
         start, end = question.start, question.end

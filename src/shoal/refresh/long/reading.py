@@ -63,7 +63,12 @@ class AskSource(NamedTuple):
     source: Source
 
 
-LongAsk = AskSurvey | AskStretch | AskSeals | AskToPassOver | AskHour | AskToKeep | AskSums | AskToKeepSums | AskSource
+class AskFolder(NamedTuple):
+    """For one on the node's disk in which to spill, or None."""
+
+
+_FileAsk = AskHour | AskToKeep | AskSums | AskToKeepSums | AskFolder
+LongAsk = AskSurvey | AskStretch | AskSeals | AskToPassOver | AskSource | _FileAsk
 
 
 class LongReading(QueryReading):
@@ -92,6 +97,8 @@ class LongReading(QueryReading):
                 await self._files.keep_sums(
                     self._seat, slots, self._plan.job.erasure_step, cast(bytes, sums.read().data)
                 )
+            case AskFolder():
+                return await self._files.folder()
             case AskSource(source):
                 return await or_none(source.fetch(self._reader.objects))
             case _:

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
-from itertools import chain, starmap
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -19,7 +19,7 @@ from shoal.records.record import Message, decode_message
 from shoal.refresh.long import room
 from shoal.refresh.long.concluding import long_result
 from shoal.refresh.long.hour import CountedHour, hours_of
-from shoal.refresh.long.parts import part_of
+from shoal.refresh.long.loader import HourLoader
 from shoal.refresh.long.people import RangePeople
 from shoal.refresh.long.reading import (
     AskHour,
@@ -38,19 +38,14 @@ from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.prepared import Prepared
-from shoal.refresh.work.query_reading import AskStretch, AskSurvey, Fetched, StretchRead
 from shoal.refresh.work.scope import Scope, look_ahead
-from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import stretch_of
 from shoal.refresh.work.tables import TooLarge
-from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import Notes
 from shoal.windows.calendar import Page
 from shoal.windows.derived import DerivedName, key_of
 from shoal.windows.erasures import Erased
-from shoal.windows.seal.contents import ALL, Only, unpack
-from shoal.windows.seal.sources import Source
+from shoal.windows.seal.contents import Only, unpack
 from shoal.windows.settings import Window
 
 
@@ -58,10 +53,12 @@ class _FoundLost(Exception):
     """Some seat has found that more windows cannot be read. All raise it at once."""
 
 
-def sit_in_long_pass(plan: Plan, member: int, page: Page, erased: Erased, notes: Notes) -> Result | TooLarge | None:
-    """None everywhere if the job's range has too little that is new."""
+def sit_in_long_pass(
+    plan: Plan, member: int, page: Page, erased: Erased, memory: int, notes: Notes
+) -> Result | TooLarge | None:
+    """None everywhere if the job's range has too little that is new. The process may grow by `memory` bytes."""
     post = SeatPost(notes, plan.attempt, member)
-    seat = LongSeat(post.ask_node, Handover(post, member, plan, page.settings), plan, page, erased)
+    seat = LongSeat(post.ask_node, Handover(post, member, plan, page.settings), plan, page, erased, memory)
     while True:
         try:
             return seat.result()
@@ -70,11 +67,13 @@ def sit_in_long_pass(plan: Plan, member: int, page: Page, erased: Erased, notes:
         except TooLarge as error:
             return error
         except MemoryError:
-            return TooLarge("has too little free memory for the search")
+            return TooLarge("has too little free memory for a long result")
 
 
 class LongSeat:
-    def __init__(self, ask: Callable[[LongAsk], Any], team: Handover, plan: Plan, page: Page, erased: Erased) -> None:
+    def __init__(
+        self, ask: Callable[[LongAsk], Any], team: Handover, plan: Plan, page: Page, erased: Erased, memory: int
+    ) -> None:
         self._ask, self._team, self._plan, self._page, self._erased = ask, team, plan, page, erased
         self._job, self._settings = plan.job, page.settings
         self._lanes = [lane for lane, seat in enumerate(plan.lanes) if seat == team.seat]
@@ -82,12 +81,11 @@ class LongSeat:
             found = [ask(AskSeals(lane)) for lane in self._lanes]
             self._seals, self._lost = [seal for seals, _ in found for seal in seals], set[Window]()
             self._learn_lost(window for _, lost in found for window in lost)
-        self._counted, self._part = 0, (0, 1)
-        self._room = room.claim_memory(plan.hosts.count(plan.hosts[team.seat]))
+        self._counted, self._room = 0, room.claim_memory(memory) // plan.job.caution
 
     def result(self) -> Result | None:
         job, team, settings = self._job, self._team, self._settings
-        loader = StretchLoader(self._ask_for_loader, team, self._plan, settings, self._erased)
+        loader = HourLoader(self._ask, team, self._plan, settings, self._erased)
         self._stop_at(loader.alias_gaps)
         survey = SealSurvey(
             self._seals, {each for each in self._lost if each.lane in self._lanes}, job.scope, self._page
@@ -118,12 +116,12 @@ class LongSeat:
         return found
 
     def _hours_that_fit(
-        self, names: dict[Scope, DerivedName], survey: SealSurvey, loader: StretchLoader
+        self, names: dict[Scope, DerivedName], survey: SealSurvey, loader: HourLoader
     ) -> dict[Scope, CountedHour]:
         """The newest, for as long as every seat has the memory to count and search them. They are in order of time."""
         hours, keys = dict[Scope, CountedHour](), 0
         for hour in reversed(names):
-            parts = room.parts_for(*survey.of_hour(hour)[:2], self._room - keys * room.BYTES_A_KEPT_KEY)
+            parts = room.parts_for(survey.of_hour(hour).read, self._room - keys * room.BYTES_A_KEPT_KEY)
             found = self._hour(hour, names[hour], parts, loader)
             if not found or self._team.agree((keys := keys + found.keys) * room.BYTES_A_KEY > self._room, any):
                 break
@@ -181,7 +179,7 @@ class LongSeat:
         reach_s = max((link.most for link in self._job.links), default=0) + self._settings.longest_horizon_s
         return hour.since <= self._job.scope.start + reach_s
 
-    def _hour(self, hour: Scope, name: DerivedName, parts: int, loader: StretchLoader) -> CountedHour | None:
+    def _hour(self, hour: Scope, name: DerivedName, parts: int, loader: HourLoader) -> CountedHour | None:
         """Counting needs every seat, since a renamed person's messages lie in several lanes. None if one cannot."""
         with self._team.phase("seal and read", "counts"):
             sections = self._ask(AskHour(name))
@@ -190,42 +188,14 @@ class LongSeat:
             ).tolist()
         if cannot or not lacks:
             return None if lacks else CountedHour.read(sections)
-
-        def load(part: int) -> Holdings:
-            if max(parts, self._part[1]) > 1:
-                loader.let_go()
-            self._part = part, parts
-            holdings = loader.load(hour, ALL, None)
-            self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
-            if parts > 1:
-                loader.let_go()
-            return holdings
-
-        made = CountedHour.of(load, parts, Question(hour.start, hour.end), self._settings, self._team)
+        made = loader.counted(hour, parts, self._check)
         if not sections:
             self._ask(AskToKeep(name, made.sections))
         self._counted += 1
         return made
 
-    def _ask_for_loader(self, ask: AskSurvey | AskStretch) -> object:
-        """Fetches the sources that the node's answer left out, and keeps of each only the part being counted."""
-        (part, parts) = self._part
-
-        def filled(source: Source, content: bytes | Prepared | None) -> Fetched:
-            if not isinstance(content, bytes):
-                return Fetched(source, content)
-            if (sealed := content or self._ask(AskSource(source))) is None:
-                raise RetryLater("a window was lost while its hour was being read")
-            return Fetched(
-                source, part_of(sealed, Window(source.lane, source.slot), part, parts) if parts > 1 else sealed
-            )
-
-        if not isinstance(ask, AskStretch):
-            return self._ask(ask)
-        answer: StretchRead = self._ask(ask._replace(wants_all=parts == 1))
-        for side in answer.reading.parts, answer.reading.nearby:
-            side[:] = starmap(filled, side)
-        return answer
+    def _check(self, holdings: Holdings) -> None:
+        self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
 
     def _stop_at(self, unread: Sequence[AliasGap | CoveredWindow]) -> None:
         with self._team.phase("seal and read", "counts"):

@@ -43,6 +43,7 @@ class HourFiles:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, derived: DerivedFiles) -> None:
         self._name, self._calendar, self._network, self._derived = name, calendar, network, derived
         self.handlers: Handlers = {FetchHour: self._fetch, KeepHour: self._keep}
+        self.folder = derived.folder
         for kind in HOUR, SUMS:
             derived.kinds[kind] = DerivedKind(lambda name, page: name.first < page.floor, self._has_nobody_erased)
 

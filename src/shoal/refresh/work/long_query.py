@@ -17,9 +17,7 @@ import numpy as np
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
 from shoal.detector.long_range import MOST_WHOLE, detect_as_read
-from shoal.identity.clocks import KnownClocks
 from shoal.identity.measuring import ClockReadings, FirstWord
-from shoal.identity.name_table import NameHistory
 from shoal.identity.names import LatestNicks
 from shoal.identity.nearby import Nearby, WholeRange
 from shoal.identity.people import Counted, counted, names_hash
@@ -142,13 +140,10 @@ class LongQuery:
     def _hear_contested_names(self) -> None:
         """Who was who under a name that was freed and given at one instant goes by all that it said in the range."""
         team, whole, life = self._team, self._whole, self._settings.alias_life
-        with team.phase("people", "aliases"):
-            history = NameHistory(self._loader.names, KnownClocks(self._around.clocks), whole.bounds(life), team)
-            hashes = history.contested.name[history.contested.ts >= whole.since]
-            names = team.agree(sorted(self._loader.names.names_with(hashes)), _united)
+        names = self._loader.contested_names(whole, self._around.clocks)
         speeches = list[tuple[str, float]]()
         for number, stretch in enumerate(self._stretches if names else ()):
-            holdings = self._loader.load(stretch, Only(frozenset(names)), self._progress("resolving names", number))
+            holdings = self._loader.load(stretch, Only(names), self._progress("resolving names", number))
             nearby, since = self._nearby(holdings, number), stretch.start if number else whole.since
             with team.phase("people", "aliases"):
                 own = SeatRows(holdings.tables, holdings.aliases, self._question_of(number), life, team, nearby).spoken

@@ -30,6 +30,7 @@ class Job(msgspec.Struct, frozen=True):
     It measures the clocks from `measures_from` on, if that is not None. A query's stretches find their far copies by
     the `links`. Its coverage `is_short` if that was asked for. `unless_inputs` is as `unless`, for a result's `inputs`.
     A long result is not made either while its stored records are `unless_below`. It was begun at the `erasure_step`.
+    Its seats expect to need `caution` times the usual memory.
     """
 
     question: Question
@@ -48,6 +49,7 @@ class Job(msgspec.Struct, frozen=True):
     twinned: bytes = b""
     unless_below: int = 0
     erasure_step: int = 0
+    caution: int = 1
 
     @property
     def is_of_a_period(self) -> bool:

@@ -1,12 +1,15 @@
 """Gives one process of a query's seat its users' records, a stretch at a time."""
 
 from collections.abc import Callable, Hashable
+from itertools import chain
 from typing import Any
 
 import msgspec
 import xxhash
 
-from shoal.identity.nearby import Nearby
+from shoal.identity.clocks import Clocks, KnownClocks
+from shoal.identity.name_table import NameHistory
+from shoal.identity.nearby import Nearby, WholeRange
 from shoal.native import blobs
 from shoal.records.caps import QUARTER_S
 from shoal.records.record import stable_hashes
@@ -16,7 +19,7 @@ from shoal.refresh.work import tables
 from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.handover import Handover, Seating
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.prepared import Loaded, Prepared, unmade
+from shoal.refresh.work.prepared import Loaded, unmade
 from shoal.refresh.work.query_reading import AskStretch, AskSurvey, Fetched
 from shoal.refresh.work.reading import Reading
 from shoal.refresh.work.scope import Scope, look_ahead
@@ -25,6 +28,7 @@ from shoal.windows.erasures import Erased
 from shoal.windows.rows import times_of
 from shoal.windows.save.quota import ROW_BYTES
 from shoal.windows.seal.contents import ALL, Only, unpack
+from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 
 AskNode = Callable[[AskSurvey | AskStretch], Any]
@@ -91,6 +95,18 @@ class StretchLoader:
         """Of the last stretch's tables."""
         self._held = {}
 
+    def contested_names(self, whole: WholeRange, clocks: Clocks) -> frozenset[str]:
+        """Those of any seat that were freed and given at one instant of the range. A collective operation."""
+        team, bounds = self._team, whole.bounds(self._settings.alias_life)
+        with team.phase("people", "aliases"):
+            contested = NameHistory(self.names, KnownClocks(clocks), bounds, team).contested
+            own = self.names.names_with(contested.name[contested.ts >= whole.since])
+            return frozenset(team.agree(sorted(own), lambda parts: sorted({*chain(*parts)})))
+
+    def _stored(self, source: Source, given: bytes) -> bytes:
+        """The source as it is stored, given what the node's answer has for it."""
+        return given
+
     def _made(self, reading: Reading[Fetched, Fetched]) -> tuple[list[Loaded], list[Loaded]]:
         """The tables of the stretch's own sources, and of those around it, but for any that are dealt."""
         cores, memory = self._plan.cores, QueryMemory()
@@ -101,9 +117,10 @@ class StretchLoader:
         self._held = {source.key: self._held[source.key] for side in sides for source, new in side if new is None}
         for side in sides:
             for source, content in side:
+                if isinstance(content, bytes):
+                    content = unmade(self._stored(source, content), cores, True, self._only)
                 if content is not None:
-                    prepared = content if isinstance(content, Prepared) else unmade(content, cores, True, self._only)
-                    self._held[source.key] = prepared.tables(self._team.seat % cores, cores)
+                    self._held[source.key] = content.tables(self._team.seat % cores, cores)
                 for each in self._held[source.key] if side is sides[0] else ():
                     memory.hold(cores * len(each.table), cores * each.table.nbytes)
         parts, nearby = ([loaded for each in side for loaded in self._held[each.source.key]] for side in sides)
@@ -113,7 +130,8 @@ class StretchLoader:
 def _narrowed(late: Loaded, around: Nearby, only: Only) -> Loaded:
     table, last = late.table, late.table.summary().last
     is_near = sum((last >= since) & (table.ts < until) for since, until in around.spans) > 0
-    return late._replace(table=table.take(is_near & only.passes(stable_hashes(table.names)[table.user], table.room)))
+    passes = only.passes(stable_hashes(table.names)[table.user], table.room, lambda: table.id)
+    return late._replace(table=table.take(is_near & passes))
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(RangeSurvey).decode

@@ -39,7 +39,7 @@ from shoal.refresh.work.tables import Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.mapped import MemoryFile
-from shoal.runtime.memory import Sweeper
+from shoal.runtime.memory import Sweeper, memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.pool import Pool, Resident
@@ -222,7 +222,8 @@ class Worker:
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(question.start)
             work = partial(sit_in_query, plan, member, calendar.settings, erased)
-            work = partial(sit_in_long_pass, plan, member, calendar.page, erased) if is_long else work
+            room = memory_limit() // 2 // plan.hosts.count(self._name)
+            work = partial(sit_in_long_pass, plan, member, calendar.page, erased, room) if is_long else work
             if isinstance(result := await self._in_child(work, plan, boxes[member], lost, own), TooLarge):
                 raise result
             return result

@@ -2,7 +2,7 @@
 
 import bisect
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -50,19 +50,27 @@ _decode = msgspec.msgpack.Decoder(_Rows | _Columns).decode
 
 
 class Only(NamedTuple):
-    """The messages of `users` in `rooms`, where None means any, and all those of `or_users`."""
+    """The messages of `users` in `rooms`, where None means any, and all those of `or_users`.
+
+    Of those it takes one `part` of so many, by their ids.
+    """
 
     users: frozenset[str] | None = None
     rooms: frozenset[str] | None = None
     or_users: frozenset[str] = frozenset()
+    part: tuple[int, int] = 0, 1
 
-    def passes(self, user: NDArray[np.uint64], room: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        """Given the hashes of each message's user and room."""
+    def passes(
+        self, user: NDArray[np.uint64], room: NDArray[np.uint64], ids: Callable[[], NDArray[np.uint64]]
+    ) -> NDArray[np.bool_]:
+        """Given the hashes of each message's user, room and id."""
 
         def among(hashes: NDArray[np.uint64], wanted: frozenset[str] | None) -> NDArray[np.bool_]:
             return np.ones(len(hashes), np.bool_) if wanted is None else np.isin(hashes, stable_hashes(wanted))
 
-        return among(user, self.users) & among(room, self.rooms) | among(user, self.or_users)
+        passing = among(user, self.users) & among(room, self.rooms) | among(user, self.or_users)
+        part, parts = self.part
+        return passing & (ids() % parts == part) if parts > 1 else passing
 
 
 ALL = Only()
@@ -80,8 +88,8 @@ class Opened(NamedTuple):
         if isinstance(found := _decode(zstandard.decompress(stored)), _Rows):
             return cls(_passing(blobs.unlisted(found.records), only), None, np.empty(0, np.bool_))
         columns = Columnar(found.split.size, found.split.streams)
-        hashes = (each.hashes[each.entries] for each in (columns.user, columns.room))
-        wanted = np.ones(len(columns), np.bool_) if only == ALL else only.passes(*hashes)
+        user, room = (each.hashes[each.entries] for each in (columns.user, columns.room))
+        wanted = np.ones(len(columns), np.bool_) if only == ALL else only.passes(user, room, columns.id_hashes)
         return cls(_passing(found.split.others, only), columns, wanted)
 
     def records(self) -> bytes:
@@ -92,7 +100,7 @@ def _passing(blob: bytes, only: Only) -> bytes:
     if only == ALL:
         return blob
     rows, messages = rows_of(blob), Columns.of(blob)
-    unwanted = messages.places[~only.passes(rows["name_hash"][messages.places], messages.room)]
+    unwanted = messages.places[~only.passes(rows["name_hash"][messages.places], messages.room, lambda: messages.id)]
     return joined(blob, np.delete(rows, unwanted))
 
 

@@ -1,0 +1,74 @@
+"""Gives the seat of a long result an hour's records, whole or a part at a time."""
+
+from collections.abc import Callable, Hashable
+from dataclasses import replace
+from typing import Any
+
+from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.seat_rows import SeatRows
+from shoal.records.question import Question
+from shoal.refresh.long.hour import CountedHour
+from shoal.refresh.long.parts import ByPerson, Spill, Spilled, spilling_to
+from shoal.refresh.long.reading import AskFolder, AskSource, LongAsk
+from shoal.refresh.work.examine import Holdings
+from shoal.refresh.work.handover import Handover
+from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.stretch_loader import StretchLoader
+from shoal.runtime.network import RetryLater
+from shoal.windows.erasures import Erased
+from shoal.windows.seal.contents import ALL, Only
+from shoal.windows.seal.sources import Source
+from shoal.windows.settings import Settings
+
+
+class HourLoader(StretchLoader):
+    """It asks the node for each large source only when that is to be read, and only once for all of an hour's parts."""
+
+    def __init__(
+        self, ask: Callable[[LongAsk], Any], team: Handover, plan: Plan, settings: Settings, erased: Erased
+    ) -> None:
+        super().__init__(ask, team, plan, settings, erased)
+        self._ask_node, self._spilled = ask, dict[Hashable, Spilled]()
+        self._spill: Spill | None = None
+
+    def counted(self, hour: Scope, parts: int, check: Callable[[Holdings], None]) -> CountedHour:
+        """A collective operation. `check` is shown whatever has been read, before it is used."""
+        question, settings, team = Question(hour.start, hour.end), self._settings, self._team
+
+        def load(only: Only, whole: WholeRange | None = None) -> Holdings:
+            check(holdings := self.load(hour, only, None))
+            if parts > 1:
+                self.let_go()
+            return replace(holdings, nearby=holdings.nearby._replace(whole=whole))
+
+        if parts == 1:
+            return CountedHour.of([load(ALL)], [], question, settings, team)
+        with spilling_to(self._ask_node(AskFolder())) as self._spill:
+            whole = self._whole(hour, load)
+            each = (load(Only(part=(part, parts)), whole) for part in range(parts))
+            made = CountedHour.of(each, ByPerson(parts, self._spill), question, settings, team)
+        self._spill, self._spilled = None, {}
+        return made
+
+    def _whole(self, hour: Scope, load: Callable[[Only], Holdings]) -> WholeRange:
+        """Who was who under a name that was freed and given at one instant goes by what it said in all the parts."""
+        question, life, team = Question(hour.start, hour.end), self._settings.alias_life, self._team
+        until = look_ahead(hour.end, hour.read_through, self._settings)
+        whole = WholeRange.of(question, Nearby(hour.since, until, elsewhere=hour.elsewhere))
+        if not (names := self.contested_names(whole, hour.clocks)):
+            return whole
+        theirs = load(Only(names))
+        nearby = theirs.nearby._replace(stamps=theirs.stamps)
+        with team.phase("people", "aliases"):
+            return whole._replace(spoken=SeatRows(theirs.tables, theirs.aliases, question, life, team, nearby).spoken)
+
+    def _stored(self, source: Source, given: bytes) -> bytes:
+        if source.key in self._spilled:
+            return self._spilled[source.key]()
+        stored: bytes | None = given or self._ask_node(AskSource(source))
+        if stored is None:
+            raise RetryLater("a window was lost while its hour was being read")
+        if self._spill and not given:
+            self._spilled[source.key] = self._spill(stored)
+        return stored
