@@ -73,7 +73,8 @@ def filled(cluster, site):
 @pytest.fixture(scope="module")
 def cluster(site):
     with rig(3, clock=float(START), oldest_s=2 * (END - START)) as running:
-        yield filled(running, site)
+        filled(running, site).latest(lambda result: result["to"] == END)  # which makes one more relay known
+        yield running
 
 
 def essentials(result):
