@@ -110,3 +110,9 @@ def test_tight_bounds_cut_the_same_things_on_any_team(chat, monkeypatch):
         for name, bound in bounds.items():
             monkeypatch.setattr(module, name, bound)
     assert crews_in(long_findings(chat, 3)) == crews_in(long_findings(chat)) != []
+
+
+def test_each_seat_owns_its_share_of_the_sums_although_busy_talkers_keep_their_lowest_keys():
+    hours = list(summaries_of(table_of(DaysOfChat.of(small_town(users=200, pace=3000, days=0.1))), Team.solo()))
+    owned = [sum(map(len, each.owned)) for each in totals(hours, [None] * 16, seats=16)[1]]
+    assert max(owned) < 1.5 * np.mean(owned)

@@ -70,7 +70,8 @@ def least(parts: list[Array]) -> Array:
 def at_owners(team: Team, keys: Array, values: Array, route_shift: int = 0) -> list[Array]:
     """Adds values up by key, and gives each seat the sorted keys that it owns, and their totals.
 
-    The keys' top bits must be a hash. A key has the same owner in every call on a team of one shape.
+    A key has the same owner in every call on a team of one shape. Keys are scrambled for that: a summary keeps a busy
+    talker's lowest, so the owner of the lowest range would get a fixed share of the whole network's.
     """
     blocks = [(keys[:0], np.zeros((0, *values.shape[1:]), np.int64))]
 
@@ -78,5 +79,7 @@ def at_owners(team: Team, keys: Array, values: Array, route_shift: int = 0) -> l
         blocks.append((some, totals))
         return np.zeros(len(some), bool)
 
-    team.ask(Ask.of(keys, values, keep, route_shift))
-    return end_to_end(sorted(blocks, key=lambda block: block[0][:1].tolist()))
+    team.ask((Ask.scrambled if team.size > 1 else Ask.of)(keys, values, keep, route_shift))
+    keys, totals = end_to_end(blocks)
+    order = np.argsort(keys, kind="stable")  # which is quick, since each block is in order
+    return [keys[order], totals.take(order, axis=0)]

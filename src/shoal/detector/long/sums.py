@@ -90,16 +90,16 @@ class OwnedKeys(NamedTuple):
 class KeptSums:
     """What a seat added to the sums in one pass, and the totals that it owned, encoded in slices of the keys.
 
-    All seats of a pass have one `stamp`, which is a hash of what each of them added. `seat` is which of how many.
+    All seats of a pass have one `stamp`, which is a hash of what each of them added.
     """
 
     stamp: int
-    seat: tuple[int, int]
+    ownership: tuple[int, ...]
     added: list[bytes]
     owned: list[bytes]
 
     def encode(self) -> bytes:
-        return codec.encode([self.stamp, self.seat, self.added, self.owned])
+        return codec.encode([self.stamp, self.ownership, self.added, self.owned])
 
     @classmethod
     def decode(cls, data: bytes) -> "KeptSums":
@@ -125,13 +125,13 @@ def summed(history: LongHistory, team: Team, kept: KeptSums | None) -> tuple[Own
     sums = team.sum(np.append(unshared, digest >> 16))
     keys, values, rooms = end_to_end(shared)
     order, chances = np.argsort(keys), _chances(KeyTotals(*sums[:-1].reshape(unshared.shape)))
-    kept = KeptSums(int(sums[-1]), (team.seat, team.size), added, owned)
+    kept = KeptSums(int(sums[-1]), team.ownership, added, owned)
     return OwnedKeys(keys[order], KeyTotals(*values[order].T), rooms[order], chances), kept
 
 
 def _agreed(entries: int, kept: KeptSums | None, team: Team) -> tuple[int, KeptSums | None]:
     """The number of slices, and the kept sums if every seat has its own from one pass."""
-    stamp = kept.stamp if kept and kept.seat == (team.seat, team.size) else -1
+    stamp = kept.stamp if kept and kept.ownership == team.ownership else -1
     most, highest, lowest = team.agree(np.array([entries, stamp, -stamp]), np.maximum.reduce).tolist()
     slices = 1 << (most // ENTRIES_AT_ONCE).bit_length()
     if kept and highest == -lowest >= 0 and slices <= 2 * len(kept.added):
