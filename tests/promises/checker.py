@@ -77,6 +77,7 @@ def figures(history):
     for call in versions:
         end = call["answer"]["to"]
         first_seen[end] = min(call["ended"], first_seen.get(end, call["ended"]))
+    closest = max(history.of("waited"), key=lambda wait: wait["share"], default={"share": 0, "what": "none"})
     return {
         "acknowledged": sum(receipt["saved"] for receipt in receipts),
         "late": sum(receipt["late"] for receipt in receipts),
@@ -91,6 +92,8 @@ def figures(history):
         "queries_refused": sum(call["status"] == 409 for call in history.of("query", "messages")),
         "longest_ack_s": round(max(_acknowledgement_waits(history), default=0), 2),
         "longest_refresh_s": round(max((seen - end for end, seen in first_seen.items()), default=0), 2),
+        "patience_used": closest["share"],
+        "closest_wait": closest["what"],
     }
 
 

@@ -19,9 +19,11 @@
 | revoked                         | at, for the token that `token` calls bear                                    |
 | webhook                         | at, when it was added; through, the last version that it has dealt with      |
 | posted                          | at, status, key and group, of a call that the webhook's receiver got         |
+| waited                          | at, what, share: how much of its time limit the wait used                    |
 | settled                         | at, problem (None when the cluster did settle); the read-back follows        |
 """
 
+import asyncio
 import contextlib
 import math
 import time
@@ -51,6 +53,17 @@ def writing(path):
             return event
 
         yield write
+
+
+@contextlib.asynccontextmanager
+async def within(limit_s, what, write):
+    """As `asyncio.timeout`, and writes down what share of the limit was used."""
+    began = now()
+    try:
+        async with asyncio.timeout(limit_s):
+            yield
+    finally:
+        write("waited", at=now(), what=what, share=round((now() - began) / limit_s, 2))
 
 
 class History:

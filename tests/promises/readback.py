@@ -7,7 +7,7 @@ import math
 import random
 import sys
 
-from tests.promises.history import History, has_gaps, now, periods
+from tests.promises.history import History, has_gaps, now, periods, within
 from tests.promises.oracle import Oracle, count_bounds
 
 SHOAL = [sys.executable, "-m", "shoal"]
@@ -43,7 +43,7 @@ class Readback:
     async def run(self):
         problem = None
         try:
-            async with asyncio.timeout(self.patience_s + 2 * self.settings["horizon_s"]):
+            async with within(self.patience_s + 2 * self.settings["horizon_s"], "settling", self.client.write):
                 await self._settle(await self.recorder.finish())
         except TimeoutError:
             problem = f"gave up waiting for {self.waiting_for}"

@@ -12,6 +12,7 @@ from tests.promises.recorder import RATE
 from tests.promises.scenarios import SCENARIOS
 
 SHOWN = ["acknowledged", "straddling", "versions", "with_missing", "verified", "longest_ack_s", "longest_refresh_s"]
+SHOWN += ["patience_used", "closest_wait"]
 
 
 def _attempt(name, ledger, seed, rate, nodes, released):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 
-from tests.promises.history import now
+from tests.promises.history import now, within
 from tests.promises.machines import PATIENCE_S
 from tests.promises.traffic import RELAYS
 
@@ -42,7 +42,7 @@ class Stage:
     @contextlib.asynccontextmanager
     async def patiently(self, what):
         try:
-            async with asyncio.timeout(PATIENCE_S):
+            async with within(PATIENCE_S, what, self.client.write):
                 yield
         except TimeoutError:
             raise TimeoutError(f"gave up waiting for {what}") from None

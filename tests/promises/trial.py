@@ -46,7 +46,7 @@ class Outcome:
 
 def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", within_s=None):
     """Leaves the history, the nodes' logs and their disks in `folder`. `released` is the commit of a release to try."""
-    scenario = SCENARIOS[name]
+    scenario, began = SCENARIOS[name], now()
     nodes = max(scenario.nodes, least_nodes)
     argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, released))]
     path, argv = folder / "history.jsonl", ISOLATED * scenario.needs_root + argv
@@ -64,7 +64,17 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
     history = History.load(path)
     found = violations(history, scenario.one_at_a_time)
     is_late = only_ran_out_of_time(history, found, trouble or f"it exited with {status}" * bool(status))
-    return Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history), is_late)
+    outcome = Outcome(not found and not status, f"{report(history, found)}\n{trouble}", figures(history), is_late)
+    _note_margin(f"{name} {ledger} seed {seed}", now() - began, outcome)
+    return outcome
+
+
+def _note_margin(label, took_s, outcome):
+    """Adds a line to the file that TRIAL_MARGINS names. Sorted, its last lines are the trials closest to a time-out."""
+    if path := os.environ.get("TRIAL_MARGINS"):
+        share, wait = outcome.figures["patience_used"], outcome.figures["closest_wait"]
+        with Path(path).open("a") as file:
+            file.write(f"{share:.2f} {label} {'held' if outcome.passed else 'FAILED'} in {took_s:.0f} s: {wait}\n")
 
 
 async def _play(scenario, site, seed, folder, rate, released):
