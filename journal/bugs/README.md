@@ -275,6 +275,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Slow backlogs refused each other](slow-backlogs-refused-each-other.md)
 - [A starting node refused live lines by its own clock](slow-clock-refused-live-lines.md)
 - [One slow disk held up every result](slow-disk-held-up-results.md)
+- [A slow link to etcd's leader stopped the results](slow-etcd-leader-stopped-results.md)
 - [A slow node's heartbeat invented outages](slow-heartbeat-invented-outages.md)
 - [A node with a slow processor was never noticed](slow-processor-went-unnoticed.md)
 - [A row's second place for its room was used too late](spare-room-came-too-late.md)

@@ -5,4 +5,4 @@ attempt at a result. A node read nothing into late answers only while its own pr
 its children share that core.
 
 It now also reads nothing into them while it takes backlog or sheds work. The test of its core, which peers witness, still runs. So a link that
-is truly slow is noticed only once the load is over. `test_late_answers_count_only_once_a_backlog_is_over` shows it.
+is truly slow is noticed only once the load is over, unless [the kernel sees it too](slow-etcd-leader-stopped-results.md). `test_late_answers_count_only_once_a_backlog_is_over` shows it.

@@ -142,11 +142,12 @@ class Peers:
     ) -> T:
         return await _post(self.session, f"{member.client_url}/v3/{path}", request, answer, within_s)
 
+    async def call_often(self, member: EtcdMember, path: str, request: dict[str, Any], answer: type[T]) -> T:
+        """As `call`, but it keeps its connection, and saves a handshake."""
+        return await _post(self.kept_session, f"{member.client_url}/v3/{path}", request, answer, ANSWER_S)
+
     async def own_status(self, answer: type[T]) -> T:
-        """It is asked for all the time, so it keeps its connection, and saves a handshake."""
-        return await _post(
-            self.kept_session, f"{self._config.me.client_url}/v3/maintenance/status", {}, answer, ANSWER_S
-        )
+        return await self.call_often(self._config.me, "maintenance/status", {}, answer)
 
 
 async def _post(

@@ -14,6 +14,7 @@ from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, corruption_check, e
 from shoal.deploy.etcd_history import keep_dropping_history
 from shoal.deploy.etcd_integrity import Integrity
 from shoal.deploy.etcd_last_copy import LastCopy
+from shoal.deploy.etcd_leadership import Leadership
 from shoal.deploy.etcd_peers import ANSWER_S, TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
@@ -90,7 +91,7 @@ class Supervisor:
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
             self._has_served.clear()
-            process, served = await first_value(self._run(argv), self._drop_history())
+            process, served = await first_value(self._run(argv), self._while_serving())
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             pause_s = RESTART_S
@@ -137,9 +138,10 @@ class Supervisor:
         while process not in self._children.reap():
             await asyncio.sleep(POLL_S)
 
-    async def _drop_history(self) -> NoReturn:
+    async def _while_serving(self) -> NoReturn:
         await self._has_served.wait()
-        await keep_dropping_history(self._config, self._peers)
+        config, peers = self._config, self._peers
+        await first_value(keep_dropping_history(config, peers), Leadership(config, peers).watch())
 
     def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         self._revocations.starting()
