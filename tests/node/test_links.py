@@ -169,6 +169,14 @@ async def test_a_link_counts_each_of_its_segments_once(connect):
     assert 20 <= sent - resent < 30 and network.new_segments()["b"].sent < 5
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells a socket's round trip")
+async def test_the_kernel_times_a_link_once_there_is_one(connect):
+    network = connect()
+    assert network.round_trip_s("b") == 0
+    await network.call("b", Echo(b""))
+    assert 0 < network.round_trip_s("b") < 1
+
+
 async def test_a_small_call_passes_a_large_one(connect):
     network = connect()
     large = asyncio.create_task(network.call("b", Echo(bytes(100 * PIECE_BYTES))))

@@ -60,21 +60,25 @@ class Cluster:
         self.page = change(self.page)
         self.lists.append(self.page.standings.slow)
 
+    def round_trip_s(self, *ends):
+        here, there = map(self.regions.get, ends)
+        return (here != there and REGIONS_S[here + there - 1]) + sum(self.delays_s.get(name, 0) for name in ends)
+
     async def call(self, source, target, request):
         if source != target:
-            here, there = self.regions[source], self.regions[target]
-            took_s = (here != there and REGIONS_S[here + there - 1]) + self.chance.expovariate(1 / 0.004)
+            took_s = self.round_trip_s(source, target) + self.chance.expovariate(1 / 0.004)
             for name in (source, target):
-                took_s += self.delays_s.get(name, 0) + RETRANSMIT_S * (self.chance.random() < self.losses.get(name, 0))
+                took_s += RETRANSMIT_S * (self.chance.random() < self.losses.get(name, 0))
             await asyncio.sleep(took_s)
         return await self.nodes[target].handlers[type(request)](request)
 
     def play(self, story):
         async def run():
-            clock = SimpleNamespace(now=asyncio.get_running_loop().time)
             for name in self.urls:
+                mates = list(self.layout.ring_from(name))[1:5]
+                liveness = SimpleNamespace(now=asyncio.get_running_loop().time, company=mates)
                 network, sync_s = self._network_of(name), lambda name=name: self.syncs_s.get(name, 0.005)
-                self.nodes[name] = SelfCheck(name, self, network, clock, lambda: self.has_backlog, sync_s)
+                self.nodes[name] = SelfCheck(name, self, network, liveness, lambda: self.has_backlog, sync_s)
                 self.nodes[name]._core_share = self._core_of(name)
             duties = [asyncio.create_task(duty) for node in self.nodes.values() for duty in node.duties()]
             await story()
@@ -91,7 +95,8 @@ class Cluster:
 
             return {peer: Segments(resent(peer), SEGMENTS) for peer in list(self.urls)[:6] if peer != name}
 
-        return SimpleNamespace(call=partial(self.call, name), is_down=lambda _: False, new_segments=new_segments)
+        call, round_trip_s = partial(self.call, name), partial(self.round_trip_s, name)
+        return SimpleNamespace(call=call, is_down=lambda _: False, new_segments=new_segments, round_trip_s=round_trip_s)
 
     def _core_of(self, name):
         async def core_share():
@@ -218,6 +223,32 @@ def test_late_answers_count_only_once_a_backlog_is_over():
 
     cluster.play(story)
     assert cluster.lists == [("n1",)]
+
+
+def test_a_slow_link_is_found_and_stays_found_under_the_load_that_it_causes():
+    cluster = Cluster(5)
+
+    async def story():
+        await asyncio.sleep(3)
+        cluster.delays_s, cluster.has_backlog = {"n1": 0.2}, True
+        await asyncio.sleep(20)
+        assert cluster.lists == [("n1",)]
+        await asyncio.sleep(4 * WELL_FOR_S)
+
+    cluster.play(story)
+    assert cluster.lists == [("n1",)]
+
+
+def test_a_node_that_has_returned_is_not_set_aside_for_what_it_saw_before():
+    cluster = Cluster(5)
+
+    async def story():
+        for delay_s, has_backlog in ((0, False), (0.2, False), (0, True), (0, False)):
+            cluster.delays_s, cluster.has_backlog = {"n1": delay_s}, has_backlog
+            await asyncio.sleep(WELL_FOR_S + 10)
+
+    cluster.play(story)
+    assert cluster.lists == [("n1",), ()]
 
 
 def test_a_node_that_keeps_relapsing_stays_aside():

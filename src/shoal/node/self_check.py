@@ -19,6 +19,7 @@ from typing import Any
 from shoal.node.measures import (
     FEWEST_PEERS,
     LEAST_CORE,
+    MOST_DISTANCE_S,
     SLOW_SYNC_S,
     Measures,
     Readings,
@@ -168,7 +169,9 @@ class SelfCheck:
         for turn in itertools.count():
             due, cpu_s = self._loop.time() + TRIP_EVERY_S, time.process_time()
             await asyncio.sleep(TRIP_EVERY_S)
-            if time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S or self._is_loaded():
+            is_busy = time.process_time() - cpu_s > BUSY_SHARE * TRIP_EVERY_S or self._is_loaded()
+            is_unsure = is_busy and not self._is_far_from_all()
+            if is_unsure and self._readings.measures:  # it needs some first, for a slow peer to compare itself with
                 self._network.new_segments()  # its own work makes a busy node late, so nothing is read into that
                 await self._report(self._own_slowness)
                 continue
@@ -178,7 +181,11 @@ class SelfCheck:
             if not turn % COUNT_EVERY_TRIPS:
                 self._readings.count(self._network.new_segments())
             slowness = self._readings.slowness(self._has_neighbours(peers), self._strictness)
-            await self._report(self._own_slowness or slowness)
+            await self._report(self._own_slowness or (None if is_unsure else slowness))
+
+    def _is_far_from_all(self) -> bool:
+        """A slow link makes results and records late, and so makes the node busy. The kernel can tell it from load."""
+        return min(map(self._network.round_trip_s, self._liveness.company), default=0) > MOST_DISTANCE_S
 
     async def _time_trip(self, peer: str) -> None:
         sent_at = self._loop.time()
@@ -254,5 +261,5 @@ class SelfCheck:
                 self._well_for_s = min(2 * self._well_for_s, MOST_WELL_FOR_S) if is_relapse else WELL_FOR_S
                 log.warning("This node sets itself aside for %s.", self.reason)
             elif not is_slow:
-                self._back_at = now
+                self._back_at, self._readings = now, Readings()  # or what set it aside would do so again
                 log.info("This node is no longer slow, and takes its turns again.")

@@ -17,7 +17,7 @@ import aiohttp
 from shoal.node.rpc import redials
 from shoal.node.rpc.channel import Channel, Kind
 from shoal.node.rpc.dialler import PATH, Dialler
-from shoal.node.rpc.segments import Segments, segments_of
+from shoal.node.rpc.segments import Segments, round_trip_s, segments_of
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Signal, or_none, spawn
 
@@ -123,6 +123,10 @@ class Link:
             return Segments()
         before, self._counted = self._counted, segments_of(self._connection)
         return Segments(max(self._counted.resent - before.resent, 0), max(self._counted.sent - before.sent, 0))
+
+    @property
+    def round_trip_s(self) -> float:
+        return round_trip_s(self._connection) if self._connected else 0.0
 
     def close(self) -> None:
         self._task.cancel()

@@ -109,6 +109,10 @@ class Links:
     def new_segments(self) -> dict[str, Segments]:
         return {name: link.new_segments() for name, link in self._links.items()}
 
+    def round_trip_s(self, node: str) -> float:
+        """As the kernel has lately timed it, or 0."""
+        return self._links[node].round_trip_s if node in self._links else 0.0
+
     async def watch(self) -> None:
         try:
             while True:
