@@ -23,20 +23,20 @@ TRIES = 5  # load and lost packets seldom lengthen the quickest of these
 log = logging.getLogger("shoal.etcd")
 
 
-class _Header(msgspec.Struct, frozen=True):
+class _ReplyHeader(msgspec.Struct, frozen=True):
     member_id: str = ""
 
 
-class _Answer(msgspec.Struct, frozen=True):
+class _EtcdReply(msgspec.Struct, frozen=True):
     """Only a status names the `leader`."""
 
-    header: _Header = _Header()
+    header: _ReplyHeader = _ReplyHeader()
     leader: str | None = None
 
 
-class _Timed(NamedTuple):
+class _TimedReply(NamedTuple):
     took_s: float = math.inf
-    answer: _Answer = _Answer()
+    answer: _EtcdReply = _EtcdReply()
 
 
 class Leadership:
@@ -54,7 +54,7 @@ class Leadership:
         if SLOWER_BY_S < own.took_s < math.inf and (leader := await self._slow_leader()):
             log.warning("asking for the leadership, because %s is slow to reach a quorum", leader.name)
             target = {"targetID": own.answer.header.member_id}
-            await self._peers.call_often(leader, "maintenance/transfer-leadership", target, _Answer)
+            await self._peers.call_often(leader, "maintenance/transfer-leadership", target, _EtcdReply)
             await asyncio.sleep(REST_S)
 
     async def _slow_leader(self) -> EtcdMember | None:
@@ -72,15 +72,17 @@ class Leadership:
                     return member
         return None
 
-    async def _quickest(self, member: EtcdMember, path: str, request: dict[str, Any], enough_s: float = 0) -> _Timed:
+    async def _quickest(
+        self, member: EtcdMember, path: str, request: dict[str, Any], enough_s: float = 0
+    ) -> _TimedReply:
         """The quickest of a few calls, or the first within `enough_s`. It takes for ever if one fails."""
         clock, least_s = asyncio.get_running_loop().time, math.inf
         for _ in range(TRIES):
             began = clock()
             try:
-                answer = await self._peers.call_often(member, path, request, _Answer)
+                answer = await self._peers.call_often(member, path, request, _EtcdReply)
             except TROUBLE:
-                return _Timed()
+                return _TimedReply()
             if (least_s := min(least_s, clock() - began)) <= enough_s:
                 break
-        return _Timed(least_s, answer)
+        return _TimedReply(least_s, answer)
