@@ -41,6 +41,22 @@ def test_only_the_root_finishes_and_collects():
     assert collected == [None] * 7
 
 
+def test_large_arrays_are_merged_a_few_at_a_time_in_the_same_order(monkeypatch):
+    def merge(parts):
+        counts.append(len(parts))
+        return np.concatenate(parts)
+
+    def gathered():
+        counts.clear()
+        return run_team(50, lambda team: team.collect(np.full(100, team.seat), merge))[0].tolist(), max(counts)
+
+    counts = []
+    whole, most = gathered()
+    monkeypatch.setattr("shoal.collectives.team.MOST_UNMERGED_BYTES", 1000)
+    assert most > 10
+    assert gathered() == (whole, 3)
+
+
 def test_parts_merge_in_the_same_order_every_time():
     orders = {tuple(run_team(24, lambda team: team.combine([team.seat], joined))[3]) for _ in range(5)}
     assert len(orders) == 1

@@ -25,6 +25,8 @@ R = TypeVar("R")
 
 DIRECT_FROM_KEYS = 10_000
 """With this many keys from each seat to each other, merging them at a corner costs more than the payloads it saves."""
+MOST_UNMERGED_BYTES = 16 << 20
+"""Arrays are merged as soon as so many wait, so that the root's memory does not grow with its number of children."""
 
 
 class LaneError(RuntimeError):
@@ -100,9 +102,15 @@ class Team:
     def collect(self, part: T, merge: Callable[[list[T]], T]) -> T | None:
         """Merge the seats' parts up the tree, in a fixed order, for the root only. `merge` may get a single part."""
         self._wire.next_step()
-        below = [codec.decode(self._wire.receive(child)) for child in self._branch.children]
-        lanes = np.concatenate([self._own_lanes, *(theirs for theirs, _ in below)])
-        merged = merge([part, *(theirs for _, theirs in below)])
+        parts, their_lanes, unmerged = [part], [self._own_lanes], 0
+        for child in self._branch.children:
+            if unmerged > MOST_UNMERGED_BYTES:
+                parts, unmerged = [merge(parts)], 0
+            lanes, theirs = codec.decode(self._wire.receive(child))
+            their_lanes.append(lanes)
+            parts.append(theirs)
+            unmerged += _bytes_of_columns(theirs)
+        merged, lanes = merge(parts), np.concatenate(their_lanes)
         if self._branch.parent is None:
             self._check_each_once(lanes)
             return merged
@@ -193,6 +201,12 @@ class Team:
 def add(parts: list[Array]) -> Array:
     """The merge of a plain sum."""
     return functools.reduce(np.add, parts)
+
+
+def _bytes_of_columns(part: object) -> int:
+    """Of an array or a list of them. Anything else counts as none, and is merged all at once."""
+    columns = part if isinstance(part, list) else [part]
+    return sum(each.nbytes for each in columns) if all(isinstance(each, np.ndarray) for each in columns) else 0
 
 
 class _NoPost(Post):
