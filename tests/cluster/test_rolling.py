@@ -12,9 +12,10 @@ from contextlib import ExitStack, suppress
 import psutil
 import pytest
 
+import shoal as api
 from shoal.windows.levels import NEWEST_LEVEL
 from tests.cluster.test_upgrade import answer, holds
-from tests.support.cluster import SHOAL, call, json_lines, rig, shoal, shoal_json, up, wait_for
+from tests.support.cluster import PATIENCE_S, SHOAL, call, json_lines, rig, shoal, shoal_json, up, wait_for
 from tests.support.release import (
     NEXT_RELEASE,
     RELEASE_0_2,
@@ -123,6 +124,10 @@ def test_nodes_of_release_0_4_are_upgraded_one_at_a_time_and_can_go_back(tmp_pat
         assert shoal_json("upgrade", "--finish", "--cluster", folder)["level"] == NEWEST_LEVEL
         periods.run(manifest)
         assert shoal_json("verify", "--cluster", folder)["ok"]
+        first_hour = sum(count for end, count in periods.counts.items() if end <= START + 3600)
+        client = api.Client(folder)
+        wait_for(lambda: client.result(long=True, wait_s=PATIENCE_S).messages == first_hour, "the long result")
+        assert shoal_json("verify", "--long", "--cluster", folder)["ok"]
 
 
 def stop(process):
