@@ -205,7 +205,7 @@ def add(parts: list[Array]) -> Array:
 
 def _bytes_of_columns(part: object) -> int:
     """Of an array or a list of them. Anything else counts as none, and is merged all at once."""
-    columns = part if isinstance(part, list) else [part]
+    columns: list[Any] = part if isinstance(part, list) else [part]
     return sum(each.nbytes for each in columns) if all(isinstance(each, np.ndarray) for each in columns) else 0
 
 
