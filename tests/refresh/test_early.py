@@ -146,3 +146,18 @@ def test_sliding_ranges_and_their_latest_reissues_share_one_process(spy):
             wait_for(lambda path=path: cluster.call("GET", path).status == 200, "a result and a reissue")
         assert len(pids(kind="result")) == 1
         assert_as_afresh(cluster, cluster.latest())
+
+
+def test_a_node_with_no_memory_to_spare_keeps_nothing_and_still_refreshes_reissues_and_answers(spy):
+    pids = spy(more="import shoal.runtime.memory as memory; memory.free_bytes = lambda *_: -1")
+    with rig(1, clock=START, every_s=300) as cluster:
+        cluster.save(records := chatter(20, START, START + 300))
+        cluster.close_through(START + 150)
+        wait_for(lambda: "An early pass was given up" in cluster.local.layout.log("n0").read_text(), "a refusal")
+        cluster.close_through(START + 300)
+        assert cluster.latest()["messages"] == len(records)
+        cluster.save([sighting("late", START)])
+        cluster.close_through(START + 600)
+        reissue = wait_for(lambda: (a := cluster.call("GET", "/v1/results/3")).status == 200 and a.json(), "a reissue")
+        assert reissue["messages"] == len(records) + 1 and not pids(known=True)
+        assert_as_afresh(cluster, reissue)

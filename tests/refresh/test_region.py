@@ -112,7 +112,7 @@ def test_absent_nodes_lanes_are_read_by_mates_and_shared_evenly_inside_their_reg
     assert max(load.values()) < 1.2 * NODES / (NODES - len(absent))
 
 
-@pytest.mark.parametrize(("records", "is_whole", "is_ready"), [(1e5, 0, 0), (2.4e6, 1, 1), (3.1e6, 1, 0), (4e6, 0, 0)])
+@pytest.mark.parametrize(("records", "is_whole", "is_ready"), [(1e5, 0, 0), (2.4e6, 1, 1), (3.1e6, 1, 1), (4e6, 0, 0)])
 def test_a_lost_seat_is_shared_out_only_if_it_is_small_or_fits_on_no_mate(records, is_whole, is_ready, monkeypatch):
     monkeypatch.setattr("shoal.refresh.work.region.memory_limit", lambda: 8e9)
     keeper = keeper_of("n0", zones=1, records=records / 6)

@@ -26,6 +26,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
+from shoal.refresh.work.budget import Budget, Rank
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
@@ -34,6 +35,7 @@ from shoal.refresh.work.releases import Releases
 from shoal.refresh.work.residences import Residences
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
+from shoal.runtime.memory import free_bytes
 from shoal.runtime.network import Handlers
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
@@ -121,7 +123,10 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        self.residences = Residences(calendar, lambda: keeper.nodes_here, self.tables.forget_spares)
+        budget = Budget(lambda: free_bytes(self.pool.sample_memory(), keeper.nodes_here))
+        budget.caches.append(self.tables.spares)
+        self.tables.room_for_spares = partial(budget.room_for, Rank.MATES_TABLE)
+        self.residences = Residences(calendar, budget, planner.records_a_seat)
         planner.cores_in_use = self.residences.cores
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.tables.between_refreshes = self.reader.checkpoints.between_refreshes = precedence.between_refreshes
@@ -149,6 +154,7 @@ class Refresher(Results):
             self.residences,
             self._last_windows,
             planner.lanes_of_a_mate,
+            budget,
         ).handlers
 
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:

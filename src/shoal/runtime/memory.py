@@ -8,11 +8,14 @@ import os
 import platform
 import resource
 
+import psutil
+
 from shoal.runtime import cgroups
 
 COLLECT_AFTER_ALLOCATIONS = 50_000
 SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
+RESERVE_SHARE, MOST_RESERVE_BYTES = 1 / 8, 1 << 30  # for the system, and for what is taken between two looks
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -3, -4, -8  # from glibc's malloc.h
 
 
@@ -31,6 +34,13 @@ def memory_limit() -> int:
     """In bytes: the least of the machine's memory, its container's and this process's own limits."""
     own = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA))
     return min([_machine_bytes(), *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
+
+
+def free_bytes(held: int, nodes_here: int) -> int:
+    """How much more a node may take, which has `held` so much. Other programs count, and so do the machine's nodes."""
+    reserve = min(int(RESERVE_SHARE * memory_limit()), MOST_RESERVE_BYTES)
+    of_machine = (int(psutil.virtual_memory().available) - reserve) // max(nodes_here, 1)
+    return min(memory_limit() - held - reserve, of_machine)
 
 
 def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:

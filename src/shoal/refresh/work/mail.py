@@ -108,6 +108,7 @@ class Box:
         self._tell: Callable[[bytes], None] | None = None
         self._is_held = False
         self.is_at_work = True  # as opposed to waiting for a letter, or done
+        self.pid: int | None = None
         self.questions = asyncio.Queue[bytes]()
         self.sockets: Sequence[socket.socket] = ()  # for its process, to reach the seat's others
         self.bundles = defaultdict[int, list[_Bundle]](list)  # on a seat's first box: those that wait, by step
@@ -179,7 +180,8 @@ class Mail:
 
     def correspondent(self, plan: Plan, box: Box, lost: asyncio.Future[str]) -> Correspondent:
         """For the box's process. `lost` gets the name of a node that a payload could not reach by any route."""
-        return Correspondent(box.connect, partial(self._send, plan, box, lost), box.note_waiting, box.sockets)
+        hear, on_begun = partial(self._send, plan, box, lost), partial(setattr, box, "pid")
+        return Correspondent(box.connect, hear, box.note_waiting, box.sockets, on_begun=on_begun)
 
     def _send(self, plan: Plan, box: Box, lost: asyncio.Future[str], note: bytes) -> None:
         bundles = [_decode_bundle(note)]

@@ -5,7 +5,7 @@ holds a copy of nearly every lane. Its seats then have three times the work, but
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from shoal.runtime.threads import use_cores
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.placement import Placement
-from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import Window
 
@@ -29,7 +29,6 @@ ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied
 LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
 LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
 MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
-MEMORY_A_RECORD_WITH_A_MATE = 3072  # of a seat's range: two seats' tables then take under half of the memory
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -69,20 +68,21 @@ class Planner:
         """Those that this node reads in a job over the whole cluster, or over its region."""
         layout = self._calendar.placement()
         lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
-        lanes.update(lane for lane in self._mates_lanes() if layout.roster.homes[lane] in self._calendar.page.avoided)
+        avoided = self._calendar.page.avoided
+        lanes.update(lane for lane in self.lanes_of_a_mate() if layout.roster.homes[lane] in avoided)
         if (near := self._near()) and self._is_light(self._last_horizon(), len(near)):
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)
 
-    def lanes_of_a_mate(self) -> list[int]:
-        """Those that this node would analyse whole if their node were lost, if it can afford to keep them ready."""
-        lanes, layout = self._mates_lanes(), self._calendar.placement()
-        records = self._records_a_lane(self._last_horizon()) * len(layout.crews) / len(layout.names)
-        return lanes if records * MEMORY_A_RECORD_WITH_A_MATE <= memory_limit() else []
+    def records_a_seat(self) -> int:
+        """In the last horizon."""
+        return int(self._records_a_lane(self._last_horizon()) * self.lanes_a_node())
 
-    def _mates_lanes(self) -> list[int]:
+    def lanes_of_a_mate(self) -> list[int]:
+        """Those that this node would analyse whole if their node were lost."""
         layout = self._calendar.placement()
-        homes = enumerate(layout.roster.homes) if self._most_whole_lanes(self._last_horizon()) else ()
+        is_whole = self._most_whole_lanes(self._last_horizon()) >= 2 * len(layout.crews) / len(layout.names)
+        homes = enumerate(layout.roster.homes) if is_whole else ()
         lanes = [lane for lane, home in homes if home != self._name == mate_of(home, layout)]
         return [] if layout.by_zone and self._has_far_zones() else lanes
 
@@ -149,8 +149,12 @@ class Planner:
         page, lanes = self._calendar.page, self._calendar.placement().lanes_of(self._name)
         slots = list(page.opened_in(range_slots.start, range_slots.stop))
         seals = [seal for lane in lanes for slot in slots if (seal := self._seals.known.get(Window(lane, slot)))]
-        earlier = sum(part.records for seal in seals for part in seal.parts if part.last < range_slots.start)
-        return len(slots) * (sum(seal.records for seal in seals) - earlier) / max(len(seals), 1)
+        return len(slots) * records_since(range_slots.start, seals) / max(len(seals), 1)
+
+
+def records_since(slot: int, seals: Iterable[Seal]) -> int:
+    """In these windows, without the late ones from before the slot."""
+    return sum(seal.records - sum(part.records for part in seal.parts if part.last < slot) for seal in seals)
 
 
 def _holder(layout: Placement, lane: int, among: Collection[str]) -> str | None:

@@ -5,23 +5,21 @@ time and never an answer. They end at each step of an erasure, and when memory i
 """
 
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.records.question import Question
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
+from shoal.refresh.work.budget import Budget, Holder, Rank
 from shoal.refresh.work.plan import Plan
-from shoal.runtime.mapped import MemoryFile
-from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.processes.pool import Resident
 from shoal.runtime.tasks import Signal
 from shoal.windows.calendar import Calendar
 
 MOST_RANGES = 2  # of one seat: the one that is being prepared, and the one before it, which may be reissued
-SHARE_OF_MEMORY = 0.4  # for one seat's work on one range
-SHARE_WITH_TABLES = 0.7  # for all that is kept
-BYTES_A_RECORD = 600  # that a range's processes hold, with the pages that they keep for its analysis
+BYTES_A_RECORD = 768  # that a seat's processes hold at the peak of an analysis, beside its tables
 
 
 @dataclass(eq=False)
@@ -35,6 +33,9 @@ class _Residence:
     in_use_by: Plan | None = None
     is_spare: bool = False
 
+    def nbytes(self) -> int:
+        return sum(process.nbytes for process in self.processes)
+
     def shares(self, question: Question) -> float:
         """Of that range."""
         own = self.question
@@ -42,19 +43,11 @@ class _Residence:
 
 
 class Residences:
-    def __init__(
-        self, calendar: Calendar, nodes_here: Callable[[], int], forget_spare_tables: Callable[[], None]
-    ) -> None:
-        self._calendar, self._nodes_here, self._forget_spare_tables = calendar, nodes_here, forget_spare_tables
+    def __init__(self, calendar: Calendar, budget: Budget, records_a_seat: Callable[[], int]) -> None:
+        self._calendar, self._budget, self._records_a_seat = calendar, budget, records_a_seat
         self._all, self._freed = list[_Residence](), Signal()
         self.clearings = 0
-
-    @property
-    def _memory(self) -> int:
-        return min(memory_limit(), share_of_machine(self._nodes_here()))
-
-    def has_room_for(self, records: int) -> bool:
-        return records * BYTES_A_RECORD <= SHARE_OF_MEMORY * self._memory and not self._calendar.page.is_erasing
+        budget.caches.append(self._holders)
 
     def cores(self) -> int | None:
         """How many processes have kept the newest range's work."""
@@ -78,20 +71,18 @@ class Residences:
         while any(each.in_use_by and plan.displaces(each.in_use_by) for each in self._all):
             await self._freed.after(self._freed.count)
         self._dismiss_outdated()
-        may_keep = self.has_room_for(records) and clearings == self.clearings
-        if not may_keep or not (residence := self._chosen(plan, seat)):
-            self._make_room(records * BYTES_A_RECORD)
-            yield [None] * plan.cores
-            return
-        residence.question, residence.in_use_by, residence.is_spare = plan.job.question, plan, bool(plan.rehearsal)
-        if not residence.processes[0].child:
-            self._make_room(plan.hosts.count(plan.hosts[seat]) * records * BYTES_A_RECORD)
+        may_keep = clearings == self.clearings and not self._calendar.page.is_erasing
+        if residence := self._chosen(plan, seat) if may_keep else None:
+            residence.question, residence.in_use_by, residence.is_spare = plan.job.question, plan, bool(plan.rehearsal)
+            if not residence.processes[0].child and records * BYTES_A_RECORD > self._budget.room_for(Rank.NEXT_REFRESH):
+                self._dismiss(residence)
+                residence = None
         try:
-            yield residence.processes
+            yield residence.processes if residence else [None] * plan.cores
         finally:
-            residence.in_use_by = None
-            self._freed.fire()
-            self._make_room()
+            if residence:
+                residence.in_use_by = None
+                self._freed.fire()
 
     def _chosen(self, plan: Plan, seat: int) -> _Residence | None:
         """A reissue takes processes only if that leaves them as useful to the next refresh as they were."""
@@ -112,17 +103,17 @@ class Residences:
         self._all.append(_Residence(plan.whole_lanes(seat), processes, question, self._calendar.page.erasure_step))
         return self._all[-1]
 
-    def _make_room(self, more_bytes: int = 0) -> None:
-        """Older ranges go first, then what is kept for a mate. What the next refresh needs stays."""
-        newest = max((each.question.end for each in self._all), default=0)
-        held = {each: sum(process.nbytes for process in each.processes) for each in self._all}
-        excess = sum(held.values()) + MemoryFile.bytes_in_all() + more_bytes - SHARE_WITH_TABLES * self._memory
-        for each in sorted(self._all, key=lambda each: each.question.end):
-            if excess > 0 and not each.in_use_by and (each.is_spare or each.question.end < newest):
-                excess -= held[each]
-                self._dismiss(each)
-        if excess > 0:
-            self._forget_spare_tables()
+    def _holders(self) -> Iterator[Holder]:
+        """Those that are idle, newest first. Room is kept for the next refresh, whether or not it has any yet."""
+        own = [each for each in self._all if not each.is_spare]
+        newest, wanted = max((each.question.end for each in own), default=0), self._records_a_seat() * BYTES_A_RECORD
+        if not own:
+            yield Holder(Rank.NEXT_REFRESH, lambda: 0, lambda: None, wanted)
+        for each in sorted(self._all, key=lambda each: -each.question.end):
+            if not each.in_use_by:
+                is_next = each in own and each.question.end == newest
+                rank = Rank.NEXT_REFRESH if is_next else Rank.SPARE
+                yield Holder(rank, each.nbytes, partial(self._dismiss, each), wanted * is_next)
 
     def dismiss_all(self) -> None:
         """One that is at work ends with its job."""

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
+from shoal.refresh.work.budget import Holder, Rank
 from shoal.refresh.work.cores import MOST_CORES, cores_for
 from shoal.refresh.work.precedence import NICENESS
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
@@ -31,6 +32,7 @@ QUERY_BYTES_A_RECORD = QUERY_SLACK * ROW_BYTES
 MOST_QUERY_RECORDS = memory_limit() // QUERY_BYTES_A_RECORD
 SHARD_SLACK = 2  # tables are cut for more cores than they should get, since cutting them again costs far more
 MOST_KEPT_BYTES = memory_limit() // 2
+TABLE_BYTES_A_RECORD = 512
 
 
 class TooLarge(Exception):
@@ -67,6 +69,7 @@ class Tables:
         self._room = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(self._planner.own_cores()))
         self._cores_asked = 1
         self.between_refreshes: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
+        self.room_for_spares: Callable[[], float] = lambda: math.inf
         self._previewed: dict[Window, tuple[str, Callable[[Source, int], Awaitable[Prepared]]]] = {}
 
     def room(self, niceness: int) -> asyncio.Semaphore:
@@ -146,17 +149,21 @@ class Tables:
         if source.within is None and source.last >= self._oldest_kept() and not is_outdated:
             self._ready.pop(place, None)
             most_bytes = min(MOST_KEPT_BYTES, share_of_machine(self._nodes_here()) // 2)
-            if sum(kept.nbytes for kept in self._ready.values()) + (nbytes := prepared.nbytes) <= most_bytes:
+            spare = self._planner.lanes_of_a_mate()
+            own_bytes = sum(kept.nbytes for kept in self._ready.values() if kept.source.lane not in spare)
+            if own_bytes + (nbytes := prepared.nbytes) <= most_bytes:
                 self._ready[place] = _Kept(source, prepared, nbytes)
 
     def forget_all_but(self, digests: Set[str]) -> None:
         ready = self._ready.items()
         self._ready = {at: kept for at, kept in ready if all(each.digest in digests for each in kept.source.objects)}
 
-    def forget_spares(self) -> None:
-        """A mate's. They are made again after the next seal."""
-        spare = set(self._planner.lanes_of_a_mate()).difference(self._planner.lanes_to_keep_ready())
-        self._ready = {place: kept for place, kept in self._ready.items() if kept.source.lane not in spare}
+    def spares(self) -> Iterator[Holder]:
+        """Those of other nodes' lanes, newest first. A mate's are made again after a seal, once there is room."""
+        own = self._planner.lanes_to_keep_ready()
+        for place, kept in sorted(self._ready.items(), key=lambda item: -item[1].source.last):
+            if kept.source.lane not in own:
+                yield Holder(Rank.MATES_TABLE, partial(int, kept.nbytes), partial(self._ready.pop, place))
 
     def _oldest_kept(self) -> int:
         """A refresh that is running a little late must still find its tables."""
@@ -198,4 +205,6 @@ class Tables:
             ):
                 can_wait = Window(source.lane, source.slot) in self._previewed
                 if source.within is None and not (self._kept(source) or can_wait):
+                    if lanes is spare and source.records * TABLE_BYTES_A_RECORD > self.room_for_spares():
+                        return
                     yield (self.load if source.last >= settings.slot(start) else self.stubs)(source, niceness=niceness)

@@ -8,14 +8,16 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import nullcontext
 from functools import partial
+from itertools import product
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.refresh.churn import Churn
 from shoal.refresh.everyone import branches
 from shoal.refresh.long.reading import LongReading
@@ -23,19 +25,21 @@ from shoal.refresh.long.seat import sit_in_long_pass
 from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
+from shoal.refresh.work.budget import Budget, NoRoom, Rank
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
-from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.plan import JobKind, Plan
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
+from shoal.refresh.work.region import records_since
 from shoal.refresh.work.releases import own_release
-from shoal.refresh.work.residences import MOST_RANGES, Residences
+from shoal.refresh.work.residences import BYTES_A_RECORD, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
-from shoal.refresh.work.tables import Tables, TooLarge
+from shoal.refresh.work.tables import MOST_QUERY_RECORDS, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.mapped import MemoryFile
@@ -43,6 +47,7 @@ from shoal.runtime.memory import Sweeper, memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.pool import Pool, Resident
+from shoal.runtime.processes.usage import private_bytes
 from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
@@ -54,6 +59,14 @@ from shoal.windows.store.objects import Objects
 T = TypeVar("T")
 
 LEAST_FILE_BYTES = 1 << 20  # what an open file counts as for the sweeper, since files run short too
+LEAST_LONG_BYTES = min(384 << 20, memory_limit() // 8)  # with less room, a long pass had better wait
+RANKS: dict[JobKind, Rank] = {
+    "refresh": Rank.REFRESH,
+    "reissue": Rank.REISSUE,
+    "query": Rank.QUERY,
+    "early": Rank.NEXT_REFRESH,
+    "long": Rank.LONG_PASS,
+}
 
 log = logging.getLogger(__name__)
 
@@ -102,11 +115,12 @@ class Worker:
         residences: Residences,
         last_windows: LastWindows,
         mates_lanes: Callable[[], list[int]],
+        budget: Budget,
     ) -> None:
         self._residences, self._last_windows, self._mates_lanes = residences, last_windows, mates_lanes
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
-        self._reader, self._tables, self._pool = reader, tables, pool
+        self._reader, self._tables, self._pool, self._budget = reader, tables, pool, budget
         self._mail, self._sweeper = Mail(self._network), Sweeper()
         self._precedence, self._churn, self._progress, self._hours = precedence, churn, progress, hours
         self.handlers: Handlers = {TakeSeat: self._take_seat}
@@ -145,7 +159,7 @@ class Worker:
         lanes = self._mates_lanes()
         alone = Plan(f"{team_plan.attempt}-{self._name}", team_plan.job, [self._name], [0] * len(team_plan.lanes), 0)
         plan = replace(alone, cores=team_plan.cores, release=team_plan.release, rehearsal=tuple(lanes))
-        has_room = self._residences.has_room_for((MOST_RANGES + 1) * self._records(lanes, plan.job.scope))
+        has_room = 2 * self._records(lanes, plan.job.scope) * BYTES_A_RECORD <= self._budget.room_for(Rank.SPARE)
         if lanes and has_room and team_plan.hosts.count(self._name) == 1 and not self._residences.is_ready(plan, 0):
             await self._take_seat(TakeSeat(plan, [0]))
 
@@ -169,6 +183,9 @@ class Worker:
             sizes.clear()
         except TooLarge as error:
             return Outcome(too_large=f"{name} {error}")
+        except NoRoom:
+            log.info("Seat %d of a job (%s) gives way for want of memory.", seat, plan.job.kind)
+            return Outcome(busy=name)
         except (*PASSING, TaskFailed) as error:
             log.log(logging.INFO if plan.job.kind == "early" else logging.WARNING, "Seat %d stopped: %s", seat, error)
             return Outcome(dropped=name, error=str(error) if isinstance(error, TaskFailed) else None)
@@ -191,7 +208,7 @@ class Worker:
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
         if job.kind in ("query", "long"):
             return await self._run_query(plan, lanes, boxes, lost)
-        if job.kind == "early" and not self._residences.has_room_for(self._records(lanes, job.scope)):
+        if job.kind == "early" and calendar.page.is_erasing:
             raise RetryLater("this node cannot keep the work of an early pass")
         clearings = self._residences.clearings
         closing = asyncio.ensure_future(self._await_close(plan, seat, lanes))
@@ -209,8 +226,28 @@ class Worker:
             for box in boxes.values():
                 box.release(sealed)
 
-        async with self._residences.taken(plan, seat, self._records(lanes, job.scope), clearings) as residents:
-            return (await together([*map(run, boxes, residents), confirm()]))[0]
+        records = self._records(lanes, job.scope)
+        async with self._residences.taken(plan, seat, records, clearings) as residents:
+
+            async def run_all() -> Result | None:
+                return (await together([*map(run, boxes, residents), confirm()]))[0]
+
+            return await self._within_budget(plan, records * BYTES_A_RECORD, boxes.values(), residents, run_all)
+
+    async def _within_budget(
+        self,
+        plan: Plan,
+        wanted: int,
+        boxes: Collection[Box],
+        residents: Sequence[Resident | None],
+        work: Callable[[], Awaitable[T]],
+    ) -> T:
+        def held() -> int:
+            at_work = sum(private_bytes(box.pid) for box in boxes if box.pid)
+            return max(at_work, sum(each.nbytes for each in residents if each))
+
+        rank = Rank.SPARE if plan.rehearsal else RANKS[plan.job.kind]
+        return await self._budget.run(work, rank, plan.attempt, wanted, held)
 
     async def _run_query(
         self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
@@ -222,15 +259,23 @@ class Worker:
         async def run(member: int) -> Result | None:
             erased = calendar.erased.after(question.start)
             work = partial(sit_in_query, plan, member, calendar.settings, erased)
-            room = memory_limit() // 2 // plan.hosts.count(self._name)
-            work = partial(sit_in_long_pass, plan, member, calendar.page, erased, room) if is_long else work
+            if is_long:
+                room = min(LEAST_LONG_BYTES + self._budget.room_for(Rank.LONG_PASS), memory_limit() // 2)
+                room = max(room // plan.hosts.count(self._name), LEAST_LONG_BYTES)
+                work = partial(sit_in_long_pass, plan, member, calendar.page, erased, room)
             if isinstance(result := await self._in_child(work, plan, boxes[member], lost, own), TooLarge):
                 raise result
             return result
 
         reading = QueryReading(self._reader, self._tables, plan, lanes, partial(self._progress.tell, question))
         reading = LongReading(self._reader, self._tables, plan, lanes, self._hours, min(boxes)) if is_long else reading
-        return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
+
+        async def answer() -> Result | None:
+            return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
+
+        at_once = replace(plan.job.scope, start=max(question.start, question.end - LONGEST_WHOLE_S))
+        wanted = min(self._records(lanes, at_once), MOST_QUERY_RECORDS) * BYTES_A_RECORD
+        return await self._within_budget(plan, LEAST_LONG_BYTES if is_long else wanted, boxes.values(), (), answer)
 
     async def _in_child(
         self,
@@ -273,9 +318,9 @@ class Worker:
         return readings
 
     def _records(self, lanes: list[int], scope: Scope) -> int:
-        """In the range's windows that are known to be sealed."""
+        """In the range's windows that are known to be sealed, but for late ones of earlier ranges."""
         slots, known = self._calendar.settings.slots(scope.start, scope.end), self._seals.known
-        return sum(seal.records for lane in lanes for slot in slots if (seal := known.get(Window(lane, slot))))
+        return records_since(slots.start, filter(None, (known.get(Window(*each)) for each in product(lanes, slots))))
 
     async def _await_close(self, plan: Plan, seat: int, lanes: list[int]) -> float:
         """Returns the time of the close, from which a result's seconds count."""

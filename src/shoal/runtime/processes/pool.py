@@ -41,6 +41,7 @@ class Correspondent(NamedTuple):
 
     `on_waiting` is told twice a second whether the task has been found waiting for a note. The task gets copies of the
     `sockets`, of which there may be 253. If it `pauses`, it stands still while the pool is told to `pause`.
+    `on_begun` is given the id of its process.
     """
 
     connect: Callable[[Callable[[bytes], None]], None]
@@ -48,6 +49,7 @@ class Correspondent(NamedTuple):
     on_waiting: Callable[[bool], None] = lambda _: None
     sockets: Sequence[socket.socket] = ()
     pauses: bool = False
+    on_begun: Callable[[int | None], None] = lambda _: None
 
 
 class _Child(asyncio.Protocol):
@@ -89,6 +91,7 @@ class _Child(asyncio.Protocol):
                 socket.send_fds(self._hatch, [b"+"], [each.fileno() for each in correspondent.sockets])
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
+            correspondent.on_begun(self.pid)
             correspondent.connect(lambda note: self._tell(note, correspondent))
         answer = await asyncio.shield(self._answer) if self.is_alive else None
         self._correspondent = None
@@ -276,7 +279,7 @@ class Pool:
     @property
     def peak_bytes(self) -> int:
         """The same for memory. It is sampled twice a second during tasks, and whenever it is asked for."""
-        return max(self._sample_memory(), usage.own_peak_bytes())
+        return max(self.sample_memory(), self._peak_bytes, usage.own_peak_bytes())
 
     def pause(self, is_on: bool) -> None:
         """A low priority is not enough for some tasks, since they would still take a core's caches and its twin."""
@@ -303,16 +306,17 @@ class Pool:
         kept = (each.child for each in self._residents if each.child and each.child.is_alive)
         return [pid for pid in (self._forker.pid, *(child.pid for child in (*self._idle, *self._busy, *kept))) if pid]
 
-    def _sample_memory(self) -> int:
+    def sample_memory(self) -> int:
+        """The bytes that the node and its children hold now."""
         children = (pid for pid in self._pids() if pid != self._forker.pid)
-        self._peak_bytes = max(self._peak_bytes, usage.memory_bytes(children))
-        return self._peak_bytes
+        self._peak_bytes = max(self._peak_bytes, nbytes := usage.memory_bytes(children))
+        return nbytes
 
     async def _sample_while_busy(self) -> None:
         """A process that was stopped without its node is woken. The node still answers, so nobody would take over."""
         while self._busy:
             await asyncio.sleep(SAMPLE_EVERY_S)
-            self._sample_memory()
+            self.sample_memory()
             for pid in set(self._pids()).difference(child.pid for child in self._busy if child.is_paused):
                 with contextlib.suppress(psutil.Error):
                     if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
