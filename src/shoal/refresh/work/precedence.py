@@ -4,10 +4,11 @@
 |-------|-----------------------------------------|-------------------------------------------------------------|
 | 1     | Live records, and a period's result     |                                                             |
 | 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
-| 3     | Reissues, queries, long results, repair | Their processes have a lower priority, and wait             |
-| 4     | Early passes                            | Theirs have the lowest, and stop when a refresh begins      |
+| 3     | Early passes                            | They have a lower priority, and stop when a refresh begins  |
+| 4     | Reissues, queries, long results, repair | Theirs is lower still, and they wait                        |
+| 5     | Getting ready for a mate's seat         | It has the lowest                                           |
 
-The third never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
+The fourth never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
 Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
 """
 
@@ -21,7 +22,8 @@ from shoal.identity.clocks import FOREVER
 from shoal.refresh.work.plan import JobKind, Plan
 from shoal.runtime.tasks import Signal
 
-NICENESS: dict[JobKind, int] = {"refresh": 0, "reissue": 5, "query": 5, "long": 5, "early": 10}
+NICENESS: dict[JobKind, int] = {"refresh": 0, "early": 2, "reissue": 5, "query": 5, "long": 5}
+NICENESS_FOR_A_MATE = 10
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
 from shoal.refresh.work.budget import Holder, Rank
 from shoal.refresh.work.cores import MOST_CORES, cores_for
-from shoal.refresh.work.precedence import NICENESS
+from shoal.refresh.work.precedence import NICENESS_FOR_A_MATE
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.scope import look_back_retained
@@ -197,7 +197,7 @@ class Tables:
         start = settings.start_of(end)
         first = settings.slot(look_back_retained(start, end, page) if end > closed_through else start)
         own, spare = self._planner.lanes_to_keep_ready(), self._planner.lanes_of_a_mate()
-        for lanes, niceness in (own, 0), (spare, NICENESS["early"]):
+        for lanes, niceness in (own, 0), (spare, NICENESS_FOR_A_MATE):
             windows = (Window(lane, slot) for slot in page.opened_in(first, page.closed + 1) for lane in lanes)
             seals = filter(None, map(self._seals.known.get, windows))
             for source in sorted(

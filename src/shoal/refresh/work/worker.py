@@ -30,7 +30,7 @@ from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import JobKind, Plan
-from shoal.refresh.work.precedence import NICENESS, Precedence
+from shoal.refresh.work.precedence import NICENESS, NICENESS_FOR_A_MATE, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
@@ -286,7 +286,8 @@ class Worker:
         resident: Resident | None = None,
     ) -> T:
         correspondent = self._mail.correspondent(plan, box, lost)._replace(pauses=plan.job.kind == "long")
-        result = await self._pool.converse(work, correspondent, NICENESS[plan.job.kind], resident)
+        niceness = NICENESS_FOR_A_MATE if plan.rehearsal else NICENESS[plan.job.kind]
+        result = await self._pool.converse(work, correspondent, niceness, resident)
         box.is_at_work = False
         return result
 
