@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from shoal.refresh.work import budget
-from shoal.refresh.work.budget import Budget, Holder, NoRoom, Rank
+from shoal.refresh.work.budget import MemoryBudget, NoMemory, Rank, Tenant
 
 
 class Node:
@@ -14,11 +14,11 @@ class Node:
 
     def __init__(self, **caches):
         self.held = dict(caches)
-        self.budget = Budget(lambda: 100 - sum(self.held.values()))
+        self.budget = MemoryBudget(lambda: 100 - sum(self.held.values()))
         self.budget.caches.append(lambda: [self._cache(name) for name in caches if name in self.held])
 
     def _cache(self, name):
-        return Holder(Rank[name.upper()], partial(self.held.get, name), partial(self.held.pop, name))
+        return Tenant(Rank[name.upper()], partial(self.held.get, name), partial(self.held.pop, name))
 
     async def start(self, name, rank, wanted, attempt=None):
         async def work():
@@ -71,14 +71,14 @@ async def test_a_long_pass_takes_a_mates_tables_as_it_grows_and_gives_way_to_a_r
     await settled()
     assert list(node.held) == ["next_refresh", "long"]
     await node.start("reissue", Rank.REISSUE, 40)
-    assert isinstance(long.exception(), NoRoom) and list(node.held) == ["next_refresh", "reissue"]
+    assert isinstance(long.exception(), NoMemory) and list(node.held) == ["next_refresh", "reissue"]
 
 
 async def test_one_query_always_starts_with_all_its_seats_and_others_only_if_they_fit():
     node = Node(next_refresh=40)
     await node.start("first", Rank.QUERY, 40)
-    assert isinstance((await node.start("large", Rank.QUERY, 40)).exception(), NoRoom)
+    assert isinstance((await node.start("large", Rank.QUERY, 40)).exception(), NoMemory)
     small = await node.start("small", Rank.QUERY, 10)
     assert list(node.held) == ["next_refresh", "first", "small"]
     await node.start("second seat", Rank.QUERY, 40, attempt="first")
-    assert list(node.held) == ["first", "second seat"] and isinstance(small.exception(), NoRoom)
+    assert list(node.held) == ["first", "second seat"] and isinstance(small.exception(), NoMemory)

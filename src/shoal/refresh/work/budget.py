@@ -1,6 +1,6 @@
 """A node's one budget of memory, which its jobs and caches share by rank. See journal/memory-budget.md.
 
-What is in use is measured. An estimate only keeps room for what a holder has yet to take. Whenever memory is short, the
+What is in use is measured. An estimate only keeps room for what a tenant has yet to take. Whenever memory is short, the
 last in rank are evicted. A job waits only for a refresh or a reissue of a higher rank, so nodes never wait in a circle.
 """
 
@@ -33,7 +33,7 @@ class Rank(IntEnum):
 
 
 @dataclass(frozen=True, eq=False)
-class Holder:
+class Tenant:
     """It has `held` so many bytes, and is expected to reach `wanted`. A node's seats in one `attempt` are one job."""
 
     rank: Rank
@@ -47,35 +47,35 @@ class Holder:
         return max(self.wanted - self.held(), 0) if self.wanted else 0
 
 
-class NoRoom(Exception):
+class NoMemory(Exception):
     """What matters more has the memory."""
 
 
-class Budget:
-    """`free_bytes` is what the node could take now, which may be negative. Each of the `caches` lists its holders."""
+class MemoryBudget:
+    """`free_bytes` is what the node could take now, which may be negative. Each of the `caches` lists its tenants."""
 
     def __init__(self, free_bytes: Callable[[], int]) -> None:
-        self.caches = list[Callable[[], Iterable[Holder]]]()
-        self._free_bytes, self._jobs = free_bytes, list[Holder]()
+        self.caches = list[Callable[[], Iterable[Tenant]]]()
+        self._free_bytes, self._jobs = free_bytes, list[Tenant]()
         self._freed, self._watching = Signal(), Once[None, None]()
 
     def room_for(self, rank: Rank) -> int:
-        """The bytes that a new holder could have, if all behind it were evicted."""
-        return self._free_bytes() + sum(each.held() if each.rank > rank else -each.promised for each in self._holders())
+        """The bytes that a new tenant could have, if all behind it were evicted."""
+        return self._free_bytes() + sum(each.held() if each.rank > rank else -each.promised for each in self._tenants())
 
     async def run(
         self, work: Callable[[], Awaitable[T]], rank: Rank, attempt: str, wanted: int, held: Callable[[], int]
     ) -> T:
-        """Does a seat's work. Raises NoRoom if that may not start, or is evicted."""
+        """Does a seat's work. Raises NoMemory if that may not start, or is evicted."""
         if rank is Rank.QUERY and any(job.rank is rank and job.attempt != attempt for job in self._jobs):
             rank = Rank.FURTHER_QUERY
-        job = Holder(rank, held, (evicted := asyncio.Event()).set, wanted, attempt)
+        job = Tenant(rank, held, (evicted := asyncio.Event()).set, wanted, attempt)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(LONGEST_WAIT_S):
                 while self._is_behind_a_version(job) and not self._fits(job):
                     await self._freed.after(self._freed.count)
         if rank > Rank.QUERY and not self._fits(job):
-            raise NoRoom
+            raise NoMemory
         self._jobs.append(job)
         try:
             self._make_room()
@@ -86,10 +86,10 @@ class Budget:
             self._freed.fire()
 
     def _make_room(self) -> None:
-        """Evicts each holder, from the last, until those ahead of it can have what they were promised."""
-        holders = self._holders()
-        short = sum(each.promised for each in holders) - self._free_bytes()
-        for each in reversed(holders):
+        """Evicts each tenant, from the last, until those ahead of it can have what they were promised."""
+        tenants = self._tenants()
+        short = sum(each.promised for each in tenants) - self._free_bytes()
+        for each in reversed(tenants):
             short -= each.promised
             if short <= 0 or each.rank < Rank.QUERY:
                 return
@@ -98,13 +98,13 @@ class Budget:
                 each.evict()
                 self._freed.fire()
 
-    def _holders(self) -> list[Holder]:
+    def _tenants(self) -> list[Tenant]:
         return sorted([*self._jobs, *(each for cache in self.caches for each in cache())], key=lambda each: each.rank)
 
-    def _fits(self, job: Holder) -> bool:
+    def _fits(self, job: Tenant) -> bool:
         return job.promised <= self.room_for(job.rank)
 
-    def _is_behind_a_version(self, job: Holder) -> bool:
+    def _is_behind_a_version(self, job: Tenant) -> bool:
         return any(other.rank < min(job.rank, Rank.QUERY) for other in self._jobs)
 
     async def _watch(self) -> None:
@@ -117,4 +117,4 @@ class Budget:
 
 async def _raise_once(evicted: asyncio.Event) -> NoReturn:
     await evicted.wait()
-    raise NoRoom
+    raise NoMemory

@@ -12,7 +12,7 @@ from functools import partial
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.records.question import Question
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
-from shoal.refresh.work.budget import Budget, Holder, Rank
+from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
 from shoal.refresh.work.plan import Plan
 from shoal.runtime.processes.pool import Resident
 from shoal.runtime.tasks import Signal
@@ -43,11 +43,11 @@ class _Residence:
 
 
 class Residences:
-    def __init__(self, calendar: Calendar, budget: Budget, records_a_seat: Callable[[], int]) -> None:
+    def __init__(self, calendar: Calendar, budget: MemoryBudget, records_a_seat: Callable[[], int]) -> None:
         self._calendar, self._budget, self._records_a_seat = calendar, budget, records_a_seat
         self._all, self._freed = list[_Residence](), Signal()
         self.clearings = 0
-        budget.caches.append(self._holders)
+        budget.caches.append(self._tenants)
 
     def cores(self) -> int | None:
         """How many processes have kept the newest range's work."""
@@ -103,17 +103,17 @@ class Residences:
         self._all.append(_Residence(plan.whole_lanes(seat), processes, question, self._calendar.page.erasure_step))
         return self._all[-1]
 
-    def _holders(self) -> Iterator[Holder]:
+    def _tenants(self) -> Iterator[Tenant]:
         """Those that are idle, newest first. Room is kept for the next refresh, whether or not it has any yet."""
         own = [each for each in self._all if not each.is_spare]
         newest, wanted = max((each.question.end for each in own), default=0), self._records_a_seat() * BYTES_A_RECORD
         if not own:
-            yield Holder(Rank.NEXT_REFRESH, lambda: 0, lambda: None, wanted)
+            yield Tenant(Rank.NEXT_REFRESH, lambda: 0, lambda: None, wanted)
         for each in sorted(self._all, key=lambda each: -each.question.end):
             if not each.in_use_by:
                 is_next = each in own and each.question.end == newest
                 rank = Rank.NEXT_REFRESH if is_next else Rank.SPARE
-                yield Holder(rank, each.nbytes, partial(self._dismiss, each), wanted * is_next)
+                yield Tenant(rank, each.nbytes, partial(self._dismiss, each), wanted * is_next)
 
     def dismiss_all(self) -> None:
         """One that is at work ends with its job."""

@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from shoal.refresh.lead.schedule import CATCH_UP_AFTER_S
-from shoal.refresh.work.budget import Holder, Rank
+from shoal.refresh.work.budget import Rank, Tenant
 from shoal.refresh.work.cores import MOST_CORES, cores_for
 from shoal.refresh.work.precedence import NICENESS_FOR_A_MATE
 from shoal.refresh.work.prepared import MOST_UNMADE_BYTES, Prepared, prepare, unmade
@@ -158,12 +158,12 @@ class Tables:
         ready = self._ready.items()
         self._ready = {at: kept for at, kept in ready if all(each.digest in digests for each in kept.source.objects)}
 
-    def spares(self) -> Iterator[Holder]:
+    def spares(self) -> Iterator[Tenant]:
         """Those of other nodes' lanes, newest first. A mate's are made again after a seal, once there is room."""
         own = self._planner.lanes_to_keep_ready()
         for place, kept in sorted(self._ready.items(), key=lambda item: -item[1].source.last):
             if kept.source.lane not in own:
-                yield Holder(Rank.MATES_TABLE, partial(int, kept.nbytes), partial(self._ready.pop, place))
+                yield Tenant(Rank.MATES_TABLE, partial(int, kept.nbytes), partial(self._ready.pop, place))
 
     def _oldest_kept(self) -> int:
         """A refresh that is running a little late must still find its tables."""

@@ -25,7 +25,7 @@ from shoal.refresh.long.seat import sit_in_long_pass
 from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
-from shoal.refresh.work.budget import Budget, NoRoom, Rank
+from shoal.refresh.work.budget import MemoryBudget, NoMemory, Rank
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
@@ -115,7 +115,7 @@ class Worker:
         residences: Residences,
         last_windows: LastWindows,
         mates_lanes: Callable[[], list[int]],
-        budget: Budget,
+        budget: MemoryBudget,
     ) -> None:
         self._residences, self._last_windows, self._mates_lanes = residences, last_windows, mates_lanes
         self._name, self._calendar, self._network = name, calendar, network
@@ -183,7 +183,7 @@ class Worker:
             sizes.clear()
         except TooLarge as error:
             return Outcome(too_large=f"{name} {error}")
-        except NoRoom:
+        except NoMemory:
             log.info("Seat %d of a job (%s) gives way for want of memory.", seat, plan.job.kind)
             return Outcome(busy=name)
         except (*PASSING, TaskFailed) as error:
