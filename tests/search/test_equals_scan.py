@@ -57,11 +57,11 @@ class Chat:
         text = " ".join([*rng.choices(WORDS, k=rng.randint(4, 7)), *rng.choices(LINKS, k=rng.random() < 0.3)])
         said = {"id": id, "user": names[-1], "room": rng.choice(ROOMS), "text": text, "nick": names[-1].title()}
         copies = [said | self._seen(relay, ts) for relay in [*rng.sample(RELAYS, 3), *["slow"] * (rng.random() < 0.3)]]
-        if (chance := rng.random()) < 0.15:
+        if (chance := rng.random()) < 0.25:
             copies[0]["text"] = text[: rng.randrange(len(text) // 2, len(text))]
-        elif chance < 0.4:
+        if 0.15 <= chance < 0.4:
             copies[0]["user"] = rng.choice(names[-3:])
-        elif chance < 0.45:
+        if 0.4 <= chance < 0.45:
             copies += [each | {"text": f"edited {text}", "ts": each["ts"] + 20} for each in copies]
         return copies
 
@@ -129,8 +129,15 @@ def check(cluster, rng, nodes):
 
 
 def wait_for_review(cluster, end):
-    """A search goes by the clocks that refreshes have measured, where a listing measures the newest itself."""
+    """The table of clocks then stays as it is between a listing and the searches that are compared with it."""
     wait_for(lambda: ask(cluster, "search", q="absent")["coverage"]["measured_to"] >= end, "the clocks to be measured")
+
+
+def test_before_any_refresh_has_measured_the_clocks():
+    with rig(2, clock=float(START), lanes=4, long_every_s=0) as cluster:
+        cluster.save(Chat(4).period(START))
+        cluster.close_through(START + PERIOD_S - WINDOW_S)
+        check(cluster, random.Random(4), cluster.names)
 
 
 @pytest.mark.parametrize("seed", [1, 2])

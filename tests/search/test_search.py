@@ -9,6 +9,7 @@ import pytest
 import shoal as library
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
+from shoal.windows.segments.planning import SEGMENT
 from tests.search.test_equals_scan import Chat, ask, check, check_search, wait_for_review
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.crews import posting, publish
@@ -183,12 +184,46 @@ def test_a_person_is_named_by_just_the_aliases_that_bear_on_the_range():
         assert check_search(cluster, "n0", cluster.messages(*span.values()), span | {"user": "b", "limit": 5}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lane is not asked for copies that do not match.")
+def cut_and_misnamed():
+    """The cut copies lie in other lanes and a later slot, and only they have `scam`."""
+    whole = sighting("1", START + 149, "ann", "look at all of them scamper")
+    cut = whole | {"text": whole["text"][:-3], "ts": START + 150}
+    copies = [cut | {"user": f"ann{n}", "relay": f"r{n}"} for n in (1, 2)]
+    return [whole, *copies, *({"user": each["user"], "same_as": "ann", "ts": START} for each in copies)]
+
+
 def test_a_copy_that_was_cut_inside_a_word_and_has_another_name_does_not_match():
-    whole = sighting("1", START + 5, "ann", "look at all of them scamper")
-    copies = [whole | {"user": f"ann{n}", "relay": f"r{n}", "text": whole["text"][:-3]} for n in (1, 2)]
     with rig(1, clock=float(START)) as cluster:
-        publish(
-            cluster, 0, [whole, *copies], [{"user": each["user"], "same_as": "ann", "ts": START} for each in copies]
-        )
-        check_search(cluster, "n0", cluster.messages(START, END), {"q": "scam", "limit": 10})
+        publish(cluster, 0, cut_and_misnamed())
+        listed = cluster.messages(START, END)
+        for _ in "unindexed", "indexed":
+            for given in {"limit": 10}, {"limit": 10, "user": "ann"}:
+                assert [check_search(cluster, "n0", listed, given | {"q": q}) for q in ("scam", "scamper")] == [0, 1]
+            wait_for(lambda: len(list(cluster.directory.rglob(f"{SEGMENT}*"))) >= 3, "the segments")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too many keys match to send them to every lane.")
+def test_such_a_copy_does_not_match_among_very_many_matches(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import shoal.search.searchers as s; s.MOST_SOUGHT = 1")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with rig(1, clock=float(START)) as cluster:
+        publish(cluster, 0, cut_and_misnamed())
+        found = ask(cluster, "search", q="scam")
+    if found["total"] and not found["coverage"]["copies_capped"]:
+        pytest.fail("the answer does not say that it may be wrong")
+    assert found["total"] == 0
+
+
+def test_it_measures_a_clock_that_no_refresh_has_seen():
+    """Only the slow clock's error shows that its text is a cut copy, and that its other line follows the rename."""
+    errors, records = {"r0": 0, "r1": 0, "r2": 0, "slow": -40}, []
+    for number in range(20):
+        said = sighting(str(number), START + 60 + 10 * number, f"u{number}", "look at all of them scamper")
+        records += (said | {"relay": relay, "ts": said["ts"] + error} for relay, error in errors.items())
+    records[-1]["text"] = "look at all of them scam"
+    records += [{"user": "guest", "same_as": "ann", "ts": START + 100, "relay": relay} for relay in ("r0", "r1")]
+    with rig(1, clock=float(START), lanes=3) as cluster:
+        cluster.save([*records, sighting("g", START + 80, "guest", "hello", relay="slow")])
+        cluster.close_through(START + 300)
+        listed, asked = cluster.messages(START, START + 300), ({"q": "scam"}, {"q": "look"}, {"user": "ann"})
+        assert [check_search(cluster, "n0", listed, each | {"limit": 50}) for each in asked] == [0, 20, 1]

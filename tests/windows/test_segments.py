@@ -9,14 +9,14 @@ from benchmarks.segments import PERSON, Month
 from shoal.native import blobs
 from shoal.records.hosts import hosts_in
 from shoal.records.keywords import keyword_hash, keywords
-from shoal.records.record import Message, Stamp, encode, fold, stable_hash
+from shoal.records.record import Message, Stamp, encode, fold, stable_hash, stable_hashes
 from shoal.records.sightings import sighted
 from shoal.windows.seal.contents import stored
 from shoal.windows.seal.seals import LatePart, Seal
 from shoal.windows.segments.indexing import merged_sections
 from shoal.windows.segments.planning import MOST_RECORDS, segments_of
 from shoal.windows.segments.postings import MOST_OBJECTS, postings_of, sections_with
-from shoal.windows.segments.terms import Terms, terms_in
+from shoal.windows.segments.terms import Terms, keys_of, terms_in
 from shoal.windows.settings import Window
 from tests.native.scanning import some_chat
 
@@ -45,6 +45,7 @@ def test_an_object_has_every_term_of_its_messages(as_columns):
         {fold(each.nick) for each in messages if each.nick},
         {each.room for each in messages},
         *(list(map(keyword_hash, some)) for some in (words, hosts)),
+        keys=keys_of(stable_hashes(each.id for each in messages), stable_hashes(each.room for each in messages)),
     ).fingerprints()
     found = terms_in(sealed(messages, Stamp(1, "r", 1.0, stable_hash("stamped")), as_columns=as_columns)).fingerprints
     assert len(hosts) > 300 and np.isin(expected, found).all()

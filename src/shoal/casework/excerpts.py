@@ -1,6 +1,7 @@
 """Fetches a few people's counted messages from the nodes that hold them, out of exactly a result's windows."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
@@ -22,14 +23,16 @@ from shoal.records.record import Alias, Stamp, stable_hashes
 from shoal.records.reported import packed_relays, plain, with_relays
 from shoal.records.table import Table
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.refresh.work.tables import Tables
+from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import first_answer, together
+from shoal.runtime.tasks import first_answer, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Only, messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
@@ -43,6 +46,8 @@ from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.5
 WINDOWS_AT_ONCE = 4
+ALONG_GRID_LEVEL = 5
+LANE_PATIENCE_S = 5.0  # beyond the asker's own, after which it turns to the rest of that lane's crew
 
 
 class Excerpt(msgspec.Struct, array_like=True):
@@ -78,6 +83,16 @@ class ReadEveryAlias(ReadNames):
     """The same, with all of the lane's aliases."""
 
 
+class ReadAlongGrid(Call[list[tuple[int, Excerpt]]]):
+    """Each node makes the `call` for each of its `lanes`, with the names given there or else the call's."""
+
+    traffic = "casework"
+    route: Route
+    call: ReadNames | ReadEveryAlias
+    lanes: dict[str, dict[int, list[str]]]
+    patience_s: float
+
+
 class Recounted(NamedTuple):
     """Some people's messages, and the saved copies that they were `counted` from."""
 
@@ -101,6 +116,7 @@ class Excerpts:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._sealer = objects, seals, sealer
         self.handlers: Handlers = {ReadNames: self._read_names, ReadEveryAlias: self._read_names}
+        self.handlers[ReadAlongGrid] = self._read_along_grid
         self._reader, self._tables, self._segments = reader, tables, segments
         self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
 
@@ -179,6 +195,40 @@ class Excerpts:
         crew = sorted(self._calendar.placement().crews[call.lane], key=network.is_down)
         nodes = dict.fromkeys((*crew, self._name))
         return await first_answer((partial(network.call, name, call) for name in nodes), patience_s)
+
+    async def ask_crews(self, call: ReadNames, names: dict[int, list[str]], patience_s: float) -> list[Excerpt]:
+        """Makes the call for each lane, with its `names`. If that takes many nodes, it is passed along the grid."""
+        layout, page = self._calendar.placement(), self._calendar.page
+        lanes, found = defaultdict[str, dict[int, list[str]]](dict), dict[int, Excerpt]()
+        for lane, own in names.items():
+            node = min(page.best_first(layout.crews[lane]), key=self._network.is_down)
+            lanes[node][lane] = [] if own == call.names else own
+        if len(lanes) > DIRECT_UP_TO and page.level >= ALONG_GRID_LEVEL and self._name in layout.seats:
+            route, seats = Route.from_node(self._name, self._calendar), {layout.seats[node] for node in lanes}
+            seats |= {layout.grid.corner(route.root, seat) for seat in seats}
+            well = (seat for seat in sorted(seats - {route.root}) if route.names[seat] not in page.away)
+            along = ReadAlongGrid(replace(route, seats=[route.root, *well]), call, lanes, patience_s + LANE_PATIENCE_S)
+            found.update(await self._read_along_grid(along))
+        rest = (replace(call, lane=lane, names=own) for lane, own in names.items() if lane not in found)
+        return [*found.values(), *await together(self.ask_crew(each, patience_s) for each in rest)]
+
+    async def _read_along_grid(self, along: ReadAlongGrid) -> list[tuple[int, Excerpt]]:
+        """Less the lanes that give no answer in time."""
+
+        def onward(route: Route) -> ReadAlongGrid:
+            nodes = along.lanes.keys() & {route.names[seat] for seat in route.seats}
+            return replace(along, route=route, lanes={node: along.lanes[node] for node in nodes})
+
+        async def read(lane: int, names: list[str]) -> list[tuple[int, Excerpt]]:
+            reading = self._read_names(replace(along.call, lane=lane, names=names or along.call.names))
+            with contextlib.suppress(TimeoutError):
+                if excerpt := await or_none(asyncio.wait_for(reading, along.patience_s)):
+                    return [(lane, excerpt)]
+            return []
+
+        own = (read(*each) for each in along.lanes.get(self._name, {}).items())
+        answers = await together([ask_the_rest(self._network, along.route, onward), *own])
+        return [each for some in answers for each in some]
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
         scope, names, last = call.scope, set(call.names), self._calendar.settings.slot(call.scope.read_through - 1)

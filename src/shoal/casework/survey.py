@@ -15,7 +15,6 @@ from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.queries import lead_measured_to
 from shoal.refresh.work.scope import Scope
-from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.open_windows import OpenSlots
 
@@ -79,11 +78,9 @@ class Survey:
     async def _ask(self, names: Set[str], reach: Reach, with_messages: bool) -> list[Excerpt]:
         settings, kind = self._calendar.settings, ReadEveryAlias if reach == "every" else ReadNames
         by_lane = lanes_to_ask(names, reach, self._alias_floor, settings)
-        calls = (
-            kind(lane, self._scope, [], some, with_messages, None, reach != "own") for lane, some in by_lane.items()
-        )
+        call = kind(0, self._scope, [], [] if reach == "own" else list(names), with_messages, None, reach != "own")
         patience_s = CREW_PATIENCE_S if with_messages or reach == "every" else HOLDER_PATIENCE_S
-        return await together(self._excerpts.ask_crew(call, patience_s) for call in calls)
+        return await self._excerpts.ask_crews(call, by_lane, patience_s) if by_lane else []
 
 
 def all_retained(page: Page) -> Scope:

@@ -7,6 +7,7 @@ from collections.abc import Hashable
 import msgspec
 from msgspec.structs import replace
 
+from shoal.identity.clocks import Clocks
 from shoal.identity.twins import TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
@@ -80,18 +81,7 @@ class Queries:
         question, unless, erased = Question(start, end, rooms), last.signature if last else None, self._calendar.erased
         key = question, is_short, self._calendar.page.erasure_step
         kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
-        read = scope.open, scope.elsewhere, scope.clocks, scope.measured_to
-        job = Job(
-            question,
-            scope.read_through,
-            "query",
-            unless,
-            None,
-            *read,
-            links=links,
-            is_short=is_short,
-            twinned=scope.twinned,
-        )
+        job = replace(_job_for(scope, links, rooms), unless=unless, is_short=is_short)
 
         async def run(job: Job) -> Result | None:
             with self.progress.watching(question):
@@ -116,9 +106,15 @@ class Queries:
         await self._recall.name_for_a_query(head, result)
         result.ids_from = head.version
         kept_from = self._calendar.page.floor * self._calendar.settings.window_s
-        coverage.clocks_capped |= are_capped(head.links, start, end, kept_from)
+        coverage.clocks_capped |= are_capped((*head.links, *links), start, end, kept_from)
         result.coverage = coverage.for_clients()
         return with_short_coverage(result, self._calendar.settings) if is_short else result  # 0.4.0 may have made it
+
+    async def clocks_in(self, scope: Scope, links: TwinLinks) -> Clocks:
+        """The scope's table, with what its range shows. Clocks are measured in every room, and none is analysed."""
+        result = await self._run_job(replace(_job_for(scope, links, ()), measured_to=0, is_short=True))
+        assert result
+        return result.coverage.clock_findings
 
     def _keep(self, key: Hashable, result: Result, erased_before: Erased) -> None:
         """A long query may well outlast an erasure, and must not then name the person."""
@@ -163,7 +159,7 @@ class Queries:
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
         twinned = await twinned_in(start, end, head.links, page, self._archive)
         scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to, twinned)
-        return scope, tuple(link for link in links if any(link.across(start, end)))
+        return scope, tuple(link for link in links if any(link.across(start, end)) or are_capped((link,), start, end))
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""
@@ -178,11 +174,21 @@ class Queries:
             )
 
 
+def _job_for(scope: Scope, links: TwinLinks, rooms: tuple[str, ...] | None) -> Job:
+    read = scope.open, scope.elsewhere, scope.clocks, scope.measured_to
+    question = Question(scope.start, scope.end, rooms)
+    return Job(question, scope.read_through, "query", None, None, *read, links=links, twinned=scope.twinned)
+
+
+def waiting_spans(head: Head, since: int, until: int, settings: Settings) -> list[tuple[int, int]]:
+    """Of the ranges that reach into the stretch and wait to be made again."""
+    waiting = [(end, end) for end in (*head.stale, *head.deferred)] + ([head.overflow] if head.overflow else [])
+    return [(start, last) for first, last in waiting if since < last and (start := settings.start_of(first)) < until]
+
+
 def lead_measured_to(head: Head, since: int, until: int, settings: Settings) -> int:
     """The lead has measured what the windows before this time hold of the stretch.
 
     That is none while a range in it waits to be made again, or while the versions are those of 0.3.0 or earlier.
     """
-    waiting = [(end, end) for end in (*head.stale, *head.deferred)] + ([head.overflow] if head.overflow else [])
-    is_waiting = any(since < last and settings.start_of(first) < until for first, last in waiting)
-    return head.reviewed if head.has_clocks and not is_waiting else 0
+    return head.reviewed if head.has_clocks and not waiting_spans(head, since, until, settings) else 0

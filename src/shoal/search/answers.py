@@ -27,8 +27,10 @@ class SearchedRuns(msgspec.Struct):
 class SearchCoverage(msgspec.Struct):
     """The short form of a result's coverage, without relays. `windows` has only those that are missing.
 
-    Late records were taken from the windows up to `read_through`, and from the open ones. It goes by the wrong clocks
-    that refreshes had found up to `measured_to`. With `aliases_unread`, people have the names that they spoke under.
+    Late records were taken from the windows up to `read_through`, and from the open ones. Refreshes had measured the
+    clocks up to `measured_to`, and the search saw to the rest. `clocks_capped` is as in a result. With `copies_capped`,
+    there were too many matches for every lane to seek their cut copies. With `aliases_unread`, people have the names
+    that they spoke under.
     """
 
     short: SearchedRuns
@@ -38,6 +40,8 @@ class SearchCoverage(msgspec.Struct):
     read_through: int
     measured_to: int
     aliases_unread: bool
+    clocks_capped: bool
+    copies_capped: bool
 
 
 class SearchedRange(msgspec.Struct, kw_only=True):

@@ -6,15 +6,16 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.arrays.runs import counts_of
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
-from shoal.identity.clocks import KnownClocks
+from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Rows, among, sharing
 from shoal.identity.name_table import NameHistory, NameTable
-from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.nearby import Nearby, WholeRange, reaches
 from shoal.identity.people import counted, times_said
 from shoal.identity.timeline import NONE, Spoken
 from shoal.records.lifetime import Lifetime
@@ -23,8 +24,9 @@ from shoal.records.question import Question
 from shoal.records.record import Stamp, decode_message, mixed, stable_hashes
 from shoal.records.table import Columns, Table, blob_at
 from shoal.refresh.work.scope import Scope, look_ahead
-from shoal.search.scanning import having, keys_of
+from shoal.search.scanning import having
 from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, PageSide
+from shoal.windows.segments.terms import keys_of
 from shoal.windows.settings import Settings
 
 
@@ -32,6 +34,7 @@ class TallyAsked(msgspec.Struct, frozen=True, array_like=True):
     """The messages from `start` to `end` with these `phrases`, and maybe only those of some `people`.
 
     A tally lists some of those `before` one place, and some `since` another. `pages` says how many of each.
+    `is_measured` is as in `Nearby`.
     """
 
     start: float
@@ -42,6 +45,7 @@ class TallyAsked(msgspec.Struct, frozen=True, array_like=True):
     before: PagePlace = PagePlace(math.inf)
     since: PagePlace = PagePlace(-math.inf)
     people: frozenset[str] | None = None
+    is_measured: bool = True
 
 
 def _nearby(scope: Scope, settings: Settings) -> Nearby:
@@ -62,6 +66,10 @@ class RangeNames:
     @property
     def life(self) -> Lifetime:
         return self.settings.alias_life
+
+    @property
+    def has_any(self) -> bool:
+        return bool(self.table.aliases) or any(each.header.events for each in self.table.checkpoints)
 
     def history(self) -> NameHistory:
         return NameHistory(self.table, KnownClocks(self._clocks), self.whole.bounds(self.life), Team.solo())
@@ -86,7 +94,8 @@ class RangeNames:
 def tally_of(blob: bytes, asked: TallyAsked, stretch: Scope, names: RangeNames) -> MatchTally:
     """Of the matches in a stretch of the range. Each key in the blob has a record that matches."""
     matches = _CountedMatches(blob, asked, stretch, names)
-    return matches.tally() if len(matches.table) else MatchTally()
+    tally = matches.tally() if len(matches.table) else MatchTally()
+    return replace(tally, timed_to=matches.timed_to(), has_texts_beyond=matches.has_texts_beyond())
 
 
 class _CountedMatches:
@@ -94,17 +103,36 @@ class _CountedMatches:
         self._asked, self._names = asked, names
         saved = self._saved = Table.without_words(blob)
         self._saved_keys = keys_of(saved.id, saved.room)
-        self._nearby = _nearby(stretch, names.settings)._replace(stamps=_stamps_beside(saved), whole=names.whole)
+        self._not_alone, self._history = sharing(self._saved_keys)[0], names.history()
+        self._is_aliased = np.isin(hashes := stable_hashes(saved.names), self._history.events(hashes).name)
+        is_inner = names.whole.start < stretch.start and stretch.end < names.whole.end
+        self._nearby = _nearby(stretch, names.settings)._replace(
+            stamps=_stamps_beside(saved), whole=names.whole, is_measured=asked.is_measured or is_inner
+        )
         question = Question(stretch.start, stretch.end)
         table = counted([saved], names.table, question, names.life, Team.solo(), self._nearby).table
         is_match = (table.ts >= asked.start) & (table.ts < asked.end)
         if asked.people is not None:
             is_match &= table.is_of(asked.people)
         if asked.phrases:  # a record that is alone under its key is the one that matched
-            others = among(keys_of(table.id, table.room), self._saved_keys[sharing(self._saved_keys)[0]])
+            others = among(keys_of(table.id, table.room), self._saved_keys[self._not_alone])
             is_match[np.delete(others, having(asked.phrases, _as_saved(table, others)))] = False
         self.table = table.take(is_match)
         self._keys = keys_of(self.table.id, self.table.room)
+
+    def timed_to(self) -> float:
+        """Clocks bear only on records whose relays disagree, that share their key, or whose name has an alias."""
+        saved, last = self._saved, self._saved.summary().last
+        is_timed = (last - saved.ts > AGREE_S) | self._is_aliased[saved.user]
+        is_timed[self._not_alone] = True
+        return float(last.max(where=is_timed, initial=-math.inf))
+
+    def has_texts_beyond(self) -> bool:
+        saved, rows, whole = self._saved, self._not_alone, self._names.whole
+        beyond = rows[~reaches(saved.ts[rows], saved.summary().last[rows], Question(whole.start, whole.end))]
+        rows = rows[among(self._saved_keys[rows], self._saved_keys[beyond])]
+        keys, texts = self._saved_keys[rows].tolist(), (decode_message(each).text for each in saved.records(rows))
+        return len(set(zip(keys, texts, strict=True))) > len(set(keys))
 
     def tally(self) -> MatchTally:
         table, asked = self.table, self._asked
@@ -141,8 +169,7 @@ class _CountedMatches:
         name are surely one person's, and when one of those was said.
         """
         table, names, spoken = self.table, self._saved.names, self._spoken()
-        aliases, hashes = self._names.aliases(history := self._names.history()), stable_hashes(names)
-        is_aliased, link = np.isin(hashes, history.events(hashes).name), np.zeros(len(table), np.intp)
+        aliases, is_aliased, link = self._names.aliases(self._history), self._is_aliased, np.zeros(len(table), np.intp)
         some = is_aliased[spoken]
         _, link[some] = aliases.applying(names, spoken[some], table.ts[some])
         alike = mixed(mixed(spoken.astype(np.uint64)) + table.user.astype(np.uint64)) + link.astype(np.uint64)

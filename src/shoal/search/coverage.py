@@ -76,7 +76,7 @@ class Covered(msgspec.Struct, array_like=True):
         sums = [reduce(RunSum.plus, (part.sums[run] for part in parts), RunSum()) for run in range(runs)]
         return cls(sums, {name for it in parts for name in it.holders}, [each for it in parts for each in it.missing])
 
-    def shown(self, runs: Sequence[SlotRun], scope: Scope, calendar: Calendar, aliases_unread: bool) -> SearchCoverage:
+    def shown(self, runs: Sequence[SlotRun], scope: Scope, calendar: Calendar, **doubts: bool) -> SearchCoverage:
         window_s, shown = calendar.settings.window_s, list[WindowRun]()
         for (first, stop, was_down), (records, filled, high, low) in zip(runs, self.sums, strict=True):
             lanes = calendar.settings.lanes_in(first).number
@@ -90,7 +90,7 @@ class Covered(msgspec.Struct, array_like=True):
         ]
         times = scope.since, scope.read_through, min(scope.measured_to, scope.read_through)
         outages = calendar.page.outages_in(scope.start, scope.end)
-        return SearchCoverage(SearchedRuns(shown, sorted(self.holders)), missing, outages, *times, aliases_unread)
+        return SearchCoverage(SearchedRuns(shown, sorted(self.holders)), missing, outages, *times, **doubts)
 
 
 class LaneWindows:
@@ -138,13 +138,14 @@ class LaneWindows:
                 self.missing.add(seal.slot)
         return [seal for seal in seals if seal.slot not in self.missing]
 
-    async def sources(self, spans: Sequence[range]) -> list[Source]:
-        """One for each object that may have records of these slots."""
+    async def sources(self, spans: Sequence[range], saved_from: int = 0) -> list[Source]:
+        """One for each object that may have records of these slots, in the windows from the slot `saved_from` on."""
         seals, settings = list(self._seals), self._keeper.calendar.settings
-        for manifest in self._manifests:
+        for manifest in (each for each in self._manifests if each.stop > saved_from):
             seals += await self._unfolded(manifest) if any(map(manifest.may_hold, spans)) else ()
         wanted = {slot for span in spans for slot in span}
-        seals = [each for each in seals if (each.slot in wanted or each.late) and each.slot not in self.missing]
+        seals = [each for each in seals if each.slot >= saved_from and each.slot not in self.missing]
+        seals = [each for each in seals if each.slot in wanted or each.late]
         sources = (source for seal in seals for source in sources_in(seal, self.slots, settings))
         return [each for each in sources if not wanted.isdisjoint(range(each.first, each.last + 1))]
 

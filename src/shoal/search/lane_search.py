@@ -1,11 +1,11 @@
 """Searches one lane, on a node of its crew.
 
 Segments say which objects to scan, and the scan gives the keys of the records that match. All the records under those
-keys are then read, also from the objects around, and are counted a stretch of time at once.
+keys are then read, also from the objects around whose segments have them, and are counted a stretch of time at once.
 """
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
@@ -19,35 +19,41 @@ from shoal.identity.name_table import NameTable
 from shoal.identity.twins import TwinLinks, far_spans
 from shoal.native import blobs
 from shoal.records.caps import QUARTER_S
-from shoal.records.record import encode
+from shoal.records.record import encode, stable_hash
 from shoal.records.reported import ReportedAlias
 from shoal.refresh.work.checkpoints import lanes_with_names_of
 from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope
-from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, stretches_of
+from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, quarters_of, stretches_of
 from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.runtime.tasks import few_at_a_time
+from shoal.search.clocks import Unmeasured
 from shoal.search.counting import RangeNames, TallyAsked, tally_of
 from shoal.search.coverage import LaneWindows, SlotRun
-from shoal.search.scanning import ObjectHits, Sought, hits_in, records_under
+from shoal.search.scanning import ObjectHits, Sought, hits_in, hits_under, records_under
 from shoal.search.shared_keys import named_keys
 from shoal.search.steps import SearchSteps
 from shoal.search.tally import MatchTally
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import digest_of, stored
 from shoal.windows.seal.sources import Source, StoredObject
+from shoal.windows.segments.planning import RUN_SLOTS, run_of
 from shoal.windows.segments.searching import SegmentSearch
-from shoal.windows.segments.terms import Numbers
+from shoal.windows.segments.terms import Numbers, Terms
 from shoal.windows.settings import Window
 
 T = TypeVar("T")
 
 STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour of a full lane
 USUAL_RECORD_BYTES = 256
+MOST_LOOKED_UP = 2048  # keys in one run's segments. With more, too many of its objects would match by chance
 
 
 class SearchPlan(msgspec.Struct, frozen=True, array_like=True):
-    """What every lane is asked. A search for some people has all their `aliases`, and contested names' `speeches`."""
+    """What every lane is asked. A search for some people has all their `aliases`, and contested names' `speeches`.
+
+    No refresh has measured the clocks in the windows from `scope.measured_to` on.
+    """
 
     id: int
     scope: Scope
@@ -60,9 +66,26 @@ class SearchPlan(msgspec.Struct, frozen=True, array_like=True):
     speeches: list[tuple[str, float]] = []
 
 
+class KeysAt(NamedTuple):
+    """The keys of some matches, whose times are in the slots from `first` to `last`."""
+
+    first: int
+    last: int
+    keys: bytes
+
+    @classmethod
+    def merged(cls, parts: Iterable["KeysAt"]) -> list["KeysAt"]:
+        alike = groupby(sorted(parts), lambda each: each[:2])
+        return [cls(first, last, b"".join(each.keys for each in some)) for (first, last), some in alike]
+
+
 class SourceHits(NamedTuple):
     source: Source
     found: ObjectHits
+
+    @property
+    def keys(self) -> KeysAt:
+        return KeysAt(self.source.first, self.source.last, self.found.keys.tobytes())
 
     def under(self, keys: Numbers) -> "SourceHits":
         own, names, nbytes = self.found
@@ -71,6 +94,8 @@ class SourceHits(NamedTuple):
 
 
 class LaneSearch:
+    """The lane `may_share` a person with another if it has any alias, or the lanes have grown."""
+
     def __init__(
         self,
         plan: SearchPlan,
@@ -84,14 +109,21 @@ class LaneSearch:
         self._segments, self._steps, self._settings = segments, steps, reader.calendar.settings
         self._hits, self._open, self._in_open = list[SourceHits](), list[Source](), dict[str, bytes]()
         self._names = RangeNames(NameTable(plan.aliases or ()), plan.scope, self._settings, plan.speeches)
+        self._copies, self.may_share, self.unmeasured = list[SourceHits](), False, Unmeasured()
+
+    @property
+    def keys(self) -> list[KeysAt]:
+        return [each.keys for each in self._hits]
 
     async def find(self, take_room: Callable[[int], None]) -> Numbers:
         """Scans for the matches, and returns their `named_keys`. `take_room` is told of each few, and may raise."""
         sought, windows = self._plan.sought, self._windows
         await windows.find()
-        if sought.names and self._lane not in self._settings.names_by_lane(sought.names, windows.slots.start):
-            return np.empty(0, np.uint64)
         await self._reader.add_open(late := Reading[None, None](), self._lane, self._plan.scope)
+        self._open += self._open_sources(late)
+        self.unmeasured = await self._unmeasured(late)
+        if self._lacks_the_names():
+            return np.empty(0, np.uint64)
         if terms := sought.terms():
             among_them = windows.slots, [windows.slots], windows.missing, terms[1:]
             sources = await self._segments.sources_with(self._lane, terms[0], *among_them)
@@ -102,14 +134,43 @@ class LaneSearch:
             take_room(sum(len(each.keys) for each in found))
             self._hits += (each for each in map(SourceHits, some, found) if len(each.found.keys))
 
-        self._open += self._open_sources(late)
         await self._read(_within([*sources, *self._open], windows.stretches), partial(hits_in, sought), keep)
-        if not self._hits:
-            return np.empty(0, np.uint64)
-        if self._plan.aliases is None:
+        if self._plan.aliases is None and (self._hits or sought.phrases):
             self._names.table = NameTable.joined([await self._own_aliases(), NameTable(late.aliases)])
-        has_grown, found = len(self._settings.lanes_between(windows.slots.start)) > 1, [e.found for e in self._hits]
-        work = partial(named_keys, found, None if has_grown else self._names)
+        self.may_share = self._has_grown() or self._names.has_any
+        return await self._named(self._hits)
+
+    async def find_copies(self, matches: list[KeysAt]) -> tuple[bytes, list[Window]]:
+        """The `named_keys` of all its records under the keys of any lanes' matches, and the windows that it misses."""
+
+        def keep(some: list[Source], found: list[ObjectHits]) -> None:
+            copies.extend(each for each in map(SourceHits, some, found) if len(each.found.keys))
+
+        copies = list[SourceHits]()
+        if not self._lacks_the_names():
+            await self._read(await self._holding(matches, self._hits), partial(hits_under, _all_of(matches)), keep)
+        self._copies = copies
+        return (await self._named(copies)).tobytes(), [Window(self._lane, slot) for slot in self._windows.missing]
+
+    async def _unmeasured(self, late: Reading[None, None]) -> Unmeasured:
+        window_s, windows = self._settings.window_s, self._windows
+        sources = [*await windows.sources(windows.stretches, self._plan.scope.measured_to // window_s), *self._open]
+        quarters = {at for each in sources for at in quarters_of(each.first * window_s, (each.last + 1) * window_s)}
+        quarters.update(int(each.ts // QUARTER_S) for each in late.aliases)
+        inputs = *(each.objects[0].digest for each in sources), *map(repr, late.aliases)
+        return Unmeasured(quarters, sum(map(stable_hash, inputs)) % 2**64)
+
+    def _lacks_the_names(self) -> bool:
+        names = self._plan.sought.names
+        return bool(names and self._lane not in self._settings.names_by_lane(names, self._windows.slots.start))
+
+    def _has_grown(self) -> bool:
+        return len(self._settings.lanes_between(self._windows.slots.start)) > 1
+
+    async def _named(self, hits: list[SourceHits]) -> Numbers:
+        if not (found := [each.found for each in hits]):
+            return np.empty(0, np.uint64)
+        work = partial(named_keys, found, None if self._has_grown() else self._names)
         return await self._steps.run_in_turn(work, sum(len(each.keys) for each in found))
 
     def _open_sources(self, late: Reading[None, None]) -> Iterator[Source]:
@@ -142,17 +203,18 @@ class LaneSearch:
 
     async def recount(self, keys: Numbers) -> tuple[bytes, MatchTally]:
         """The records under these keys, and their part of the tally. For that, it reads the same objects again."""
-        hits = await asyncio.to_thread(lambda: [each.under(keys) for each in self._hits])
+        hits, copies = await asyncio.to_thread(lambda: (_under(keys, self._hits), _under(keys, self._copies)))
         records = set[bytes]()  # stretches overlap
         tally = await self._count(hits, lambda parts: records.update(blobs.split(_joined(parts))))
+        sources = [each.source for each in copies]
+        await self._read(sources, partial(records_under, keys), lambda _, blob: records.update(blobs.split(blob)))
         return b"".join(records), tally
 
     async def _count(self, hits: list[SourceHits], on_read: Callable[[list[Mapped[bytes]]], None]) -> MatchTally:
         asked, whole = self._plan.asked, MatchTally()
         for stretch in self._stretches():
             sought = stretch.stretches(self._settings)
-            own = [each for each in hits if any(map(each.source.overlaps, sought))]
-            if any(len(each.found.keys) for each in own):
+            if own := [each for each in hits if any(map(each.source.overlaps, sought))]:
                 on_read(parts := await self._with_copies(own, sought, file := MemoryFile()))
                 work = partial(_added, whole, parts, asked, stretch, self._names)
                 whole = await self._steps.run_in_turn(work, len(whole.speakers) + file.nbytes // USUAL_RECORD_BYTES)
@@ -172,20 +234,37 @@ class LaneSearch:
         keys, parts = np.concatenate([each.found.keys for each in hits]), list[Mapped[bytes]]()
         sources = [each.source for each in hits]
         if self._plan.sought.phrases:
-            sources += _within([*await self._windows.sources(self._around(sources)), *self._open], sought)
+            sources = _within(await self._holding([each.keys for each in hits], hits), sought)
         await self._read(sources, partial(_written, file, keys), lambda _, part: parts.append(part))
         return parts
 
-    def _around(self, sources: list[Source]) -> list[range]:
-        """The slots in which the counting rules look for copies of these objects' messages."""
-        settings, plan, spans = self._settings, self._plan, list[tuple[int, int]]()
-        slots = sorted({slot for each in sources for slot in range(each.first, each.last + 1)})
-        for _, numbered in groupby(enumerate(slots), lambda each: each[1] - each[0]):
-            run = [slot * settings.window_s for _, slot in numbered]
-            start, end, horizon_s = run[0], run[-1] + settings.window_s, settings.longest_horizon_s
-            spans.append((start - horizon_s, end + horizon_s))
-            spans += far_spans(start, end, plan.links, plan.scope.clocks, horizon_s)
-        return [settings.slots(*span) for span in spans]
+    async def _holding(self, matches: list[KeysAt], known: list[SourceHits]) -> list[Source]:
+        """The objects that may have copies of these matches. Those of the `known` hits need no look-up."""
+        by_run, spans = await asyncio.to_thread(self._around, matches)
+        found, unknown = {each.source for each in known}, defaultdict[range, set[Source]](set)
+        for source in set(_within(await self._windows.sources(spans), self._windows.stretches)) - found:
+            unknown[run_of(source.slot)].add(source)
+        for run, sources in unknown.items():
+            times = {run for each in sources for run in _runs_in(range(each.first, each.last + 1))}
+            if len(keys := _all_of(each for time in times for each in by_run[time])) <= MOST_LOOKED_UP:
+                others = set(run).difference(each.slot for each in sources)
+                having = self._segments.objects_with(self._lane, Terms(keys=keys), run, others)
+                digests = {each.digest async for some in having for each in some}
+                sources = {each for each in sources if each.objects[0].digest in digests}
+            found |= sources
+        return [*found, *_within(_within(self._open, spans), self._windows.stretches)]
+
+    def _around(self, matches: list[KeysAt]) -> tuple[dict[range, list[KeysAt]], list[range]]:
+        """Where the counting rules look for copies: the matches for each run of slots, and all of the slots."""
+        plan, horizon_s, window_s = self._plan, self._settings.longest_horizon_s, self._settings.window_s
+        by_run, spans = defaultdict[range, list[KeysAt]](list), list[range]()
+        for each in matches:
+            start, end = each.first * window_s, (each.last + 1) * window_s
+            far = far_spans(start, end, plan.links, plan.scope.clocks, horizon_s)
+            spans += (own := [self._settings.slots(*span) for span in ((start - horizon_s, end + horizon_s), *far)])
+            for run in {run for slots in own for run in _runs_in(slots)}:
+                by_run[run].append(each)
+        return by_run, spans
 
     async def _read(
         self, sources: list[Source], scan: Callable[[Iterable[bytes]], T], keep: Callable[[list[Source], T], None]
@@ -208,6 +287,18 @@ class LaneSearch:
 
 def _within(sources: list[Source], spans: Sequence[range]) -> list[Source]:
     return [each for each in sources if any(map(each.overlaps, spans))]
+
+
+def _runs_in(slots: range) -> Iterator[range]:
+    return map(run_of, range(run_of(slots.start).start, slots.stop, RUN_SLOTS))
+
+
+def _all_of(matches: Iterable[KeysAt]) -> Numbers:
+    return np.frombuffer(b"".join(each.keys for each in matches), np.uint64)
+
+
+def _under(keys: Numbers, hits: list[SourceHits]) -> list[SourceHits]:
+    return [some for each in hits if len((some := each.under(keys)).found.keys)]
 
 
 def _records(sources: list[Source]) -> int:

@@ -1,10 +1,10 @@
 """Finds the saved records that match in sealed objects, and then all that may be copies of those. No I/O.
 
-Copies share an id and a room, so a hash of those two is a record's key. Counting needs every record under a key, even
-one that does not match: a relay may have cut the text short before the word, or in the middle of a longer one.
+Counting needs every record under a match's key, even one that does not match: a relay may have cut the text short
+before the word, or in the middle of a longer one.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -19,11 +19,9 @@ from shoal.records.phrases import Phrase, rows_having
 from shoal.records.record import STAMP_PREFIX, stable_hashes
 from shoal.records.table import Columns, blob_at
 from shoal.windows.seal.contents import Only, Opened
-from shoal.windows.segments.terms import Numbers, Terms
+from shoal.windows.segments.terms import Numbers, Terms, keys_in, keys_of
 
-SPARE_BITS = np.uint64(16)  # at the top of a key, which are 0
 SIFTED_FROM = 0.25  # of an object's rows. Fewer are read sooner than all can be sifted
-_ODD = np.uint64(0x9E3779B97F4A7C15)
 
 
 class Sought(msgspec.Struct, frozen=True, array_like=True):
@@ -49,10 +47,6 @@ class ObjectHits(NamedTuple):
     nbytes: int
 
 
-def keys_of(id_: Numbers, room: Numbers) -> Numbers:
-    return (id_ + _ODD * room) >> SPARE_BITS
-
-
 def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
     """The rows whose texts have all the phrases."""
     addresses = list[str]()
@@ -66,14 +60,20 @@ def hits_in(sought: Sought, objects: Iterable[bytes]) -> list[ObjectHits]:
 
 
 def _hits(phrases: Sequence[Phrase], opened: Opened) -> ObjectHits:
-    rows = having(phrases, plain := Columns.of(opened.blob))
+    plain, columns, wanted = Columns.of(opened.blob), opened.columns, opened.wanted
+    in_columns = _having_in(phrases, columns, wanted) if phrases and columns else np.flatnonzero(wanted)
+    return _hits_at(plain, having(phrases, plain) if len(plain.id) else in_columns[:0], columns, in_columns)
+
+
+def _hits_at(
+    plain: Columns, rows: NDArray[np.intp], columns: Columnar | None, in_columns: NDArray[np.intp]
+) -> ObjectHits:
     keys, names = keys_of(plain.id[rows], plain.room[rows]), stable_hashes(plain.names)[plain.user[rows]]
     nbytes = int(np.diff(plain.store.starts)[plain.places[rows]].sum())
-    if (columns := opened.columns) is None:
+    if columns is None or not len(rows := in_columns):
         return ObjectHits(keys, names, nbytes)
-    rows = _having_in(phrases, columns, opened.wanted) if phrases else np.flatnonzero(opened.wanted)
     return ObjectHits(
-        np.append(keys, _keys_in(columns, rows)),
+        np.append(keys, keys_in(columns, rows)),
         np.append(names, columns.user.hashes[columns.user.entries[rows]]),
         nbytes + columns.size * len(rows) // len(columns),
     )
@@ -90,13 +90,8 @@ def _having_in(phrases: Sequence[Phrase], columns: Columnar, wanted: NDArray[np.
     return np.flatnonzero(found)
 
 
-def _keys_in(columns: Columnar, rows: NDArray[np.intp] | slice = slice(None)) -> Numbers:
-    return keys_of(columns.id_hashes()[rows], columns.room.hashes[columns.room.entries[rows]])
-
-
-def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
-    """As one blob, with the stamps of the objects that have any such record."""
-    keys, found = np.sort(keys), list[bytes]()
+def _test_for(keys: Numbers) -> Callable[[Numbers], NDArray[np.bool_]]:
+    keys = np.sort(keys)
     is_likely = np.zeros(low_bits := 1 << min((64 * len(keys)).bit_length(), 22), np.bool_)
     is_likely[keys.view(np.int64) & low_bits - 1] = True
 
@@ -105,10 +100,26 @@ def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
         wanted[wanted] = keys.take(keys.searchsorted(likely := own[wanted]), mode="clip") == likely
         return np.asarray(wanted)
 
+    return are_wanted
+
+
+def hits_under(keys: Numbers, objects: Iterable[bytes]) -> list[ObjectHits]:
+    """The records of each object that have any of these keys, whatever their texts."""
+    are_wanted, found = _test_for(keys), list[ObjectHits]()
+    for blob, columns, _ in map(Opened.of, objects):
+        plain = Columns.of(blob)
+        in_columns = np.flatnonzero(are_wanted(keys_in(columns)) if columns else [])
+        found.append(_hits_at(plain, np.flatnonzero(are_wanted(keys_of(plain.id, plain.room))), columns, in_columns))
+    return found
+
+
+def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
+    """As one blob, with the stamps of the objects that have any such record."""
+    are_wanted, found = _test_for(keys), list[bytes]()
     for blob, columns, _ in map(Opened.of, objects):
         plain = Columns.of(blob)
         if len(plain.id) and len(places := plain.places[are_wanted(keys_of(plain.id, plain.room))]):
             found += blobs.starting_with(blob, STAMP_PREFIX), blob_at([plain.store], places)
         if columns is not None:
-            found.append(columns.records(are_wanted(_keys_in(columns))))
+            found.append(columns.records(are_wanted(keys_in(columns))))
     return b"".join(found)

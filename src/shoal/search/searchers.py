@@ -18,8 +18,9 @@ from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, few_at_a_time, together
+from shoal.search.clocks import Unmeasured
 from shoal.search.coverage import Covered, LaneWindows, RunSum
-from shoal.search.lane_search import LaneSearch, SearchPlan
+from shoal.search.lane_search import KeysAt, LaneSearch, SearchPlan
 from shoal.search.shared_keys import has_aliased, share_of, shared_among
 from shoal.search.steps import SearchSteps
 from shoal.search.tally import MatchTally
@@ -32,29 +33,44 @@ T = TypeVar("T")
 MOST_HITS = memory_limit() // 160  # of all a node's searches. Each takes 24 bytes, and more for a moment
 MOST_BUSIEST = 2_000  # people and rooms in one answer
 SHARE_KEYS = 1 << 20
+MOST_SOUGHT = 1 << 18  # keys that every lane is sent, which take 2 MB
 KEPT_FOR_S = 600.0  # if the node that asked never says that it has finished
 
 log = logging.getLogger(__name__)
 
 
 class LanesSearched(msgspec.Struct, array_like=True):
-    """So many keys match in each of the lanes that were searched, unless one `has_too_many`."""
+    """So many keys match in each of the lanes that were searched, unless one `has_too_many`.
+
+    A search for words lists those keys as `matches`, if they `are_few`. Some lane `may_share` a person with another.
+    """
 
     keys: dict[int, int]
     tally: MatchTally
     covered: Covered
+    unmeasured: Unmeasured
     has_aliased: bool = False
     has_too_many: bool = False
+    may_share: bool = False
+    matches: list[KeysAt] = []
+
+    @property
+    def are_few(self) -> bool:
+        return sum(self.keys.values()) <= MOST_SOUGHT
 
     @classmethod
     def merged(cls, parts: Sequence["LanesSearched"], plan: SearchPlan) -> "LanesSearched":
-        return cls(
+        whole = cls(
             {lane: count for part in parts for lane, count in part.keys.items()},
             MatchTally.merged([part.tally for part in parts], plan.asked.pages).capped(MOST_BUSIEST),
             Covered.merged([part.covered for part in parts], len(plan.runs)),
+            Unmeasured.merged([part.unmeasured for part in parts]),
             any(part.has_aliased for part in parts),
             any(part.has_too_many for part in parts),
+            any(part.may_share for part in parts),
         )
+        whole.matches = KeysAt.merged(each for part in parts for each in part.matches) if whole.are_few else []
+        return whole
 
 
 class SearchLanes(Call[list[LanesSearched]]):
@@ -64,6 +80,15 @@ class SearchLanes(Call[list[LanesSearched]]):
     route: Route
     plan: SearchPlan
     lanes: dict[str, list[int]]
+
+
+class FindCopies(Call[list[tuple[int, tuple[bytes, list[Window]]]]]):
+    """Each lane gives the named keys of all its records under the keys of these matches, and its missing windows."""
+
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    matches: list[KeysAt]
 
 
 class GiveNamedKeys(Call[list[tuple[int, bytes]]]):
@@ -111,6 +136,7 @@ class Searchers:
         self._room = asyncio.Semaphore(self._cores)
         self.handlers: Handlers = {
             SearchLanes: self._search_lanes,
+            FindCopies: self._find_copies,
             GiveNamedKeys: self._give_keys,
             FindSharedKeys: self._find_shared,
             GiveSharedRecords: self._give_records,
@@ -146,23 +172,31 @@ class Searchers:
         return whole
 
     async def shared_keys(self, plan: SearchPlan, found: LanesSearched) -> Numbers:
-        """In order, and once for each of their names. Many keys are compared a share at a time, by many nodes."""
-        route = self._route(self._keeper.name)
+        """In order, and once for each of their names. Many keys are compared a share at a time, by many nodes.
+
+        Windows that only now turn out to be missing are added to what was `found`.
+        """
+        route, unsure = self._route(self._keeper.name), np.array(found.tally.unsure, np.uint64)
         nodes, shares = [route.names[seat] for seat in route.seats], -(-sum(found.keys.values()) // SHARE_KEYS)
 
         async def compare(share: int) -> bytes:
             gathering = GiveNamedKeys(self._route(node := nodes[share % len(nodes)]), plan.id, share, shares)
             return await self._keeper.network.call(node, FindSharedKeys(gathering, _with_matches(found)))
 
-        shared = await few_at_a_time(compare, range(shares * found.has_aliased), len(nodes))
-        return np.sort(np.append(np.frombuffer(b"".join(shared), np.uint64), np.array(found.tally.unsure, np.uint64)))
+        if found.matches and found.may_share:
+            copies = _of_each(found.keys, await self._find_copies(FindCopies(route, plan.id, found.matches)))
+            found.covered.missing = list(set(found.covered.missing).union(*(missing for _, missing in copies)))
+            shared = [await asyncio.to_thread(shared_among, [named for named, _ in copies])]
+        else:
+            shared = await few_at_a_time(compare, range(shares * found.has_aliased), len(nodes))
+        return np.sort(np.append(np.frombuffer(b"".join(shared), np.uint64), unsure))
 
     async def records_under(
         self, plan: SearchPlan, found: LanesSearched, keys: Numbers
     ) -> list[tuple[bytes, MatchTally]]:
         """Each lane's, with what it had counted them as."""
         call = GiveSharedRecords(self._route(self._keeper.name), plan.id, keys.tobytes())
-        return _of_each(_with_matches(found), await self._give_records(call))
+        return _of_each(found.keys, await self._give_records(call))
 
     async def end(self, plan: SearchPlan) -> None:
         await self._end(EndSearch(self._route(self._keeper.name), plan.id))
@@ -213,7 +247,10 @@ class Searchers:
             self._kept.get(plan.id, {}).pop(lane, None)
             return None
         own.named = named
-        return LanesSearched({lane: len(named)}, tally, covered, has_aliased(named))
+        found = LanesSearched({lane: len(named)}, tally, covered, own.search.unmeasured, has_aliased(named))
+        if plan.sought.phrases:  # without any, every copy of a match is a match
+            found.may_share, found.matches = own.search.may_share, own.search.keys if found.are_few else []
+        return found
 
     def _keep(self, plan: SearchPlan, lane: int, search: LaneSearch) -> _UnderWay:
         if plan.id not in self._kept:
@@ -231,7 +268,11 @@ class Searchers:
 
     async def _from_own(self, search: int, give: Callable[[LaneSearch, Numbers], Awaitable[T]]) -> list[tuple[int, T]]:
         ended = [(lane, it.search, it.named) for lane, it in self._kept.get(search, {}).items() if it.named is not None]
-        return [(lane, await give(search, named)) for lane, search, named in ended if len(named)]
+        return [(lane, await give(search, named)) for lane, search, named in ended]
+
+    async def _find_copies(self, call: FindCopies) -> list[tuple[int, tuple[bytes, list[Window]]]]:
+        own = self._from_own(call.search, lambda search, _: search.find_copies(call.matches))
+        return await self._with_the_rest(own, call.route, call)
 
     async def _give_keys(self, call: GiveNamedKeys) -> list[tuple[int, bytes]]:
         async def give(_: LaneSearch, named: Numbers) -> bytes:

@@ -14,18 +14,23 @@ from msgspec.structs import replace
 from shoal.arrays.runs import blocks, distinct
 from shoal.casework.service import Casework
 from shoal.casework.survey import Survey
+from shoal.detector.long_range import LONGEST_WHOLE_S
+from shoal.identity.clock_table import changes, is_capped
 from shoal.identity.names import as_shown
+from shoal.identity.twins import are_capped
 from shoal.records.phrases import Phrase
 from shoal.records.reported import reported
 from shoal.records.table import Columns
-from shoal.refresh.lead import schedule
-from shoal.refresh.queries import NotRetained
+from shoal.refresh.queries import NotRetained, waiting_spans
 from shoal.refresh.service import Refresher
+from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.stretches import STRETCH_RECORDS
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.search.answers import FoundMessage, MessageTimeline, SearchCoverage, SearchResult
+from shoal.search.clocks import SearchClocks, Span, parts_to_measure
 from shoal.search.counting import RangeNames, TallyAsked, tally_of
-from shoal.search.coverage import runs_of
+from shoal.search.coverage import Covered, runs_of
 from shoal.search.lane_search import USUAL_RECORD_BYTES, SearchPlan
 from shoal.search.people import SearchedPeople
 from shoal.search.scanning import Sought
@@ -37,7 +42,7 @@ from shoal.windows.segments.terms import Numbers
 SEARCH_LEVEL = 5  # a node of release 0.4.0 does not know the calls
 USUAL_PAGE, LONGEST_PAGE = 100, 1000
 SPARE = 8  # lanes give twice a page and so many more, since some may turn out to be copies of others
-REFRESH_WAIT_S = 3.0
+MOST_SMALL_WINDOWS = 1000
 SHOWN_BUSIEST, MOST_RESOLVED = 20, 500
 BINS_S = 1, 5, 15, 30, 60, 300, 900, 3600, 21_600, 86_400  # each divides the next
 MOST_BINS, SHOWN_BINS = 3000, 150
@@ -84,7 +89,7 @@ class MessageSearch:
     def __init__(self, keeper: Keeper, refresher: Refresher, casework: Casework) -> None:
         self._calendar, self._refresher, self._casework = keeper.calendar, refresher, casework
         self._searchers = Searchers(keeper, refresher)
-        self._awaited = -1, 0.0  # the last closed slot, and until when searches wait for its refresh
+        self._clocks = SearchClocks(refresher.queries)
         self.handlers = self._searchers.handlers
         casework.also_forget.append(self._searchers.forget)
 
@@ -137,24 +142,11 @@ class MessageSearch:
 
     async def _find(self, asked: SearchAsked, start: float, end: float) -> SearchOutcome:
         queries, calendar = self._refresher.queries, self._calendar
-        await self._await_clocks(end)
-        scope, links = await queries.scope_with_links(math.floor(start), math.ceil(end))
-        pages = 2 * asked.older + SPARE, 2 * asked.newer + SPARE
-        wanted = TallyAsked(
-            start, end, asked.phrases, _bin_for(end - start, MOST_BINS), pages, asked.before, asked.since
-        )
-        known = scope, links, runs_of(scope, calendar.page), calendar.page.erasure_step
-        plan, names = SearchPlan(0, *known, Sought(asked.phrases, asked.room), wanted), set[str]()
-        survey = Survey(calendar, self._casework.excerpts, self._refresher.archive.head, both_ways=bool(asked.people))
-        people = SearchedPeople(survey, scope, calendar.settings, asked.allow_missing)
-        if asked.people:
-            plan, names = await _for_people(plan, frozenset(asked.people), people)
-        while True:
-            found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
-            if not (found.tally.before.lacks(asked.older + 1) or found.tally.after.lacks(asked.newer)):
-                break
-            pages = 4 * pages[0], 4 * pages[1]
-            plan = replace(plan, asked=replace(plan.asked, pages=pages))
+        plan, waiting = await self._planned(asked, start, end)
+        found, people, names = await self._with_full_pages(plan, asked)
+        if measured := await self._with_clocks(plan, found, waiting):
+            plan = measured
+            found, people, names = await self._with_full_pages(plan, asked)
 
         tally = _with_few_to_resolve(found.tally)
         sides = tally.before.entries[: asked.older], tally.after.entries[: asked.newer]
@@ -162,31 +154,78 @@ class MessageSearch:
         counts = Counter[str]()
         for speaker, count in tally.speakers:
             counts[who[speaker]] += count
-        await queries.confirm(scope, 0)
+        await queries.confirm(scope := plan.scope, 0)
         if calendar.page.erasure_step != plan.erasure_step:
             raise RetryLater("somebody was erased during the search")
-        coverage = found.covered.shown(plan.runs, scope, calendar, people.are_unread)
+        span, kept_from = (scope.start, scope.end), calendar.page.floor * calendar.settings.window_s
+        coverage = found.covered.shown(
+            plan.runs,
+            replace(scope, measured_to=min([scope.measured_to, *(since for since, _ in waiting)])),
+            calendar,
+            aliases_unread=people.are_unread,
+            clocks_capped=is_capped(scope.clocks, *span) or are_capped(plan.links, *span, kept_from),
+            copies_capped=found.may_share and not found.are_few,
+        )
         older, newer = ([_shown(each, who[each.speaker]) for each in side] for side in sides)
-        summary = tally, _timeline(tally.bins, wanted.bin_s, scope.start), counts
+        summary = tally, _timeline(tally.bins, plan.asked.bin_s, scope.start), counts
         return SearchOutcome(start, end, coverage, *summary, older, newer, sorted(asked.people), sorted(names))
 
-    async def _await_clocks(self, end: float) -> None:
-        """A refresh that is due is about to measure the clocks of the newest messages, so it gets a moment for that."""
-        page, archive, now = self._calendar.page, self._refresher.archive, asyncio.get_running_loop().time
-        if self._awaited[0] != page.closed:
-            self._awaited = page.closed, now() + REFRESH_WAIT_S
-        until = self._awaited[1]
-        while now() < until and archive.head.done < end and schedule.due(archive.head.done, page):
-            await archive.changed.after(archive.changed.count, until - now())
+    async def _planned(self, asked: SearchAsked, start: float, end: float) -> tuple[SearchPlan, list[Span]]:
+        """With the ranges that wait for a reissue, which may yet find wrong clocks in them."""
+        archive, calendar = self._refresher.archive, self._calendar
+        before = archive.head  # the scope's own is no older than this, and no newer than the next
+        scope, links = await self._refresher.queries.scope_with_links(math.floor(start), math.ceil(end))
+        around = scope.since, look_ahead(scope.end, scope.read_through, calendar.settings)
+        waiting = [span for head in (before, archive.head) for span in waiting_spans(head, *around, calendar.settings)]
+        pages, bin_s = (2 * asked.older + SPARE, 2 * asked.newer + SPARE), _bin_for(end - start, MOST_BINS)
+        is_measured = scope.measured_to >= around[1]  # unless the lanes have late records
+        wanted = TallyAsked(start, end, asked.phrases, bin_s, pages, asked.before, asked.since, None, is_measured)
+        known = runs_of(scope, calendar.page), calendar.page.erasure_step, Sought(asked.phrases, asked.room), wanted
+        if scope.measured_to or not before.has_clocks:
+            return SearchPlan(0, scope, links, *known), []
+        return SearchPlan(0, replace(scope, measured_to=before.reviewed), links, *known), waiting
+
+    async def _with_clocks(self, plan: SearchPlan, found: LanesSearched, waiting: list[Span]) -> SearchPlan | None:
+        """A plan with the clocks that no refresh has measured yet, or None if they change nothing that was found."""
+        scope, settings, tally = plan.scope, self._calendar.settings, found.tally
+        parts = parts_to_measure(scope, [*waiting, *found.unmeasured.spans])
+        reach_s = 2 * settings.longest_horizon_s + max((each.most for each in plan.links), default=0)
+        clocks, is_measured = scope.clocks, not parts
+        if parts := [each for each in parts if each[0] < tally.timed_to + reach_s]:
+            parts = [(scope.start, scope.end)] if _is_small(scope, found.covered) else parts
+            clocks = await self._clocks.measured(scope, plan.links, parts, found.unmeasured.inputs, settings)
+        if changes(scope.clocks, clocks) or (tally.has_texts_beyond and is_measured != plan.asked.is_measured):
+            asked = replace(plan.asked, is_measured=is_measured)
+            return replace(plan, scope=replace(scope, clocks=clocks), asked=asked)
+        return None
+
+    async def _with_full_pages(
+        self, plan: SearchPlan, asked: SearchAsked
+    ) -> tuple[LanesSearched, SearchedPeople, set[str]]:
+        """Also what resolves names, and the names of the people who were asked for."""
+        head, names = replace(self._refresher.archive.head, clocks=plan.scope.clocks), set[str]()
+        survey = Survey(self._calendar, self._casework.excerpts, head, both_ways=bool(asked.people))
+        people = SearchedPeople(survey, plan.scope, self._calendar.settings, asked.allow_missing)
+        if asked.people:
+            plan, names = await _for_people(plan, frozenset(asked.people), people)
+        while True:
+            found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
+            if not (found.tally.before.lacks(asked.older + 1) or found.tally.after.lacks(asked.newer)):
+                break
+            older, newer = plan.asked.pages
+            plan = replace(plan, asked=replace(plan.asked, pages=(4 * older, 4 * newer)))
+        # Clocks also bear on which names are theirs.
+        found.tally.timed_to = max([found.tally.timed_to, *(each.ts for each in plan.aliases or ())])
+        return found, people, names
 
     async def _counted(self, plan: SearchPlan, people: SearchedPeople, allow_missing: bool) -> LanesSearched:
         """The lanes' sum, with the messages that they may share taken out and counted again here."""
         searchers, steps = self._searchers, self._searchers.steps()
         try:
             found = await searchers.search(plan)
+            shared = await searchers.shared_keys(plan, found)
             if found.covered.missing and not allow_missing:
                 await self._refresher.queries.confirm(plan.scope, len(found.covered.missing))
-            shared = await searchers.shared_keys(plan, found)
             for keys in filter(len, (distinct(shared[block]) for block in blocks(shared, 0))):
                 answers = await searchers.records_under(plan, found, keys)
                 blob = b"".join(records for records, _ in answers)
@@ -196,6 +235,12 @@ class MessageSearch:
             return found
         finally:
             spawn(searchers.end(plan))
+
+
+def _is_small(scope: Scope, covered: Covered) -> bool:
+    """A query measures a small range whole, and a large one only where it must. So does a search."""
+    records, windows = sum(each.records for each in covered.sums), sum(each.filled for each in covered.sums)
+    return scope.end - scope.start <= LONGEST_WHOLE_S or (records <= STRETCH_RECORDS and windows <= MOST_SMALL_WINDOWS)
 
 
 async def _for_people(plan: SearchPlan, wanted: frozenset[str], people: SearchedPeople) -> tuple[SearchPlan, set[str]]:

@@ -2,6 +2,9 @@
 
 Those names may be in two lanes, and each would count the message. So where a match is under a name that has an alias,
 the lanes compare eight bytes for each match. The few keys that are under two names are then counted in one place.
+
+Such a copy may also have been cut, so that it does not match. So in a search for words, every lane looks up the keys
+of every lane's matches, and says which names it has them under.
 """
 
 from collections.abc import Iterable, Sequence
@@ -11,8 +14,8 @@ import numpy as np
 from shoal.arrays.runs import distinct, runs
 from shoal.identity.copies import among
 from shoal.search.counting import RangeNames
-from shoal.search.scanning import SPARE_BITS, ObjectHits
-from shoal.windows.segments.terms import Numbers
+from shoal.search.scanning import ObjectHits
+from shoal.windows.segments.terms import SPARE_BITS, Numbers
 
 _ALIASED = np.uint64(1)
 

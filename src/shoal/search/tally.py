@@ -1,5 +1,6 @@
 """What a lane tells of its matches: counts, and the few messages that may be on the page. Tallies add up. No I/O."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 from operator import attrgetter
@@ -78,7 +79,11 @@ class PageSide(msgspec.Struct, array_like=True):
 
 
 class MatchTally(msgspec.Struct, array_like=True):
-    """`bins` counts by each bin's start. The `unsure` keys have messages that other lanes' aliases may make one."""
+    """`bins` counts by each bin's start. The `unsure` keys have messages that other lanes' aliases may make one.
+
+    No record after `timed_to` could count otherwise by another table of clocks. If it `has_texts_beyond` the range, one
+    of those may be an edit or a copy, which also goes by whether the clocks there have been measured.
+    """
 
     bins: dict[int, int] = {}
     speakers: list[tuple[NameInUse, int]] = []
@@ -88,6 +93,8 @@ class MatchTally(msgspec.Struct, array_like=True):
     after: PageSide = msgspec.field(default_factory=PageSide)
     unsure: list[int] = []
     is_capped: bool = False
+    timed_to: float = -math.inf
+    has_texts_beyond: bool = False
 
     @classmethod
     def merged(cls, parts: Sequence["MatchTally"], pages: tuple[int, int]) -> "MatchTally":
@@ -104,6 +111,8 @@ class MatchTally(msgspec.Struct, array_like=True):
             PageSide.merged([part.after for part in parts], pages[1], is_back=False),
             [key for part in parts for key in part.unsure],
             any(part.is_capped for part in parts),
+            max((part.timed_to for part in parts), default=-math.inf),
+            any(part.has_texts_beyond for part in parts),
         )
 
     def negated(self) -> "MatchTally":

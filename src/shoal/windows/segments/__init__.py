@@ -1,1 +1,1 @@
-"""Segments: indexes of the names, nicks, rooms, words and hosts in sealed objects, derived once for each."""
+"""Segments: indexes of the names, nicks, rooms, words, hosts and keys in sealed objects, derived once for each."""

@@ -14,10 +14,10 @@ from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.segments.postings import MOST_OBJECTS
 from shoal.windows.store.lost import without_lost
 
-SEGMENT = "segment1"  # its version also stands for the rules of keywords, hosts and folding
+SEGMENT = "segment2"  # its version also stands for the rules of keywords, hosts and folding
 RUN_SLOTS = FOLDED_SLOTS[-1]  # so that a run's retained windows are all in one manifest, or all in none
-MOST_RECORDS = 2_000_000  # in a segment of several objects, which takes about 150 MB to merge
-BUCKET_RECORDS = 8192
+MOST_RECORDS = 1_000_000  # in a segment of several objects, which takes about 150 MB to merge
+BUCKET_RECORDS = 2048
 
 
 class Indexed(NamedTuple):

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from shoal.arrays.runs import firsts
+from shoal.arrays.runs import firsts, ranges
 from shoal.native import joining, splitting
 from shoal.windows.segments.terms import FINGERPRINT_BITS, Numbers, ObjectTerms
 
@@ -103,7 +103,8 @@ def postings_of(wanted: Numbers, buckets: Iterable[bytes]) -> list[tuple[int, in
     for fingerprints, showings, objects in (_postings(each, zstd) for each in buckets):
         if len(fingerprints):
             near = wanted[wanted.searchsorted(fingerprints[0]) : wanted.searchsorted(fingerprints[-1], "right")]
-            hits = np.isin(fingerprints, near, kind="sort")
+            first = fingerprints.searchsorted(near)
+            hits = ranges(first, fingerprints.searchsorted(near, "right") - first)
             found += zip(showings[hits].tolist(), objects[hits].tolist(), strict=True)
     return found
 

@@ -15,10 +15,21 @@ from shoal.records.record import fold, mixed, stable_hashes
 from shoal.records.table import Columns
 from shoal.windows.seal.contents import Contents, Opened
 
-FINGERPRINT_BITS = 28  # an absent term then matches one hour of a full lane in 2,000
-_NAME, _NICK, _ROOM, _WORD, _HOST = map(np.uint64, range(5))
+FINGERPRINT_BITS = 28  # an absent term then matches one hour of a full lane in 450
+SPARE_BITS = np.uint64(16)  # at the top of a key, which are 0
+_NAME, _NICK, _ROOM, _WORD, _HOST, _KEY = map(np.uint64, range(6))
+_ODD = np.uint64(0x9E3779B97F4A7C15)
 
 Numbers = NDArray[np.uint64]
+
+
+def keys_of(id_: Numbers, room: Numbers) -> Numbers:
+    """Copies share an id and a room, so a hash of those two is a record's key."""
+    return (id_ + _ODD * room) >> SPARE_BITS
+
+
+def keys_in(columns: Columnar, rows: NDArray[np.intp] | slice = slice(None)) -> Numbers:
+    return keys_of(columns.id_hashes()[rows], columns.room.hashes[columns.room.entries[rows]])
 
 
 class Terms(NamedTuple):
@@ -30,11 +41,12 @@ class Terms(NamedTuple):
     words: Collection[int] = ()
     hosts: Collection[int] = ()
     name_hashes: Collection[int] = ()
+    keys: Numbers = np.empty(0, np.uint64)
 
     def fingerprints(self) -> Numbers:
         """Distinct and ascending."""
         names = np.concatenate([stable_hashes(self.names), _numbers(self.name_hashes)])
-        plain = _plain(names, stable_hashes(self.rooms), _numbers(self.words), _numbers(self.hosts))
+        plain = _plain(names, stable_hashes(self.rooms), _numbers(self.words), _numbers(self.hosts), self.keys)
         return np.union1d(plain, _fingerprints(stable_hashes(self.nicks) + _NICK))
 
 
@@ -63,14 +75,14 @@ def _of_rows(contents: Contents) -> ObjectTerms:
     rows, addresses, shown = Columns.of(contents.blob), list[str](), list(blobs.nicks(contents.blob))
     words = keyword_hashes(contents.blob, rows.store.starts[rows.places], addresses).words
     names = np.concatenate([stable_hashes(rows.names), _numbers(each.name_hash for each in contents.stamps)])
-    plain = _plain(names, rows.room, words, _hosts(addresses))
+    plain = _plain(names, rows.room, words, _hosts(addresses), keys_of(rows.id, rows.room))
     return _with_nicks(plain, stable_hashes(name for name, _ in shown), stable_hashes(fold(nick) for _, nick in shown))
 
 
 def _of_columns(columns: Columnar) -> ObjectTerms:
     user, nick, addresses = columns.user, columns.nick, list[str]()
     words = keyword_hashes_in(columns, np.arange(len(columns)), addresses).words
-    plain = _plain(user.hashes, columns.room.hashes, words, _hosts(addresses))
+    plain = _plain(user.hashes, columns.room.hashes, words, _hosts(addresses), keys_in(columns))
     shows = (firsts(user.entries) | firsts(nick.entries)) & (nick.sizes > 0)[nick.entries]
     return _with_nicks(plain, user.hashes[user.entries[shows]], nick.folded_hashes()[nick.entries[shows]])
 
@@ -79,9 +91,9 @@ def _hosts(addresses: list[str]) -> Numbers:
     return _numbers(map(keyword_hash, {host for address in set(addresses) for host in hosts_in(address)}))
 
 
-def _plain(names: Numbers, rooms: Numbers, words: Numbers, hosts: Numbers) -> Numbers:
+def _plain(names: Numbers, rooms: Numbers, words: Numbers, hosts: Numbers, keys: Numbers) -> Numbers:
     hashes = np.sort(np.concatenate([names + _NAME, rooms + _ROOM, words + _WORD, hosts + _HOST]))
-    return _fingerprints(hashes[firsts(hashes)])
+    return _fingerprints(np.append(hashes[firsts(hashes)], keys + _KEY))
 
 
 def _with_nicks(plain: Numbers, names: Numbers, nicks: Numbers) -> ObjectTerms:
