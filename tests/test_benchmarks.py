@@ -54,6 +54,9 @@ TINY = {
     "sightings": "--users 100",
     "starting": "--nodes 4 --seconds 4 --window 5",
     "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",
+    # These show nothing in less than minutes, so they get only as far as their imports and flags.
+    "soak": "--help",
+    "weeks": "--help",
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",
     "tucker_peer": "--help",
