@@ -1,10 +1,11 @@
 """Values that pass through mapped files."""
 
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from shoal.runtime.mapped import MemoryFile
+from shoal.runtime.mapped import MOST_SENT_BYTES, MemoryFile, pickled_once
 from shoal.runtime.network import RetryLater
 
 
@@ -23,3 +24,9 @@ def test_a_value_is_not_read_from_the_file_that_has_taken_a_closed_ones_number()
     other.add("bob")
     with pytest.raises(RetryLater):
         added.read()
+
+
+@pytest.mark.parametrize("size", [10, 2 * MOST_SENT_BYTES])
+async def test_a_value_that_is_pickled_once_arrives_whole_in_a_small_task(size):
+    stand_in = await pickled_once(value := [b"a" * size, {"b": 1}])
+    assert len(task := pickle.dumps(stand_in)) < 1000 and pickle.loads(task) == value

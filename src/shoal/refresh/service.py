@@ -26,7 +26,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
-from shoal.refresh.work.budget import MemoryBudget, Rank
+from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
@@ -124,7 +124,7 @@ class Refresher(Results):
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
         budget = MemoryBudget(lambda: free_bytes(self.pool.sample_memory(), keeper.nodes_here))
-        budget.caches.append(self.tables.spares)
+        budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
         self.tables.room_for_spares = partial(budget.room_for, Rank.MATES_TABLE)
         self.residences = Residences(calendar, budget, planner.records_a_seat)
         planner.cores_in_use = self.residences.cores

@@ -1,5 +1,6 @@
 """Values that pass between processes through mapped files, with their arrays never copied again."""
 
+import asyncio
 import contextlib
 import fcntl
 import io
@@ -19,6 +20,7 @@ from shoal.runtime.network import RetryLater
 T = TypeVar("T")
 
 LONG_BYTES = 4096
+MOST_SENT_BYTES = 1 << 20
 _ALIGNMENT = 64
 
 
@@ -113,6 +115,29 @@ class MemoryFile:
     @classmethod
     def bytes_in_all(cls) -> int:
         return sum(file.nbytes for file in cls._all)
+
+
+async def pickled_once(value: T) -> T:
+    """A stand-in, which is of use only in children's tasks and becomes the value there. It must outlive those.
+
+    However many children get it, the event loop pickles the value once, and copies a large one to none of them.
+    """
+    if len(pickled := pickle.dumps(value, 5)) <= MOST_SENT_BYTES:
+        return cast(T, _StandIn(pickled))
+    return cast(T, _StandIn(await asyncio.to_thread((file := MemoryFile()).add, pickle.PickleBuffer(pickled)), file))
+
+
+@dataclass(frozen=True)
+class _StandIn:
+    pickled: bytes | Mapped[pickle.PickleBuffer]
+    file: MemoryFile | None = None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _unpickled, (self.pickled,)
+
+
+def _unpickled(pickled: bytes | Mapped[memoryview]) -> object:
+    return pickle.loads(pickled if isinstance(pickled, bytes) else pickled.read())
 
 
 class _Unpacker(pickle.Unpickler):

@@ -30,6 +30,7 @@ class Rank(IntEnum):
     LONG_PASS = auto()
     MATES_TABLE = auto()
     SPARE = auto()  # kept work on an older range, or on a mate's seat
+    IDLE = auto()  # children that only keep their pages warm
 
 
 @dataclass(frozen=True, eq=False)

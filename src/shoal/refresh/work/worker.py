@@ -42,7 +42,7 @@ from shoal.refresh.work.seat import sit, sit_in_query
 from shoal.refresh.work.tables import MOST_QUERY_RECORDS, Tables, TooLarge
 from shoal.refresh.work.warming import warm_up
 from shoal.runtime.errors import described, is_machine_trouble
-from shoal.runtime.mapped import MemoryFile
+from shoal.runtime.mapped import MemoryFile, pickled_once
 from shoal.runtime.memory import Sweeper, memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.processes.child import Notes, TaskFailed
@@ -59,6 +59,7 @@ from shoal.windows.store.objects import Objects
 T = TypeVar("T")
 
 LEAST_FILE_BYTES = 1 << 20  # what an open file counts as for the sweeper, since files run short too
+ROOM_TO_REHEARSE = 4 * BYTES_A_RECORD  # with its tables, and so that the next reissue need not evict it
 LEAST_LONG_BYTES = min(384 << 20, memory_limit() // 8)  # with less room, a long pass had better wait
 RANKS: dict[JobKind, Rank] = {
     "refresh": Rank.REFRESH,
@@ -159,8 +160,8 @@ class Worker:
         lanes = self._mates_lanes()
         alone = Plan(f"{team_plan.attempt}-{self._name}", team_plan.job, [self._name], [0] * len(team_plan.lanes), 0)
         plan = replace(alone, cores=team_plan.cores, release=team_plan.release, rehearsal=tuple(lanes))
-        has_room = 2 * self._records(lanes, plan.job.scope) * BYTES_A_RECORD <= self._budget.room_for(Rank.SPARE)
-        if lanes and has_room and team_plan.hosts.count(self._name) == 1 and not self._residences.is_ready(plan, 0):
+        is_of_use = lanes and team_plan.hosts.count(self._name) == 1 and not self._residences.is_ready(plan, 0)
+        if is_of_use and self._records(lanes, plan.job.scope) * ROOM_TO_REHEARSE <= self._budget.room_for(Rank.SPARE):
             await self._take_seat(TakeSeat(plan, [0]))
 
     async def _displaced(self, plan: Plan) -> Outcome:
@@ -215,10 +216,11 @@ class Worker:
         reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
         await together([closing, reading])
         reading_s, readings = time.perf_counter() - closing.result(), reading.result()
+        for_children = await pickled_once(readings)
 
         async def run(member: int, resident: Resident | None) -> Result | None:
             erased = calendar.erased.after(job.scope.start)
-            work = partial(sit, plan, member, calendar.settings, erased, readings, reading_s, bool(resident))
+            work = partial(sit, plan, member, calendar.settings, erased, for_children, reading_s, bool(resident))
             return await self._in_child(work, plan, boxes[member], lost, resident)
 
         async def confirm() -> None:
@@ -295,6 +297,7 @@ class Worker:
         """A refresh may come to wait for a table that an early pass has asked for, so those have its priority."""
         job, settings = plan.job, self._calendar.settings
         seating, niceness = Seating(plan, settings), NICENESS["refresh" if job.kind == "early" else job.kind]
+        niceness = NICENESS_FOR_A_MATE if plan.rehearsal else niceness
 
         async def load_or_deal(
             load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source

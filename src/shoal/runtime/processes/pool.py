@@ -281,6 +281,13 @@ class Pool:
         """The same for memory. It is sampled twice a second during tasks, and whenever it is asked for."""
         return max(self.sample_memory(), self._peak_bytes, usage.own_peak_bytes())
 
+    def idle_bytes(self) -> int:
+        return sum(usage.private_bytes(child.pid) for child in self._idle)
+
+    def end_idle(self) -> None:
+        while self._idle:
+            self._idle.pop().kill()
+
     def pause(self, is_on: bool) -> None:
         """A low priority is not enough for some tasks, since they would still take a core's caches and its twin."""
         for child in self._busy:
@@ -326,8 +333,7 @@ class Pool:
 
     def _end_hung(self, child: _Child) -> None:
         """The idle children may hang too, and each would hold up another task."""
-        while self._idle:
-            self._idle.pop().kill()
+        self.end_idle()
         if child.awaits_forker:
             self._forker.kill()
         else:
