@@ -10,6 +10,7 @@ import argparse
 import multiprocessing
 import pickle
 import resource
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -109,6 +110,7 @@ def together(args, seats):
             return search(args, team)
 
     keep_freed_memory()
+    sys.setswitchinterval(60)  # or a thousand threads do little but ask for the lock
     return sorted(group.members for group in run_team(seats, sit)[0].groups)
 
 
