@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, takewhile
 from typing import Any
 
 import msgspec
@@ -47,6 +47,8 @@ from shoal.windows.derived import DerivedName, key_of
 from shoal.windows.erasures import Erased
 from shoal.windows.seal.contents import Only, unpack
 from shoal.windows.settings import Window
+
+HOURS_AT_ONCE = 12  # that the seats agree to have; a round for each would be half of a large cluster's payloads
 
 
 class _FoundLost(Exception):
@@ -119,13 +121,13 @@ class LongSeat:
         self, names: dict[Scope, DerivedName], survey: SealSurvey, loader: HourLoader
     ) -> dict[Scope, CountedHour]:
         """The newest, for as long as every seat has the memory to count and search them. They are in order of time."""
-        hours, keys = dict[Scope, CountedHour](), 0
-        for hour in reversed(names):
-            parts = room.parts_for(survey.of_hour(hour).read, self._room - keys * room.BYTES_A_KEPT_KEY)
-            found = self._hour(hour, names[hour], parts, loader)
-            if not found or self._team.agree((keys := keys + found.keys) * room.BYTES_A_KEY > self._room, any):
-                break
-            hours[hour] = found
+        hours, left, keys = dict[Scope, CountedHour](), list(reversed(names)), 0
+        while left and (
+            found := self._kept_by_all([names[each] for each in left[:HOURS_AT_ONCE]], keys)
+            or self._counted_anew(left[0], names[left[0]], keys, survey, loader)
+        ):
+            hours.update(zip(left, found, strict=False))
+            left, keys = left[len(found) :], keys + sum(each.keys for each in found)
         loader.let_go()
         if names and not hours:
             raise TooLarge("or another node has too little free memory for even one hour of its lanes")
@@ -179,20 +181,34 @@ class LongSeat:
         reach_s = max((link.most for link in self._job.links), default=0) + self._settings.longest_horizon_s
         return hour.since <= self._job.scope.start + reach_s
 
-    def _hour(self, hour: Scope, name: DerivedName, parts: int, loader: HourLoader) -> CountedHour | None:
-        """Counting needs every seat, since a renamed person's messages lie in several lanes. None if one cannot."""
+    def _kept_by_all(self, names: list[DerivedName], keys: int) -> list[CountedHour]:
+        """These hours, up to the first that some seat lacks, or cannot search beside the `keys` that it has."""
+        own = list[CountedHour]()
         with self._team.phase("seal and read", "counts"):
-            sections = self._ask(AskHour(name))
-            lacks, cannot, parts = self._team.agree(
-                np.array([not sections, not parts, parts]), np.maximum.reduce
-            ).tolist()
+            for hour in map(CountedHour.read, takewhile(bool, (self._ask(AskHour(name)) for name in names))):
+                if not self._can_search(keys := keys + hour.keys):
+                    break
+                own.append(hour)
+            return own[: self._team.agree(len(own), min)]
+
+    def _counted_anew(
+        self, hour: Scope, name: DerivedName, keys: int, survey: SealSurvey, loader: HourLoader
+    ) -> list[CountedHour]:
+        """That hour, if some seat lacks it and all have room. All count it, since renamed people span lanes."""
+        parts = room.parts_for(survey.of_hour(hour).read, self._room - keys * room.BYTES_A_KEPT_KEY)
+        with self._team.phase("seal and read", "counts"):
+            own = np.array([is_new := not self._ask(AskHour(name)), not parts, parts])
+            lacks, cannot, parts = self._team.agree(own, np.maximum.reduce).tolist()
         if cannot or not lacks:
-            return None if lacks else CountedHour.read(sections)
+            return []
         made = loader.counted(hour, parts, self._check)
-        if not sections:
+        if is_new:
             self._ask(AskToKeep(name, made.sections))
         self._counted += 1
-        return made
+        return [made] if self._team.agree(self._can_search(keys + made.keys), all) else []
+
+    def _can_search(self, keys: int) -> bool:
+        return keys * room.BYTES_A_KEY <= self._room
 
     def _check(self, holdings: Holdings) -> None:
         self._stop_at([*holdings.alias_gaps, *(each for each in holdings.windows if each.state == "missing")])
