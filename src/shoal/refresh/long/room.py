@@ -6,6 +6,7 @@ import psutil
 
 BYTES_A_KEY, BYTES_A_KEPT_KEY = 112, 32  # at the peak of the search, and until then
 BYTES_A_RECORD = 640  # while it is counted
+MOST_COUNTING_BYTES = 1 << 30  # a large hour takes minutes, in which a refresh may come to want the rest
 MOST_PARTS = 64  # each goes through all of the hour's stored records
 
 
@@ -21,4 +22,4 @@ def claim_memory(room: int) -> int:
 def parts_for(records: int, room: int) -> int:
     """In how many parts an hour must be counted that reads so many. It is 0 if no number will do."""
     needed = records * BYTES_A_RECORD
-    return max(1, -(-needed // room)) if needed <= MOST_PARTS * room and room > 0 else 0
+    return max(1, -(-needed // min(room, MOST_COUNTING_BYTES))) if needed <= MOST_PARTS * room and room > 0 else 0
