@@ -1,6 +1,6 @@
 """What long results cost a node that has a full lane's three days, one core, and 2 GiB for each process.
 
-python -m benchmarks.long_lane lane
+python -m benchmarks.long_lane lane --lags 7
 
 The first run in a folder fills it, with two copies of each message to save time. Each run then adds a few hours with
 all their copies, and measures each hour's own work and its long result apart. Last it times refreshes in turn with
@@ -80,7 +80,7 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--hours", type=int, default=72)
     parser.add_argument("--more", type=int, default=2, help="hours to add and measure")
-    parser.add_argument("--lags", type=int, default=7, help="refreshes to time in each case")
+    parser.add_argument("--lags", type=int, default=0, help="refreshes to time in each case")
     parser.add_argument("--users", type=int, default=5000)
     flags = parser.parse_args()
     scenario = partial(Scenario, users=flags.users, seen_by=1, groups=min(4, flags.users // 100), outages="none")

@@ -38,6 +38,7 @@ TINY = {
     "long_lane": "lane --hours 1 --more 0 --users 100",
     "long_query": "lane --hours 1 --users 300 --copies 2",
     "long_results": ". --nodes 1 --hours 1",
+    "long_seats": "hours --users 10000 --hours 0.25 --seats 2 1 --workers 1",
     "month": "site --days 0.125 --messages 500 --refreshes 1 --idle 1",
     "names": "--days 2 --renames 100 --messages 500 --refreshes 1",
     "one_seat": "seat.pickle --record --seats 2 --users 1000 --cores 1 --repeats 1",
