@@ -139,8 +139,6 @@ class Lead:
         candidates = schedule.candidates(self._calendar.placement().names, self._calendar.page)
         refresh = duty // self._calendar.settings.at(duty).every_s
         until = loop.time() + TURN_S * schedule.turn(self._name, candidates, refresh)
-        if self._calendar.page.standings.of(self._name) is Standing.SLOW:
-            until += TURN_S * len(candidates)
         while loop.time() < until and self._duty(self._archive.head) == duty:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
@@ -148,6 +146,10 @@ class Lead:
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
         must_ask = must_ask or self._must_finish(head)
         is_led = must_ask and await self._lead_check.is_at_work(head.lead, head.term)
+        if self._is_slow and not is_led:  # it may only have been the first to ask
+            changed = self._archive.changed
+            await changed.after(changed.count, TURN_S * (len(candidates) + 1))
+            is_led = self._archive.head != head
         if is_led or not self._may_lead:
             await asyncio.sleep(TURN_S)
             return None
@@ -157,6 +159,10 @@ class Lead:
         except BaseException:
             self._term = None
             raise
+
+    @property
+    def _is_slow(self) -> bool:
+        return self._calendar.page.standings.of(self._name) is Standing.SLOW
 
     @property
     def _may_lead(self) -> bool:
@@ -211,6 +217,8 @@ class Lead:
     async def _refresh_until(self, head: Head, examining: asyncio.Future[Result | None]) -> Head:
         while not examining.done():
             if (duty := self._duty(head)) and duty > head.done:
+                if self._is_slow:
+                    raise Replaced("it has set itself aside")
                 head = await self._refresh(await self._archive.advance(head, replace(head, claimed_for=duty)), duty)
                 await self._calendar.until_closed(head.done)
             else:
