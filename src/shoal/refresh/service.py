@@ -125,7 +125,8 @@ class Refresher(Results):
         )
         budget = MemoryBudget(lambda: free_bytes(self.pool.sample_memory(), keeper.nodes_here))
         budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
-        self.tables.room_for_spares = partial(budget.room_for, Rank.MATES_TABLE)
+        # Without room for a reissue beside them, a mate's tables would be evicted and made again in every period.
+        self.tables.room_for_spares = lambda: budget.room_for(Rank.MATES_TABLE) - self.residences.bytes_a_seat
         self.residences = Residences(calendar, budget, planner.records_a_seat)
         planner.cores_in_use = self.residences.cores
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))

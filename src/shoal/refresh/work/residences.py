@@ -49,6 +49,10 @@ class Residences:
         self.clearings = 0
         budget.caches.append(self._tenants)
 
+    @property
+    def bytes_a_seat(self) -> int:
+        return self._records_a_seat() * BYTES_A_RECORD
+
     def cores(self) -> int | None:
         """How many processes have kept the newest range's work."""
         return len(max(self._all, key=lambda each: each.question.end).processes) if self._all else None
@@ -106,7 +110,7 @@ class Residences:
     def _tenants(self) -> Iterator[Tenant]:
         """Those that are idle, newest first. Room is kept for the next refresh, whether or not it has any yet."""
         own = [each for each in self._all if not each.is_spare]
-        newest, wanted = max((each.question.end for each in own), default=0), self._records_a_seat() * BYTES_A_RECORD
+        newest, wanted = max((each.question.end for each in own), default=0), self.bytes_a_seat
         if not own:
             yield Tenant(Rank.NEXT_REFRESH, lambda: 0, lambda: None, wanted)
         for each in sorted(self._all, key=lambda each: -each.question.end):
