@@ -141,6 +141,10 @@ class Columnar:
 
     def id_hashes(self) -> NDArray[np.uint64]:
         """The stable hash of each row's id."""
+        return self._id_hashes
+
+    @cached_property
+    def _id_hashes(self) -> NDArray[np.uint64]:
         sizes = self._streams.numbers(_ID_SIZE)
         joining.hashes(self._streams[_ID_LETTERS], sizes, hashes := np.empty(len(sizes), np.uint64))
         return hashes

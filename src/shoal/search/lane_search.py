@@ -14,7 +14,6 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from shoal.identity.copies import among
 from shoal.identity.name_table import NameTable
 from shoal.identity.twins import TwinLinks, far_spans
 from shoal.native import blobs
@@ -30,12 +29,12 @@ from shoal.runtime.tasks import few_at_a_time
 from shoal.search.clocks import Unmeasured
 from shoal.search.counting import RangeNames, TallyAsked, tally_of
 from shoal.search.coverage import LaneWindows, SlotRun
-from shoal.search.scanning import ObjectHits, Sought, hits_in, hits_under, records_under
+from shoal.search.scanning import Extract, ObjectHits, Sought, WantedKeys, hits_in, hits_under, records_under
 from shoal.search.shared_keys import named_keys
 from shoal.search.steps import SearchSteps
 from shoal.search.tally import MatchTally
 from shoal.windows.rows import by_slot
-from shoal.windows.seal.contents import digest_of, stored
+from shoal.windows.seal.contents import Opened, digest_of, stored
 from shoal.windows.seal.sources import Source, StoredObject
 from shoal.windows.segments.planning import RUN_SLOTS, run_of
 from shoal.windows.segments.searching import SegmentSearch
@@ -43,9 +42,11 @@ from shoal.windows.segments.terms import Numbers, Terms
 from shoal.windows.settings import Window
 
 T = TypeVar("T")
+_UnderKeys = Callable[[WantedKeys, Iterable[Opened]], T]
 
 STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour of a full lane
 USUAL_RECORD_BYTES = 256
+KEYS_FOR_A_RECORD = 100  # of an extract, which are checked in the time that one record takes
 MOST_LOOKED_UP = 2048  # keys in one run's segments. With more, too many of its objects would match by chance
 
 
@@ -87,9 +88,9 @@ class SourceHits(NamedTuple):
     def keys(self) -> KeysAt:
         return KeysAt(self.source.first, self.source.last, self.found.keys.tobytes())
 
-    def under(self, keys: Numbers) -> "SourceHits":
-        own, names, nbytes = self.found
-        rows = among(own, keys)
+    def under(self, wanted: WantedKeys) -> "SourceHits":
+        own, names, nbytes, _ = self.found
+        rows = np.flatnonzero(wanted.has(own))
         return self._replace(found=ObjectHits(own[rows], names[rows], nbytes * len(rows) // len(own)))
 
 
@@ -110,6 +111,7 @@ class LaneSearch:
         self._hits, self._open, self._in_open = list[SourceHits](), list[Source](), dict[str, bytes]()
         self._names = RangeNames(NameTable(plan.aliases or ()), plan.scope, self._settings, plan.speeches)
         self._copies, self.may_share, self.unmeasured = list[SourceHits](), False, Unmeasured()
+        self._extracts = dict[Source, Mapped[Extract]]()
 
     @property
     def keys(self) -> list[KeysAt]:
@@ -132,9 +134,13 @@ class LaneSearch:
 
         def keep(some: list[Source], found: list[ObjectHits]) -> None:
             take_room(sum(len(each.keys) for each in found))
-            self._hits += (each for each in map(SourceHits, some, found) if len(each.found.keys))
+            self._hits += (hits := [each for each in map(SourceHits, some, found) if len(each.found.keys)])
+            self._extracts.update((source, own.extract) for source, own in hits if own.extract)
 
-        await self._read(_within([*sources, *self._open], windows.stretches), partial(hits_in, sought), keep)
+        def scan(some: list[Source]) -> Callable[[Iterable[bytes]], list[ObjectHits]]:
+            return partial(hits_in, sought, file=self._steps.file_for_extracts(_records(some)))
+
+        await self._read(_within([*sources, *self._open], windows.stretches), scan, keep)
         if self._plan.aliases is None and (self._hits or sought.phrases):
             self._names.table = NameTable.joined([await self._own_aliases(), NameTable(late.aliases)])
         self.may_share = self._has_grown() or self._names.has_any
@@ -148,7 +154,7 @@ class LaneSearch:
 
         copies = list[SourceHits]()
         if not self._lacks_the_names():
-            await self._read(await self._holding(matches, self._hits), partial(hits_under, _all_of(matches)), keep)
+            await self._read_under(_all_of(matches), await self._holding(matches, self._hits), hits_under, keep)
         self._copies = copies
         return (await self._named(copies)).tobytes(), [Window(self._lane, slot) for slot in self._windows.missing]
 
@@ -207,7 +213,7 @@ class LaneSearch:
         records = set[bytes]()  # stretches overlap
         tally = await self._count(hits, lambda parts: records.update(blobs.split(_joined(parts))))
         sources = [each.source for each in copies]
-        await self._read(sources, partial(records_under, keys), lambda _, blob: records.update(blobs.split(blob)))
+        await self._read_under(keys, sources, records_under, lambda _, blob: records.update(blobs.split(blob)))
         return b"".join(records), tally
 
     async def _count(self, hits: list[SourceHits], on_read: Callable[[list[Mapped[bytes]]], None]) -> MatchTally:
@@ -235,7 +241,7 @@ class LaneSearch:
         sources = [each.source for each in hits]
         if self._plan.sought.phrases:
             sources = _within(await self._holding([each.keys for each in hits], hits), sought)
-        await self._read(sources, partial(_written, file, keys), lambda _, part: parts.append(part))
+        await self._read_under(keys, sources, partial(_written, file), lambda _, part: parts.append(part))
         return parts
 
     async def _holding(self, matches: list[KeysAt], known: list[SourceHits]) -> list[Source]:
@@ -266,8 +272,23 @@ class LaneSearch:
                 by_run[run].append(each)
         return by_run, spans
 
+    async def _read_under(
+        self, keys: Numbers, sources: list[Source], scan: _UnderKeys[T], keep: Callable[[list[Source], T], None]
+    ) -> None:
+        """From the objects' extracts, as far as those have all the records under the keys."""
+        unread = set(sources)
+        if extracts := {each: self._extracts[each] for each in unread & self._extracts.keys()}:
+            work, records = partial(_in_extracts, keys, extracts, scan), _records(list(extracts)) // KEYS_FOR_A_RECORD
+            done, found = await self._steps.run_in_turn(work, len(keys) + records)
+            keep(done, found)
+            unread.difference_update(done)
+        await self._read(list(unread), lambda _: partial(_in_objects, keys, scan), keep)
+
     async def _read(
-        self, sources: list[Source], scan: Callable[[Iterable[bytes]], T], keep: Callable[[list[Source], T], None]
+        self,
+        sources: list[Source],
+        scan_for: Callable[[list[Source]], Callable[[Iterable[bytes]], T]],
+        keep: Callable[[list[Source], T], None],
     ) -> None:
         """Each object once, a step's worth at a time. The window of one that no node can give is missing."""
 
@@ -280,7 +301,7 @@ class LaneSearch:
                 self._windows.missing.update(each.slot for each in some if each.objects[0].digest not in found)
                 some = [each for each in some if each.objects[0].digest in found]
                 objects = [found[each.objects[0].digest] for each in some]
-                keep(some, await self._steps.run(partial(scan, objects), _records(some)))
+                keep(some, await self._steps.run(partial(scan_for(some), objects), _records(some)))
 
         await few_at_a_time(read, _in_steps(sources), self._steps.cores)
 
@@ -298,7 +319,8 @@ def _all_of(matches: Iterable[KeysAt]) -> Numbers:
 
 
 def _under(keys: Numbers, hits: list[SourceHits]) -> list[SourceHits]:
-    return [some for each in hits if len((some := each.under(keys)).found.keys)]
+    wanted = WantedKeys(keys)
+    return [some for each in hits if len((some := each.under(wanted)).found.keys)]
 
 
 def _records(sources: list[Source]) -> int:
@@ -324,8 +346,25 @@ def _in_steps(sources: list[Source]) -> Iterator[list[Source]]:
         yield step
 
 
-def _written(file: MemoryFile, keys: Numbers, objects: Iterable[bytes]) -> Mapped[bytes]:
-    return file.add(records_under(keys, objects))
+def _in_extracts(keys: Numbers, extracts: dict[Source, Mapped[Extract]], scan: _UnderKeys[T]) -> tuple[list[Source], T]:
+    """With the sources whose extracts would do."""
+    wanted, done = WantedKeys(keys), list[Source]()
+
+    def whole() -> Iterator[Opened]:
+        for source, mapped in extracts.items():
+            if not wanted.has((extract := mapped.read()).other_keys).any():
+                done.append(source)
+                yield extract.opened()
+
+    return done, scan(wanted, whole())
+
+
+def _in_objects(keys: Numbers, scan: _UnderKeys[T], objects: Iterable[bytes]) -> T:
+    return scan(WantedKeys(keys), map(Opened.of, objects))
+
+
+def _written(file: MemoryFile, wanted: WantedKeys, objects: Iterable[Opened]) -> Mapped[bytes]:
+    return file.add(records_under(wanted, objects))
 
 
 def _joined(parts: list[Mapped[bytes]]) -> bytes:

@@ -4,7 +4,7 @@ Counting needs every record under a match's key, even one that does not match: a
 before the word, or in the middle of a longer one.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -18,6 +18,7 @@ from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_
 from shoal.records.phrases import Phrase, rows_having
 from shoal.records.record import STAMP_PREFIX, stable_hashes
 from shoal.records.table import Columns, blob_at
+from shoal.runtime.mapped import Mapped, MemoryFile
 from shoal.windows.seal.contents import Only, Opened
 from shoal.windows.segments.terms import Numbers, Terms, keys_in, keys_of
 
@@ -45,6 +46,7 @@ class ObjectHits(NamedTuple):
     keys: Numbers
     names: Numbers
     nbytes: int
+    extract: "Mapped[Extract] | None" = None
 
 
 def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
@@ -54,9 +56,19 @@ def having(phrases: Sequence[Phrase], messages: Columns) -> NDArray[np.intp]:
     return rows_having(phrases, texts, addresses)
 
 
-def hits_in(sought: Sought, objects: Iterable[bytes]) -> list[ObjectHits]:
+def hits_in(sought: Sought, objects: Iterable[bytes], file: MemoryFile | None = None) -> list[ObjectHits]:
+    """Given a `file`, it leaves an extract there of each object that has any."""
     only = Only(sought.names, None if sought.room is None else frozenset([sought.room]))
-    return [_hits(sought.phrases, Opened.of(stored, only)) for stored in objects]
+
+    def scan(stored: bytes) -> ObjectHits:
+        hits = _hits(sought.phrases, opened := Opened.of(stored, only))
+        if file and opened.columns and len(hits.keys):
+            records, others = Extract.of(WantedKeys(hits.keys), opened)
+            others = others if sought.phrases else others[:0]  # without any, every copy of a hit is a hit
+            return hits._replace(extract=file.add(Extract(records, others)))
+        return hits
+
+    return list(map(scan, objects))
 
 
 def _hits(phrases: Sequence[Phrase], opened: Opened) -> ObjectHits:
@@ -90,36 +102,50 @@ def _having_in(phrases: Sequence[Phrase], columns: Columnar, wanted: NDArray[np.
     return np.flatnonzero(found)
 
 
-def _test_for(keys: Numbers) -> Callable[[Numbers], NDArray[np.bool_]]:
-    keys = np.sort(keys)
-    is_likely = np.zeros(low_bits := 1 << min((64 * len(keys)).bit_length(), 22), np.bool_)
-    is_likely[keys.view(np.int64) & low_bits - 1] = True
+class WantedKeys:
+    """A set of keys, of which the last bits rule most others out."""
 
-    def are_wanted(own: Numbers) -> NDArray[np.bool_]:
-        wanted = is_likely[own.view(np.int64) & low_bits - 1]
-        wanted[wanted] = keys.take(keys.searchsorted(likely := own[wanted]), mode="clip") == likely
-        return np.asarray(wanted)
+    def __init__(self, keys: Numbers) -> None:
+        self._keys, self._is_likely = np.sort(keys), np.zeros(1 << min((64 * len(keys)).bit_length(), 22), np.bool_)
+        self._is_likely[keys.view(np.int64) & len(self._is_likely) - 1] = True
 
-    return are_wanted
+    def has(self, keys: Numbers) -> NDArray[np.bool_]:
+        wanted = self._is_likely.take(keys.view(np.int64) & len(self._is_likely) - 1)
+        places = (places := np.flatnonzero(wanted))[keys[places].argsort()]  # in order, they are found in the cache
+        wanted[places] = self._keys.take(self._keys.searchsorted(likely := keys[places]), mode="clip") == likely
+        return wanted
 
 
-def hits_under(keys: Numbers, objects: Iterable[bytes]) -> list[ObjectHits]:
+class Extract(NamedTuple):
+    """An object's `records` under the keys of its own hits. They stand for it, unless `other_keys` are wanted."""
+
+    records: bytes
+    other_keys: Numbers
+
+    @classmethod
+    def of(cls, wanted: WantedKeys, opened: Opened) -> "Extract":
+        """With the object's stamps, if any of those records may need them."""
+        (blob, columns, _), plain, found = opened, Columns.of(opened.blob), b""
+        rows = wanted.has(keys := keys_of(plain.id, plain.room))
+        if rows.any():
+            found = blobs.starting_with(blob, STAMP_PREFIX) + blob_at([plain.store], plain.places[rows])
+        if columns is None:
+            return cls(found, keys[~rows])
+        in_columns = wanted.has(more := keys_in(columns))
+        return cls(columns.records(in_columns, found), np.append(keys[~rows], more[~in_columns]))
+
+    def opened(self) -> Opened:
+        return Opened(self.records[:], None, np.empty(0, np.bool_))
+
+
+def hits_under(wanted: WantedKeys, objects: Iterable[Opened]) -> list[ObjectHits]:
     """The records of each object that have any of these keys, whatever their texts."""
-    are_wanted, found = _test_for(keys), list[ObjectHits]()
-    for blob, columns, _ in map(Opened.of, objects):
-        plain = Columns.of(blob)
-        in_columns = np.flatnonzero(are_wanted(keys_in(columns)) if columns else [])
-        found.append(_hits_at(plain, np.flatnonzero(are_wanted(keys_of(plain.id, plain.room))), columns, in_columns))
+    found = list[ObjectHits]()
+    for blob, columns, _ in objects:
+        plain, in_columns = Columns.of(blob), np.flatnonzero(wanted.has(keys_in(columns)) if columns else [])
+        found.append(_hits_at(plain, np.flatnonzero(wanted.has(keys_of(plain.id, plain.room))), columns, in_columns))
     return found
 
 
-def records_under(keys: Numbers, objects: Iterable[bytes]) -> bytes:
-    """As one blob, with the stamps of the objects that have any such record."""
-    are_wanted, found = _test_for(keys), list[bytes]()
-    for blob, columns, _ in map(Opened.of, objects):
-        plain = Columns.of(blob)
-        if len(plain.id) and len(places := plain.places[are_wanted(keys_of(plain.id, plain.room))]):
-            found += blobs.starting_with(blob, STAMP_PREFIX), blob_at([plain.store], places)
-        if columns is not None:
-            found.append(columns.records(are_wanted(keys_in(columns))))
-    return b"".join(found)
+def records_under(wanted: WantedKeys, objects: Iterable[Opened]) -> bytes:
+    return b"".join(Extract.of(wanted, each).records for each in objects)

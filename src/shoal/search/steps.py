@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import weakref
 from collections.abc import AsyncIterator, Callable
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 from shoal.refresh.work.precedence import LONGEST_WAIT_S, NICENESS
+from shoal.runtime.mapped import MemoryFile
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
@@ -15,14 +18,26 @@ T = TypeVar("T")
 
 MOST_THREAD_RECORDS = 2_000  # for fewer, a child's task would cost more than the work
 GIVE_WAY_S = 0.05
+MOST_EXTRACT_BYTES = min(memory_limit() // 32, 256 << 20)  # of all searches. A common word's day takes 110 MB
 
 
 class SearchSteps:
     """One search's. The large steps of all searches share the `room`, which has a place for each of the `cores`."""
 
+    _files: ClassVar["weakref.WeakSet[MemoryFile]"] = weakref.WeakSet()
+
     def __init__(self, keeper: Keeper, pool: Pool, room: asyncio.Semaphore, cores: int) -> None:
         self._load, self._pool, self._room, self.cores = keeper.load, pool, room, cores
         self._patience_s = LONGEST_WAIT_S
+        self._file: MemoryFile | None = None
+
+    def file_for_extracts(self, records: int) -> MemoryFile | None:
+        """For a large step, while there is room. It lasts as long as the search."""
+        if records <= MOST_THREAD_RECORDS or sum(each.nbytes for each in self._files) >= MOST_EXTRACT_BYTES:
+            return None
+        self._file = self._file or MemoryFile()
+        self._files.add(self._file)
+        return self._file
 
     @contextlib.asynccontextmanager
     async def turn(self, records: int) -> AsyncIterator[None]:

@@ -88,9 +88,10 @@ class Opened(NamedTuple):
         if isinstance(found := _decode(zstandard.decompress(stored)), _Rows):
             return cls(_passing(blobs.unlisted(found.records), only), None, np.empty(0, np.bool_))
         columns = Columnar(found.split.size, found.split.streams)
+        if only == ALL:
+            return cls(found.split.others, columns, np.ones(len(columns), np.bool_))
         user, room = (each.hashes[each.entries] for each in (columns.user, columns.room))
-        wanted = np.ones(len(columns), np.bool_) if only == ALL else only.passes(user, room, columns.id_hashes)
-        return cls(_passing(found.split.others, only), columns, wanted)
+        return cls(_passing(found.split.others, only), columns, only.passes(user, room, columns.id_hashes))
 
     def records(self) -> bytes:
         return self.columns.records(self.wanted, before=self.blob) if self.columns else self.blob
