@@ -6,10 +6,11 @@ records, and a total must count messages, as the listing does: once each, at the
 ## Count only the keys that match
 
 Copies share an id and a room. So counting just the records under the matches' keys gives what counting everything would, and the search can call the same `counted` as a refresh.
-It must also read the records under those keys that do not match, since a relay may cut `scamper` to `scam`. Those may be anywhere within a horizon, so each hit costs 12 more windows, at about 1.5 ms each.
-That is most of a rare word's time.
+It must also read the records under those keys that do not match, since a relay may cut `scamper` to `scam`. Those may be anywhere within a horizon, so each hit at first cost 12 more windows, at about 1.5 ms each.
+That was most of a rare word's time.
 
-Putting the keys in the segments would spare those reads. We estimate 2.3 bytes more for each message, on top of 32, to halve a time that is already under half a second. We did not build it.
+So segments now index keys too. That takes an hour's segment from 0.25 to 1.33 MB, which is 2.4 bytes on top of a message's 32, and indexing from 10.3 to 13.1 ms a window.
+It halved a rare word's time, from 0.24 to 0.12 s. But we built it for the cut copies below.
 
 ## One message under two names
 
@@ -27,8 +28,27 @@ A lane cannot name people either. It counts by a name and a spell between that n
 We first found a person's names with the look-ups' resolver, which reads all retained aliases. A range reads fewer, so it may call the person by a later name, and a search for that name lost messages.
 Two seeds of the property test had passed. A sweep over every person found 13 wrong answers in 473, and none in 501 once the range's own resolver was used.
 
-Two differences remain. A copy that is both cut so that it matches differently, and saved under a name in another lane, is not joined: finding it would have every lane read around every hit. And the listing measures
-the clocks of records that no refresh has seen, which takes all of those records. A search only waits up to 3 s for a refresh that is due.
+## A cut copy under another name
+
+Comparing matches misses a copy that does not match. If one relay cuts `scamper` to `scam` and also uses an old name, a search for `scam` found a message that the listing does not have.
+
+| Option | Verdict |
+|---|---|
+| Every lane reads the windows around every lane's hits | Not built. A thousand hits in a month would have each node read 13,000 windows. |
+| Resolve the hits' names first, and ask only the lanes of their other names | Not built. It takes a round for each rename, and one node can do it for only a few thousand names. |
+| Look only for matches at the end of a text | Not built. It would be a second copy of the rules, and a cut copy also has a vote on the time. |
+| **Every lane looks all the matches' keys up in its segments** | Chosen. It costs one round, and knows nothing of names or texts. |
+
+Every lane is sent every key, so this stops at 262,144 matches, or 2 MB. Beyond that, lanes compare only matches, and the answer says `copies_capped`.
+To lift the cap, refreshes would have to store the keys that they find under two names.
+
+## Clocks that no refresh has measured
+
+A listing measures them from all of the range's records. A search used to wait up to 3 s for a refresh, which is no help for the 15 minutes between two.
+Measuring within each lane would miss a wrong clock that also keeps old names, and would be a third copy of that code. So a search runs a query of no rooms, which measures everything and analyses nothing.
+
+Nearly every search reaches into unmeasured time, so it searches first. Lanes say how late their last record is that a clock could change: one whose relays disagree, that shares its key, or whose name has an alias.
+Only unmeasured times up to about there are measured, and the search is repeated only if that changes the table.
 
 ## Speed
 
@@ -43,5 +63,9 @@ Reading and checking a full window takes 0.5 ms, and decoding its 200,000 pieces
 | The same with a file that is used again | 8.0 s against 8.3 s, which is within the noise. Dropped. |
 | Widen a conversation by the room's pace, and not in fixed steps | From 0.9 s to 0.6 s in a quiet room |
 
-Together they took a common word from 8.4 s to 5.8 s, and the commonest from 28 s to 14 s. The aim was 5 s. Each window with a hit is still fetched twice, and every match is made into a record before it is counted.
-The first is about 2 ms of a window's 10. Counting plain rows straight from the columns would mend the second, but would be a second copy of the rules.
+Together they took a common word from 8.4 s to 5.8 s, and the commonest from 28 s to 14 s. The aim was 5 s.
+
+Seeking cut copies made a third pass over a common word's windows, and took its CPU time to 8.0 s. So the scan now leaves an extract of each window in a memory file, with the matching records and the other rows' keys.
+Later passes read a window again only if they want one of those keys. That took it to 5.3 s, and the busiest person from 3.3 to 2.4 s.
+
+The commonest word gains nothing, since its 820 MB of records do not fit there. Sifting and fetching alone take 3 s of it. Counting plain rows straight from the columns might just reach 5 s, but would be a second copy of the rules.
