@@ -72,6 +72,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Long ranges](long-ranges.md)
 - [Long results on the cluster](long-results.md)
 - [The long detector](long-detector.md)
+- [Long results at Lanternet's size](long-results-at-size.md)
 - [Queries in parts](queries-in-parts.md)
 - [Loud senders](loud-senders.md)
 - [A fitted judge in place of the rules](judge.md)
