@@ -110,6 +110,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A shorter path through the index and the screen](screen-speed.md)
 - [Mending the index and the counts](mended-index.md)
 - [Early passes, in processes that keep their work](early-pass.md)
+- [One budget of memory](memory-budget.md)
 - [The cost of a node with little to do](idle-cost.md)
 - [A central run on every core](central-cores.md)
 - [Analyze on nodes](analyze-on-nodes.md)

@@ -203,17 +203,17 @@ def test_a_seat_that_needs_more_memory_than_it_expected_tries_again_with_fewer_h
 
 
 def test_an_hour_that_is_counted_in_parts_judges_a_contested_name_by_all_that_it_said(tmp_path, monkeypatch):
-    """Each b becomes c just as an a becomes b. Only the line that b said before shows them to be two people."""
+    """Each b becomes c just as an a becomes b. Only the line that b said before shows that c is not a."""
     with_room(tmp_path, monkeypatch, "parts_for = lambda *_: 4")
     records = []
     for a, b, c in ((f"a{n}", f"b{n}", f"c{n}") for n in range(12)):
         records += [{"ts": at(0) + 600, "user": new, "same_as": old} for new, old in ((b, a), (a, a), (c, b), (b, b))]
-        records += [sighting(name, at(0) + second, name) for name, second in ((a, 100), (b, 200), (c, 900))]
+        records += [sighting(name, at(0) + second, name) for name, second in ((b, 200), (c, 900))]
     with rig(2, **SETTINGS) as cluster:
         result, whole = play(cluster, range(1), more=records), cluster.query(START, at(1))
-        assert (result["users"], result["messages"]) == (whole["users"], whole["messages"]) == (124, 436)
+        assert (result["users"], result["messages"]) == (whole["users"], whole["messages"]) == (112, 424)
         kept = [CountedHour.read(read_sections(path, None)) for path in summaries_on_disk(cluster)]
-        assert len({name for hour in kept for share in hour.people for name in share.names}) == 124
+        assert len({name for hour in kept for share in hour.people for name in share.names}) == 112
 
 
 def test_copies_with_wrong_times_count_once_across_the_hours():
