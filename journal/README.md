@@ -41,6 +41,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Sealing from a crew's last survivor](last-survivor.md)
 - [Only an admin gives up uncounted messages](giving-up-ranges.md)
 - [Manifests and packs: keeping a month of windows](manifests.md)
+- [A month of use](a-month-of-use.md)
 - [A calendar that does not grow](small-calendar.md)
 
 ## Counting
