@@ -45,7 +45,7 @@ into tables twice, once for the table of words and once for the summaries.
 
 Parts also gave a wrong answer in one case: a name that was freed and given at one instant was judged by only a part of what it had said. Such names are now read first, as in a long query.
 
-The sizes of parts and ranges come from what usual chat needs. If that was too little, every hour's try failed in the same way. The lead now tries again at once with half, and then a quarter.
+The sizes of parts and ranges come from estimates. A record took 600 bytes with three sightings, but 980 with twenty and with netsplits, so we now allow 1,000. If an estimate was too low, every hour's try failed in the same way. The lead now tries again at once with half, and then a quarter.
 
 ## The refresh's lag
 

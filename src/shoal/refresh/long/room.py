@@ -5,8 +5,8 @@ import resource
 import psutil
 
 BYTES_A_KEY, BYTES_A_KEPT_KEY = 112, 32  # at the peak of the search, and until then
-BYTES_A_RECORD = 640  # while it is counted
-MOST_COUNTING_BYTES = 1 << 30  # a large hour takes minutes, in which a refresh may come to want the rest
+BYTES_A_RECORD = 1000  # while it is counted, with 20 sightings of which one has a wrong clock
+MOST_COUNTING_BYTES = 3 << 29  # a large hour takes minutes, in which a refresh may come to want the rest
 MOST_PARTS = 64  # each goes through all of the hour's stored records
 
 
