@@ -21,6 +21,7 @@ from shoal.identity.twins import are_capped
 from shoal.records.phrases import Phrase
 from shoal.records.reported import reported
 from shoal.records.table import Columns
+from shoal.refresh.lead import schedule
 from shoal.refresh.queries import NotRetained, waiting_spans
 from shoal.refresh.service import Refresher
 from shoal.refresh.work.scope import Scope, look_ahead
@@ -43,6 +44,7 @@ SEARCH_LEVEL = 5  # a node of release 0.4.0 does not know the calls
 USUAL_PAGE, LONGEST_PAGE = 100, 1000
 SPARE = 8  # lanes give twice a page and so many more, since some may turn out to be copies of others
 MOST_SMALL_WINDOWS = 1000
+REFRESH_WAIT_S = 3.0
 SHOWN_BUSIEST, MOST_RESOLVED = 20, 500
 BINS_S = 1, 5, 15, 30, 60, 300, 900, 3600, 21_600, 86_400  # each divides the next
 MOST_BINS, SHOWN_BINS = 3000, 150
@@ -90,6 +92,7 @@ class MessageSearch:
         self._calendar, self._refresher, self._casework = keeper.calendar, refresher, casework
         self._searchers = Searchers(keeper, refresher)
         self._clocks = SearchClocks(refresher.queries)
+        self._awaited = -1, 0.0  # the last closed slot, and until when searches wait for its refresh
         self.handlers = self._searchers.handlers
         casework.also_forget.append(self._searchers.forget)
 
@@ -142,6 +145,7 @@ class MessageSearch:
 
     async def _find(self, asked: SearchAsked, start: float, end: float) -> SearchOutcome:
         queries, calendar = self._refresher.queries, self._calendar
+        await self._let_refresh_go_first()
         plan, waiting = await self._planned(asked, start, end)
         found, people, names = await self._with_full_pages(plan, asked)
         if measured := await self._with_clocks(plan, found, waiting):
@@ -169,6 +173,15 @@ class MessageSearch:
         older, newer = ([_shown(each, who[each.speaker]) for each in side] for side in sides)
         summary = tally, _timeline(tally.bins, plan.asked.bin_s, scope.start), counts
         return SearchOutcome(start, end, coverage, *summary, older, newer, sorted(asked.people), sorted(names))
+
+    async def _let_refresh_go_first(self) -> None:
+        """Planning has every lane seek the twins of the newest windows, which would hold up a refresh that is due."""
+        page, archive, now = self._calendar.page, self._refresher.archive, asyncio.get_running_loop().time
+        if self._awaited[0] != page.closed:
+            self._awaited = page.closed, now() + REFRESH_WAIT_S
+        until = self._awaited[1]
+        while now() < until and schedule.due(archive.head.done, page):
+            await archive.changed.after(archive.changed.count, until - now())
 
     async def _planned(self, asked: SearchAsked, start: float, end: float) -> tuple[SearchPlan, list[Span]]:
         """With the ranges that wait for a reissue, which may yet find wrong clocks in them."""
