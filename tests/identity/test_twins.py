@@ -15,6 +15,7 @@ from shoal.refresh.work.scope import look_elsewhere
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved, listed
 from tests.identity.test_far_clocks import NOON, newest
+from tests.search.test_equals_scan import wait_for_review
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, chatter, sighting
 
@@ -129,6 +130,38 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         cluster.close_through(now + 900)
         wait_for(lambda: len(newest(cluster)) > 16 and counts(cluster) == {now: len(talk)}, "each to count once")
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
+
+
+@pytest.fixture(scope="module", params=["MOST_FAR_RECORDS = 0", "SEARCHED_SLOTS = 1"])
+def beyond_a_cap(request, tmp_path_factory):
+    """What a query, a search and the newest version say of a backlog whose twins are too many, or too far back."""
+    (folder := tmp_path_factory.mktemp("capped")).joinpath("sitecustomize.py").write_text(
+        f"import shoal.refresh.twin_search as s; s.{request.param}"
+    )
+    talk, later, are_found = chatter(4, NOON, NOON + 900), NOON + 3600, "FAR" in request.param
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+        with rig(1, clock=float(NOON), lanes=2, long_every_s=0) as cluster:
+            cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+            cluster.close_through(later)
+            wait_for_review(cluster, later)  # or that might find the twins before the range has its first version
+            cluster.save(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(talk))
+            cluster.close_through(later + 150)
+            query, search = cluster.query(later, later + 150), cluster.when_sealed("GET", "/v1/search").json()
+            cluster.close_through(later + 900)
+            version = cluster.latest(lambda it: it["from"] == later and it["coverage"]["clocks_capped"] == are_found)
+    return are_found, query, search, version
+
+
+def test_an_answer_beyond_a_cap_on_far_copies_says_so(beyond_a_cap):
+    are_found, query, search, version = beyond_a_cap
+    assert [each["coverage"]["clocks_capped"] for each in (query, search, version)] == [are_found] * 3
+    assert query["coverage"]["unmeasured"] == version["coverage"]["unmeasured"] == ["held"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their twins are not read.")
+def test_far_copies_beyond_a_cap_count_nowhere(beyond_a_cap):
+    assert beyond_a_cap[-1]["messages"] == 0
 
 
 @pytest.mark.parametrize("more", [0, 50_000])

@@ -9,7 +9,7 @@ from itertools import compress
 from msgspec.structs import replace
 
 from shoal.identity.clock_table import with_room
-from shoal.identity.twins import gained, joined
+from shoal.identity.twins import are_capped, gained, joined
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.head import MOST_QUEUED, MOST_UNSEALED, Failure
 from shoal.refresh.archive.versions import Archive
@@ -182,8 +182,14 @@ class Review:
         return head, [end for end, start in starts.items() if any(a < end and start < b for a, b in spans)]
 
     async def newest(self, end: int) -> Pointer | None:
+        """It has no signature, and so is made again, if it has yet to say that some of its twins found no room."""
         version = (await self._archive.newest_versions(end, end)).get(end)
-        return None if version is None else await self._archive.pointer(version)
+        pointer = None if version is None else await self._archive.pointer(version)
+        if pointer and are_capped(self._archive.head.links, pointer.start, pointer.end):
+            result = await or_none(self._archive.result(pointer.version))
+            if result and not result.coverage.clocks_capped:
+                return replace(pointer, signature="")
+        return pointer
 
     async def recovered(self, end: int) -> list[bool]:
         """For each lane that a range is missing, whether its newest missing window can now be read."""
