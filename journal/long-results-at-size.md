@@ -25,6 +25,7 @@ Choosing by other bits would have changed every summary, and so what the judge w
 | On 400 seats, before | 313 | 0.9 | 21 | 27 | 0.2 | 1.5 |
 | The same, scrambled | 39 | 0.4 | 9 | 32 | 0.2 | 2.3 |
 | 5,000,000 users' quarter hour on 996 seats | 65 | 0.7 | 18 | 32 | 0.1 | 2.2 |
+| 200,000 users' 8 hours on 40 seats | 92 | 1.0 | 13 | 89 | 0.7 | 8 |
 | 20,000 users' 72 hours on 4 seats | 384 | 6.0 | 25 | 415 | 6.4 | 24 |
 
 Two more things grew with the cluster. The root held the arrays of all its 62 children at once, which at the caps would be 1 GB, so it now merges them as 16 MB gather. And the seats took two rounds to agree on each kept
