@@ -69,3 +69,8 @@ Seeking cut copies made a third pass over a common word's windows, and took its 
 Later passes read a window again only if they want one of those keys. That took it to 5.3 s, and the busiest person from 3.3 to 2.4 s.
 
 The commonest word gains nothing, since its 820 MB of records do not fit there. Sifting and fetching alone take 3 s of it. Counting plain rows straight from the columns might just reach 5 s, but would be a second copy of the rules.
+
+## Giving way to a refresh
+
+Once a search measured clocks itself, we deleted its wait for a refresh that is due. Ten searches at once then took the lag from 1.54 to 3.07 s, probably because planning seeks the newest windows' twins at full priority.
+With that wait back, now for every range, they take it from 1.46 to 1.66 s. The aim was a tenth more. A step that is under way still runs to its end. We did not lower its priority further, for fear of starving searches on a busy node.
