@@ -28,6 +28,7 @@ from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
 from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
 from shoal.refresh.work.last_windows import LastWindows
+from shoal.refresh.work.patience import allowing_for_new_nodes
 from shoal.refresh.work.precedence import NICENESS, Precedence
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import Planner
@@ -66,7 +67,8 @@ class Results:
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
-        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, with_delivery(run_job), errors)
+        examine = partial(allowing_for_new_nodes, calendar, with_delivery(run_job))
+        ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, examine, errors)
         self.lead = Lead(
             name,
             calendar,

@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from shoal.refresh.result import Coverage
+from shoal.refresh.result import Coverage, Result
+from shoal.refresh.work.plan import Job
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Calendar
@@ -18,6 +19,7 @@ MISSING_AFTER_S = 5.0
 GAP_AFTER_S = 1.0
 RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
+NEW_NODES_START_S = 30.0
 
 
 def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
@@ -27,6 +29,16 @@ def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
     """
     if coverage.unread and liveness.company_s < asyncio.get_running_loop().time() - started + WARM_UP_S:
         raise RetryLater("windows are missing, but this node has only just started or been cut off")
+
+
+async def allowing_for_new_nodes(
+    calendar: Calendar, run_job: Callable[[Job], Awaitable[Result | None]], job: Job
+) -> Result | None:
+    """Nodes have windows once they are added, so no version with a gap is published while they may be starting."""
+    started = asyncio.get_running_loop().time()
+    if (result := await run_job(job)) and result.coverage.unread and started < calendar.grew_at + NEW_NODES_START_S:
+        raise RetryLater("windows are missing, but nodes have only just been added")
+    return result
 
 
 class Patience:

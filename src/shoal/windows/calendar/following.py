@@ -40,6 +40,7 @@ class Calendar:
         self.changed = Signal()
         self.urls: dict[str, str] = {}
         self.used_at = -math.inf  # the loop's time when this node last wanted a slot for records
+        self.grew_at = -math.inf  # and when it last saw a node added
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
@@ -253,5 +254,7 @@ class Calendar:
             oldest = page.oldest_roster
             self._rosters = {number: roster for number, roster in self._rosters.items() if number >= oldest}
             self._layouts = {key: layout for key, layout in self._layouts.items() if key in in_use}
-            self.urls = {member.name: member.url for member in self._rosters[page.roster].members}
+            before, self.urls = self.urls, {member.name: member.url for member in self._rosters[page.roster].members}
+            if 0 < len(before) < len(self.urls):
+                self.grew_at = asyncio.get_running_loop().time()
             self.changed.fire()
