@@ -104,6 +104,17 @@ def test_somebody_who_quotes_a_crew_to_answer_it_is_no_member(seed):
     assert spread(chat.table(), 5)[0].groups == central(chat.table()).groups
 
 
+def test_somebody_who_warns_of_a_bare_link_in_a_sentence_is_no_member(seed):
+    chat = Chat(users=600, seed=seed)
+    crew = post(chat, link := "https://signals.example/go", 40, (100, 400))
+    for person in crew[::2] * 8:
+        chat.say(person, chat.any_time(), chat.filler(), chat.any_room())
+    for person, wave in itertools.product(chat.newcomers(2, messages=2), (115, 415)):
+        chat.say(person, wave, ["nobody open", link, *chat.filler(6)], chat.any_room())
+    assert members(chat) == [crew]
+    assert spread(chat.table(), 5)[0].groups == central(chat.table()).groups
+
+
 def test_a_talker_who_posts_a_crews_text_as_often_as_it_does_is_a_member(seed):
     chat = Chat(users=600, seed=seed)
     crew = post(chat, text := ADVERT.format("in", "https://signals.example/go"), 30, waves := (100, 400, 700))

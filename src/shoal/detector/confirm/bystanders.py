@@ -16,7 +16,7 @@ from shoal.detector.judge.features import NAMES
 
 FAIR_SHARE = 0.5
 """A talker among accounts that say little else must do this share of what a member does, and act at least twice."""
-_QUOTING = NAMES.index("quote")
+_QUOTING, _LENGTH = NAMES.index("quote"), NAMES.index("length")
 
 
 def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
@@ -28,14 +28,25 @@ def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
     is_talker = other_talk > verdict.most_talk
     if verdict.pattern == "timing":  # ordinary talk falls in a few of the moments by chance
         return np.asarray(acts[np.repeat(~is_talker | (counts > other_talk), counts)])
-    is_own = np.ones(len(acts), bool)
-    if len(doubted := np.flatnonzero(np.repeat(is_talker, counts))):
+    is_own = ~_are_remarks(index, verdict, acts)
+    if len(doubted := np.flatnonzero(is_own & np.repeat(is_talker, counts))):
         is_own[doubted] = _hold_the_script(index, verdict, acts[doubted])
     if verdict.features[_QUOTING] <= MINORITY:
         read = np.flatnonzero(is_own & np.repeat(counts <= PASSING, counts) & ~index.copied[acts])
         is_own[read] = [not is_quotation(index.table.message(row).text) for row in index.row[acts[read]].tolist()]
     needed = np.where(is_talker, max(2, FAIR_SHARE * verdict.repeats), 1)
     return np.asarray(acts[np.repeat(np.add.reduceat(is_own, starts, dtype=np.int64) >= needed, counts)])
+
+
+def _are_remarks(index: Index, verdict: Verdict, acts: Array) -> Array:
+    """Whether each act only talks about the group's text: it is mostly other words, where members post little else."""
+    are_remarks, usual_share = np.zeros(len(acts), bool), verdict.said[0].sum() / verdict.features[_LENGTH]
+    if usual_share > ALIKE and len(read := np.flatnonzero(~index.copied[acts])):
+        tokens = index.tokens_in(acts[read])
+        is_keyword = np.isin(word_of(tokens), verdict.words)
+        keywords, words = (np.bincount(message_of(tokens), weights, len(read)) for weights in (is_keyword, None))
+        are_remarks[read] = keywords < FAIR_SHARE * usual_share * words
+    return are_remarks
 
 
 def _hold_the_script(index: Index, verdict: Verdict, acts: Array) -> Array:
