@@ -126,7 +126,9 @@ def test_a_case_outlasts_its_messages_its_version_and_its_holders_and_the_ring_i
 
         publish(cluster, START + 7200, [])
         wait_for(lambda: cluster.call("GET", f"/v1/evidence?group={unruled}&version=1").status == 410, "expiry")
-        assert "has none" in shoal("export", "--group", unruled, "--version", 1, "--case", *at).stderr
+        for source in ((), ("--version", 1)):
+            assert "has none" in shoal("export", "--group", unruled, *source, "--case", *at).stderr
+        assert shoal_json("group", unruled, *at)["report"]["version"] == 1
         assert read(cluster, "/v1/case", group=id, version=1)["messages"] == fresh["messages"]
 
         publish(cluster, START + MONTH, [])

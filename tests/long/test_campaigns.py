@@ -49,6 +49,7 @@ def test_a_campaign_reaches_the_queue_and_the_webhooks_and_its_verdict_outlasts_
         assert evidence.with_keywords == 36
         assert {each.text for each in evidence.samples} == {line_of("alpha")}
         assert "alpha11" in shoal("group", id, *where).stdout
+        assert f"\n{result['version']} " in shoal("versions", "--long", *where).stdout
         assert "alpha11" in shoal("export", "--long", "--format", "csv", *where).stdout
         assert [each["group"] for each in shoal_json("lookup", "--user", "alpha03", *where)["campaigns"]] == [id]
 

@@ -5,9 +5,13 @@ import asyncio
 from pathlib import Path
 from typing import get_args
 
+from msgspec.structs import replace
+
 from shoal.casework.filters import Filter, Order, Standing, Status
+from shoal.casework.history import Matches
 from shoal.cli import options
 from shoal.client.cluster import Cluster, Params
+from shoal.runtime.terminal import note
 
 
 def add_arguments(parser: argparse.ArgumentParser, title: str = "which result (default: the latest version)") -> None:
@@ -48,6 +52,32 @@ def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:
         "kept": "true" if arguments.kept else None,
     }
     return {name: value for name, value in (given | more).items() if value is not None}
+
+
+async def look_up(cluster: Cluster, asked: Params) -> Matches:
+    """Every page of a look-up."""
+    found = await cluster.get("/v1/lookup", Matches, asked)
+    while found.next:
+        page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
+        found = replace(
+            found,
+            matches=found.matches + page.matches,
+            searched=found.searched + page.searched,
+            unreadable=found.unreadable + page.unreadable,
+            next=page.next,
+            people=None if page.people is None else found.people,
+        )
+    return found
+
+
+async def last_version_with(cluster: Cluster, group: str) -> int | None:
+    """Where to read a group that the latest version lacks: its last range, or a long result that ends no earlier."""
+    found = await look_up(cluster, {"group": group})
+    if not (results := [match.result for match in (*found.matches, *found.campaigns)]):
+        return None
+    version = max(results, key=lambda result: (result.end, result.version)).version
+    note(f"the latest version does not have the group, so this is from version {version}")
+    return version
 
 
 def ask(directory: Path, method: str, path: str, params: Params | None = None, json: object = None) -> bytes:

@@ -32,7 +32,14 @@ def run(arguments: argparse.Namespace) -> int:
 
 def cases_table(cases: list[KeptCase]) -> str:
     rows: list[list[str | int]] = [
-        [each.group, each.version or "query", moment(each.end), each.size, each.messages or 0, some(each.keywords, 5)]
+        [
+            each.group,
+            str(each.version or "query"),
+            moment(each.end),
+            each.size,
+            each.messages or 0,
+            some(each.keywords, 5),
+        ]
         for each in cases
     ]
     return table(["GROUP", "VERSION", "TO", "SIZE", "MESSAGES", "KEYWORDS"], rows)

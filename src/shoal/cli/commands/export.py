@@ -1,7 +1,9 @@
 """`shoal export`: a result or one group, with its version and coverage, for another program."""
 
 import argparse
+import asyncio
 import sys
+from http import HTTPStatus
 from pathlib import Path
 
 import msgspec
@@ -9,6 +11,7 @@ import msgspec
 from shoal.casework.case import CaseFile
 from shoal.cli import sources
 from shoal.cli.render import print_json
+from shoal.client.cluster import Cluster, Refused
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import moment, note
 
@@ -29,9 +32,7 @@ def run(arguments: argparse.Namespace) -> int:
     kind = arguments.format or (ending if ending in FORMATS else "json")
     if arguments.case and (not arguments.group or kind != "json"):
         raise CommandError("a case file is of one --group, and is JSON")
-    path, form = ("/v1/case", None) if arguments.case else ("/v1/report", kind)
-    asked = sources.parameters(arguments, group=arguments.group, format=form, **sources.filter_of(arguments))
-    body = sources.ask(arguments.cluster, "GET", path, asked)
+    body = asyncio.run(_read(arguments, kind))
     if arguments.case:
         _remark_on(msgspec.json.decode(body, type=CaseFile))
     if arguments.out:
@@ -42,6 +43,20 @@ def run(arguments: argparse.Namespace) -> int:
         sys.stdout.buffer.write(body)
         sys.stdout.buffer.flush()
     return 0
+
+
+async def _read(arguments: argparse.Namespace, kind: str) -> bytes:
+    """The case of a group that is neither in the latest version nor kept is made from its last version."""
+    path, form = ("/v1/case", None) if arguments.case else ("/v1/report", kind)
+    asked = sources.parameters(arguments, group=arguments.group, format=form, **sources.filter_of(arguments))
+    async with Cluster.open(arguments.cluster) as cluster:
+        try:
+            return await cluster.request("GET", path, params=asked)
+        except Refused as refusal:
+            is_earlier = arguments.case and refusal.status == HTTPStatus.NOT_FOUND and not sources.parameters(arguments)
+            if not is_earlier or not (version := await sources.last_version_with(cluster, arguments.group)):
+                raise
+        return await cluster.request("GET", path, params={**asked, "version": version})
 
 
 def _remark_on(case: CaseFile) -> None:

@@ -7,7 +7,6 @@ from http import HTTPStatus
 
 from shoal.casework.case import KeptCase
 from shoal.casework.evidence import MOST_WEAKEST, Evidence, Sample
-from shoal.casework.history import Matches
 from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
 from shoal.cli import annotations, options, render, sources
@@ -19,7 +18,7 @@ MOST_MEMBERS = 20
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("group", metavar="ID", help="the group's id, as `shoal groups` shows it")
+    parser.add_argument("group", metavar="ID", help="the group's id, as `shoal queue` or `shoal groups` shows it")
     sources.add_arguments(parser)
     parser.add_argument("--member", metavar="NAME", help="take the sample messages from this member only")
     parser.add_argument("--full", action="store_true", help=f"list every member, not only {MOST_MEMBERS}")
@@ -51,18 +50,16 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]
 
 
 async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
-    """A group that the latest version lacks is read from its kept case, or else from its newest long result."""
+    """A group that the latest version lacks is read from its kept case, or else from its last version."""
     try:
         return await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
     except Refused as refusal:
         if refusal.status != HTTPStatus.NOT_FOUND or sources.parameters(arguments):
             raise
         if all(case.group != arguments.group for case in await cluster.get("/v1/cases", list[KeptCase])):
-            if not (
-                found := (await cluster.get("/v1/lookup", Matches, {"group": arguments.group, "limit": 1})).campaigns
-            ):
+            arguments.version = await sources.last_version_with(cluster, arguments.group)
+            if arguments.version is None:
                 raise
-            arguments.version = found[0].result.version
             return await _report(cluster, arguments)
     note("the latest version does not have the group, so this is the case that was kept with its verdict")
     arguments.kept = True

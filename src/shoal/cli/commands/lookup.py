@@ -4,10 +4,8 @@ import argparse
 import asyncio
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from shoal.casework.history import Match, Matches
-from shoal.cli import options
+from shoal.cli import options, sources
 from shoal.cli.commands.cases import cases_table
 from shoal.cli.commands.versions import remarks
 from shoal.cli.render import print_json
@@ -55,23 +53,10 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _search(directory: Path, asked: Params) -> Matches:
     async with Cluster.open(directory) as cluster:
-        found = await cluster.get("/v1/lookup", Matches, asked)
-        while found.next:
-            page = await cluster.get("/v1/lookup", Matches, {**asked, "before": found.next})
-            matches, unreadable = found.matches + page.matches, found.unreadable + page.unreadable
-            people = None if page.people is None else found.people
-            found = replace(
-                found,
-                matches=matches,
-                searched=found.searched + page.searched,
-                unreadable=unreadable,
-                next=page.next,
-                people=people,
-            )
-        return found
+        return await sources.look_up(cluster, asked)
 
 
 def _row(match: Match) -> list[str | int | float]:
     notes = [*([f"as {match.member}"] if match.member else []), *remarks(match.result)]
-    place: list[str | int | float] = [match.result.version, moment(match.result.end), match.group, match.status]
+    place = [str(match.result.version), moment(match.result.end), match.group, match.status]
     return [*place, match.score, match.size, some(match.keywords, 5), "; ".join(notes)]

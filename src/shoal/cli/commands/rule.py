@@ -50,7 +50,7 @@ def _described(rule: BenignRule) -> Iterator[str]:
 
 def _hidden(record: RuleRecord) -> str:
     rows: list[list[str | int]] = [
-        [each.id, each.size, moment(each.first_seen), moment(each.last_seen), each.version] for each in record.hid
+        [each.id, each.size, moment(each.first_seen), moment(each.last_seen), str(each.version)] for each in record.hid
     ]
     return (
         table(["GROUP", "SIZE", "FIRST HIDDEN", "LAST HIDDEN", "VERSION"], rows) if rows else "It has hidden no group."

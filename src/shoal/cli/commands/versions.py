@@ -21,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     pages = asyncio.run(_read(arguments.cluster, {"long": "true"} if arguments.long else {}))
     versions = [version for page in pages for version in page.versions]
-    rows: list[list[str | int]] = [[v.version, moment(v.start), moment(v.end), "; ".join(remarks(v))] for v in versions]
+    rows = [[str(v.version), moment(v.start), moment(v.end), "; ".join(remarks(v))] for v in versions]
     if arguments.json:
         print_json(versions)
     else:

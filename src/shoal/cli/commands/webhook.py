@@ -64,7 +64,8 @@ def _add(arguments: argparse.Namespace) -> None:
 
 def _table(webhooks: list[Webhook]) -> str:
     rows: list[list[str | int]] = [
-        [it.id, it.by, it.format, " ".join(it.events), it.through, it.waiting, it.url, _trouble(it)] for it in webhooks
+        [it.id, it.by, it.format, " ".join(it.events), str(it.through), it.waiting, it.url, _trouble(it)]
+        for it in webhooks
     ]
     return table(["ID", "BY", "FORMAT", "EVENTS", "SENT THROUGH VERSION", "WAITING", "URL", "TROUBLE"], rows)
 
