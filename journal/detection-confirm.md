@@ -4,7 +4,7 @@ Figures are mean member F1 on development seeds; `detection-screen.md` names the
 
 ## The problem
 
-At 2,000,000 users the study's subspace held 24 of 28 groups and its confirm step kept 16. It scored single cells, so a
+At 2,000,000 users the prototype's subspace held 24 of 28 groups and its confirm step kept 16. It scored single cells, so a
 talkative user whose room's jargon held one campaign word passed as a member. It also asked for three bins, which no
 flood has.
 

@@ -5,7 +5,7 @@ Figures are mean member F1 on development seeds. "Rooms" is a second generator, 
 
 ## The problem
 
-The study's screen lost small and rotating groups (plain 0.93, hard 0.60 to 0.80 at 30,000 users), and found 16 of 28 at
+The prototype's screen lost small and rotating groups (plain 0.93, hard 0.60 to 0.80 at 30,000 users), and found 16 of 28 at
 2,000,000. Tucker3 sees only what the screen keeps, and has 48 components for all of it.
 
 ## One sort, and keys that meet by word

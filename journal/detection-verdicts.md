@@ -2,7 +2,7 @@
 
 ## The problem
 
-The study accused 13 innocent sets of people in real chat. A threshold on evidence cannot fix that. In our first run on
+The prototype accused 13 innocent sets of people in real chat. A threshold on evidence cannot fix that. In our first run on
 it, people addressing one nickname scored 250 powers of ten and the smaller real flood scored 31. Chance is the wrong
 rival: the rival is a conversation.
 

@@ -53,7 +53,7 @@ Sums over different splits differ by rounding, so nothing may hinge on rounding.
 
 - **No subspace is cut out of a spectrum.** Identical bot groups give equal eigenvalues, and rounding would pick which
   to keep. Every factor, the time factor included, moves only by products with the last one, from a seeded start.
-- **Gram matrices are float64**, so the cutoff during sweeps can be 1e-10. The study's 1e-5 applies to the finished
+- **Gram matrices are float64**, so the cutoff during sweeps can be 1e-10. The prototype's 1e-5 applies to the finished
   model. With 1 to 60 identical groups in three time patterns, on 3, 8 and 17 seats, user factors agreed within 3e-6.
 - **Varimax runs until the turn stands still.** It first stopped when its criterion rose by less than 1e-6, and a test
   on three seats disagreed with the central run. Rounding was picking the last step, and user scores differed by up to
@@ -67,7 +67,7 @@ Sums over different splits differ by rounding, so nothing may hinge on rounding.
 
 ## The start
 
-With the study's wholly random start and eight sweeps, `once` had a better fit than `rounds` on one noisy tensor. That
+With the prototype's wholly random start and eight sweeps, `once` had a better fit than `rounds` on one noisy tensor. That
 could only mean that `rounds` had not converged: random weights cancel across the bins in which a group repeats a word.
 The table gives the share of the fit after 24 sweeps.
 

@@ -249,3 +249,22 @@ parted crews was in both. They are now in neither.
 An independent test found that a new word in 600 short lines, from 8,000 users at random, gave a group of the 15 to 30 who had said it twice. That was 3 to 5 innocent groups in each of ten
 scenes, where release 0.4.0 had none. The judge sees only the members, and they were chosen for repeating it. So a candidate with one plain word, most of whose uses are other people's, is now dropped if
 its members' pairs of uses are no more than chance gives. At first I spared candidates with waves, but 2 of 150 such crowds had those by chance too.
+
+## Remarks on a link
+
+We listed every bystander in 200 test scenes of `training.validate`. There were 87, in 22 scenes, so the 30 above had come from tuning.
+The cause that was in most scenes was a reply which repeats a campaign's bare link in a sentence of its own. The rule against talkers
+missed it, because those campaigns' accounts talk too. We tried rules on the saved groups of 500 other scenes, whose groups with keywords
+had about 157,000 true members and 51 bystanders.
+
+| A member is left out if in every act | Bystanders left out | True members lost |
+|---|---|---|
+| Keywords have under a third of their usual share of the words | 14 | 52 |
+| They have under half of it, in a group whose acts are 70% keywords (kept) | 11 | 0 |
+| The same, only for members with one or two acts | 6 | 0 |
+| There is under 30% of the group's distinctive words, and the member says other things | 11 | 13 |
+
+On 400 new scenes, the kept rule left out 9 of 86 bystanders and none of 110,000 true members. These counts are by part of a group. The rule needs no round.
+
+Most bystanders remain, for several causes. Some wrote a line that bots copy, some talk to a person whom a crew mentions in every
+post, and some spoke in a timing group's moments by chance. We found no one rule for them, and did not run `training.validate` again.

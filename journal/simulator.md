@@ -65,7 +65,7 @@ At commit e1bb08d, where the real code passes seeds 0 to 9999. Each variant is a
 | `fenced-member-confirms` | 16 |
 | `acknowledge-before-sync` | 1,000 |
 
-Two needed restating, because the protocol is not quite the study's.
+Two needed restating, because the protocol is not quite the prototype's.
 
 - **Vouching after a catch-up** is now the real rule, made safe by epochs. The variant lets confirmations from any
   epochs count together.

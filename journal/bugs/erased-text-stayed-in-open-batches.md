@@ -1,6 +1,6 @@
 # Erased text stayed in the file of open batches
 
-**Found by** the reviewer of the design, a model.
+**Found by** a model's review of the design.
 
 **Cause.** SQLite's `secure_delete = FAST` does not clear the overflow pages of a large row when it frees them.
 

@@ -1,6 +1,6 @@
 # An erasure skipped objects that could not be read, and said done
 
-**Found by** the reviewer of the design, a model. The person came back with the disks.
+**Found by** a model's review of the design. The person came back with the disks.
 
 **Cause.** An object that no node listed was taken for expired, and a version that could not be searched for one without
 the name.

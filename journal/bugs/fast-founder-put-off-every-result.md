@@ -1,6 +1,6 @@
 # A founder with a fast clock put off every result
 
-The reviewer of the code, a model, let a node whose clock was two hours fast reach the new ledger first. The calendar
+A model's review of the code let a node whose clock was two hours fast reach the new ledger first. The calendar
 began two hours ahead, every record was saved as late, no result came, and status said healthy.
 
 The first slot came from the founder's clock alone, and closed slots never open again.

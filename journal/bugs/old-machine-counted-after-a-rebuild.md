@@ -1,6 +1,6 @@
 # A machine that ran on after its rebuild counted as a copy
 
-**Found by** the reviewer of the code, a model, as a lead. A developer, a model, then showed it in the simulator: an acknowledged
+**Found by** a model's review of the code as a lead. It was then shown in the simulator: an acknowledged
 record was not in its seal. A host is rebuilt under its DNS name while the old machine is only cut off or paused, and that one comes back.
 
 **Cause.** The roster does not change, so the old process went on following the calendar. It confirmed batches in the new epoch, to itself

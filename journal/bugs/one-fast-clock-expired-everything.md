@@ -1,6 +1,6 @@
 # One machine's fast clock expired every message
 
-The reviewer of the code, a model, booted first a machine with two nodes and a clock three days fast. The two agreed with
+A model's review of the code booted first a machine with two nodes and a clock three days fast. The two agreed with
 each other, closed three days of slots, and the floor followed. Live records were then refused as too old.
 
 The median counted nodes, and one mate was enough company. Nodes of one machine share a clock, so they are one witness.

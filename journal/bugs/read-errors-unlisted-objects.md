@@ -1,6 +1,6 @@
 # A failed read made a node forget an object
 
-The reviewer of the code, a model, lowered every node's limit on open files for 45 s. Afterwards the whole crew said that
+A model's review of the code lowered every node's limit on open files for 45 s. Afterwards the whole crew said that
 it had no such objects, until a restart. An erasure took that for expiry, and the person came back.
 
 Any error in reading took the object off the node's list, so that repair would write it again. With all three nodes

@@ -1,6 +1,6 @@
 # A query's report left out acknowledged records
 
-**Found by** the reviewer of the design, a model, and the tester who recorded clients' calls. A report of a range was
+**Found by** a model's review of the design, and a record of clients' calls. A report of a range was
 served from a cache after a backlog for that range had been acknowledged.
 
 **Cause.** The cache's key could not see what open windows hold.

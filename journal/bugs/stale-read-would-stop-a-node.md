@@ -1,6 +1,6 @@
 # One stale read from etcd would have stopped a node
 
-**Found by** the reviewer of the code, a model, as a lead. etcd's own tests found that a leader which was paused can answer a
+**Found by** a model's review of the code as a lead. etcd's own tests found that a leader which was paused can answer a
 linearizable read with old data ([its report](https://github.com/etcd-io/etcd/issues/20418)).
 
 **Tried.** I paused the leader of etcd 3.4.23 for 2.6 s, 100 times, under reads and writes on every member. None of 126,998 reads was stale.

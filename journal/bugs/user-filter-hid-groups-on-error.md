@@ -1,6 +1,6 @@
 # A filter by user hid groups when its search failed
 
-**Found by** the reviewer of the design, a model. With two nodes down, a report filtered by a later alias answered 200
+**Found by** a model's review of the design. With two nodes down, a report filtered by a later alias answered 200
 without the group.
 
 **Cause.** A failed search for aliases was taken for no aliases.
