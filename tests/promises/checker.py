@@ -4,7 +4,7 @@ import gc
 from collections import Counter
 from typing import NamedTuple
 
-from tests.promises import access, counting, gaps, load, results
+from tests.promises import access, counting, gaps, load, long_results, results
 from tests.promises.history import has_gaps
 from tests.promises.oracle import Oracle
 
@@ -36,6 +36,7 @@ PROMISES = {
         results.refusals_are_the_stated_ones,
     ],
     "under load": [load.no_running_node_is_down, load.no_node_runs_out_of_memory, load.newest_versions_are_verified],
+    "of long results": [long_results.long_results_are_exact, long_results.long_results_only_move_forward],
     "of access": [
         access.revoked_tokens_stop,
         access.wrong_tokens_are_refused,

@@ -35,6 +35,9 @@ class Client:
     async def latest(self, node):
         return await self._call("latest", node, None, "GET", "/v1/results/latest", 10)
 
+    async def long(self, node):
+        return await self._call("long", node, None, "GET", "/v1/results/long", 10)
+
     async def version(self, node, version):
         return await self._call("version", node, version, "GET", f"/v1/results/{version}", 10)
 

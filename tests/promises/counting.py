@@ -96,7 +96,7 @@ def counts_are_exact(history, oracle):
     sizes, settled_at = _sizes(history), history.settled_at()
     for call in history.results():
         final = call["kind"] == "query" and call["began"] >= settled_at
-        yield from _miscounts(history, oracle, call, math.inf if final else call["answer"]["read_through"], sizes)
+        yield from miscounts(history, oracle, call, math.inf if final else call["answer"]["read_through"], sizes)
 
 
 def queries_count_what_was_acknowledged(history, oracle):
@@ -104,7 +104,7 @@ def queries_count_what_was_acknowledged(history, oracle):
     sizes, upgraded_at = _sizes(history), history.upgraded_at()
     for call in history.answered("query"):
         if call["began"] > upgraded_at:
-            yield from _miscounts(history, oracle, call, call["answer"]["read_through"], sizes, call["began"])
+            yield from miscounts(history, oracle, call, call["answer"]["read_through"], sizes, call["began"])
     for call, *listing in _listings(history, oracle, when_asked=True):
         if call["began"] > upgraded_at:
             yield from _omissions(call, *listing)
@@ -120,7 +120,7 @@ def every_message_is_in_a_newest_version(history, oracle):
         elif has_gaps(result := newest[period]["answer"]) or result.get("failure"):
             yield f"{describe(newest[period])} has missing windows or failed, and was not reissued"
         else:
-            yield from _miscounts(history, oracle, newest[period], math.inf, {})
+            yield from miscounts(history, oracle, newest[period], math.inf, {})
 
 
 def no_window_is_missing(history, oracle):
@@ -131,7 +131,7 @@ def no_window_is_missing(history, oracle):
             yield f"{describe(call)} lacks {missing}, and for aliases {result['coverage']['alias_gaps']}"
 
 
-def _miscounts(history, oracle, call, read_through, sizes, asked=-math.inf):
+def miscounts(history, oracle, call, read_through, sizes, asked=-math.inf):
     """A missing window excuses as many messages as it turned out to hold."""
     result = call["answer"]
     if result["from"] < history.header["alone_since"]:

@@ -6,6 +6,7 @@
 | batch                           | number, lines, copied_by (relays that send the lines under their own names)  |
 | send, latest, version, query,   | node, began, ended, request, status (None when there was no answer), answer, |
 | messages, status, token, change | retry_after                                                                  |
+| long                            | as for `latest`; only the scenario `long-results` asks for it                |
 | verify                          | at, version, exit, answer                                                    |
 | fault                           | at, what                                                                     |
 | outage                          | from, to: no node ran in between                                             |
@@ -85,10 +86,10 @@ class History:
     def answered(self, *kinds):
         return [call for call in self.of(*kinds) if call["status"] == 200]
 
-    def versions(self):
+    def versions(self, kinds=("latest", "version")):
         """The call that first brought each version, in the order of versions."""
         first = {}
-        for call in sorted(self.answered("latest", "version"), key=lambda call: call["ended"]):
+        for call in sorted(self.answered(*kinds), key=lambda call: call["ended"]):
             first.setdefault(call["answer"]["version"], call)
         return [first[version] for version in sorted(first)]
 

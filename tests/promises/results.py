@@ -13,6 +13,7 @@ ANSWERS = {  # every status that the API allows a well-formed call
     "send": {200, 422, 503},
     "latest": {200, 404, 503},
     "version": {200, 404, 503},
+    "long": {200, 404, 503},
     "query": {200, 409, 410, 422, 503},
     "messages": {200, 409, 410, 503},
     "token": {200, 401, 503},
@@ -166,7 +167,7 @@ def interim_versions_say_so(history, oracle):
 
 def groups_match_the_central_run(history, oracle):
     """Holds `shoal verify` to the stated tolerance, and to the result that clients got."""
-    published = {call["answer"]["version"]: call["answer"] for call in history.versions()}
+    published = {call["answer"]["version"]: call["answer"] for call in history.versions(["latest", "version", "long"])}
     rewritten = {call["request"] for call in history.answered("version") if call["answer"].get("erased")}
     for audit in history.of("verify"):
         report, result = audit["answer"], published[audit["version"]]

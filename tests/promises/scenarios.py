@@ -11,6 +11,7 @@ from tests.promises import (
     folding,
     hub_faults,
     joint_faults,
+    long_results,
     ordeals,
     outages,
     progress,
@@ -49,6 +50,10 @@ def _with_short_retain(folder, etcd, nodes):
 
 def _with_quick_results(folder, etcd, nodes):
     return local_site(folder, etcd, nodes, ["--every", "2", "--horizon", "20"])
+
+
+def _with_long_results(folder, etcd, nodes):
+    return local_site(folder, etcd, nodes, ["--long-every", str(long_results.EVERY_S)])
 
 
 def _in_small_memory(folder, etcd, nodes):
@@ -95,6 +100,7 @@ SCENARIOS = {
     "folding-at-every-step": Scenario(folding.at_every_step, soak_only=BOTH),
     "folding-beside-expiry": Scenario(folding.beside_expiry, site=_with_short_retain, soak_only=SQLITE),
     "quick-results": Scenario(single_faults.around_a_tile, site=_with_quick_results, nodes=4, soak_only=ETCD),
+    "long-results": Scenario(long_results.while_nodes_fail, site=_with_long_results, nodes=4, soak_only=BOTH),
     "split-one-way": _ordeal(ordeals.few_cannot_call),
     "split-the-other-way": _ordeal(ordeals.few_cannot_be_called),
     "third-lost": _ordeal(ordeals.third_killed, nodes=7),

@@ -11,6 +11,7 @@ from tests.promises.out_of_time import CUT_OFF, NO_ANSWER, only_ran_out_of_time
 
 SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
+LONG = 100_000_000_001
 FEWER_LANES = {"before": 140, "lanes": 2}
 
 
@@ -71,6 +72,9 @@ def honest():
         "late": call("send", 125, 2, {"saved": 1, "late": 1, "rejected": []}),
         "at once": call("query", 126, dict(PERIOD), result(None, 120, 4, 3)),
         "v2": call("latest", 143, None, result(2, 140, 4, 3)),
+        "long": call("long", 124, None, result(LONG, 120, 3, 2)),
+        "next long": call("long", 144, None, result(LONG + 1, 140, 4, 3)),
+        "next long again": call("long", 145, None, result(LONG + 1, 140, 4, 3)),
         "settled": {"kind": "settled", "at": 150, "problem": None},
         "v1 again": call("version", 151, 1, result(1, 120, 3, 2)),
         "v2 again": call("latest", 152, None, result(2, 140, 4, 3)),
@@ -245,6 +249,16 @@ DOCTORINGS = {
     "newest_versions_are_verified": [lambda e: add_drill(e)["verify"].update(version=1)],
     "the_erased_are_in_no_answer": [
         lambda e: e.update(erased={"kind": "erased", "user": "carol", "from": 144, "to": 145})
+    ],
+    "long_results_are_exact": [
+        lambda e: answer(e, "next long").update(messages=3),
+        lambda e: answer(e, "long").update(users=4),
+        lambda e: lose_window(e, "long"),
+    ],
+    "long_results_only_move_forward": [
+        lambda e: e["next long again"].update(answer=answer(e, "long")),
+        lambda e: e["next long again"].update(status=404, answer="none"),
+        lambda e: answer(e, "next long again").update(fit=0.6),
     ],
     "revoked_tokens_stop": [lambda e: e["too late"].update(status=200)],
     "wrong_tokens_are_refused": [lambda e: e["mistyped"].update(status=200)],
