@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.casework.events import log_feed
-from shoal.casework.events.log import LOG, EventLog, Logged, entries_for
+from shoal.casework.events.log import LOG, EventLog, Logged, Subscription, Untaken, entries_for
 from shoal.ledger.opening import open_ledger
 from tests.support.etcd import closing, patiently
 
@@ -31,7 +31,7 @@ async def take(log, id, is_taken):
         return event
 
     subscription, revision = await log.subscription(id)
-    feed, taken = log_feed.LogFeed(subscription, ["verdict.given"], log, 0, as_it_is), []
+    feed, taken = log_feed.LogFeed(subscription, ["verdict.given"], log, lambda: 0, as_it_is), []
     await feed.queue_more()
     for owed in feed.owed():
         event = await owed.make()
@@ -69,3 +69,11 @@ async def test_a_collector_that_read_an_event_before_an_erasure_does_not_bring_t
     await write(ledger, [1])
     monkeypatch.setattr(EventLog, "_append", after_an_erasure)
     assert [bytes(each.content) for each in (await log.page(0, await log.collect())).values()] == [b'"gone"']
+
+
+async def test_an_event_that_expires_during_a_round_is_counted(ledger):
+    floor = [5]
+    feed = log_feed.LogFeed(Subscription(1, (Untaken(1, "w", 5),)), [], EventLog(ledger), lambda: floor[-1], None)
+    (owed,) = feed.owed()
+    floor.append(6)
+    assert (await owed.make(), feed.expired) == (None, 1)

@@ -83,7 +83,9 @@ class WebhookCalls:
                 return await self._casework.watches.event_of(logged)
             return await verdict_event(logged, self._casework.decisions, self._casework.member_lists)
 
-        return LogFeed(subscription, webhook.events, self._casework.events, self._calendar.page.floor, make)
+        return LogFeed(
+            subscription, webhook.events, self._casework.events, lambda: self._calendar.page.readable_from, make
+        )
 
     def _tell_operator(self, before: Webhook, after: Webhook) -> None:
         """The trouble may quote the URL, which is a secret, so the log does not get it."""

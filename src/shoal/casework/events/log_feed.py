@@ -16,18 +16,19 @@ MOST_PASSED_OVER = 5  # each may take as long as a read is waited for
 
 
 class LogFeed:
-    """Implements `EventFeed`. The messages of the slots before `floor` have expired."""
+    """Implements `EventFeed`. The messages of the slots before the `floor` have expired, and it may yet rise."""
 
     def __init__(
         self,
         subscription: Subscription,
         kinds: Container[str],
         log: EventLog,
-        floor: int,
+        floor: Callable[[], int],
         make: Callable[[Logged], Awaitable[Event | None]],
     ) -> None:
         self._seen, self._kinds, self._log, self._make = subscription.seen, kinds, log, make
-        self._waiting = {each.number: each for each in subscription.waiting if each.slot is None or each.slot >= floor}
+        self._floor = floor
+        self._waiting = {each.number: each for each in subscription.waiting if not self._has_expired(each)}
         self.expired = len(subscription.waiting) - len(self._waiting)
         self._made = 0  # the number of the event that was made last
 
@@ -63,7 +64,12 @@ class LogFeed:
 
     async def _event(self, number: int) -> Event | None:
         self._made, logged = number, (await self._log.page(number - 1, number)).get(number)
-        return await self._make(logged) if logged and logged.kind in self._kinds else None
+        event = await self._make(logged) if logged and logged.kind in self._kinds else None
+        self.expired += event is None and self._has_expired(self._waiting[number])
+        return event
+
+    def _has_expired(self, each: Untaken) -> bool:
+        return each.slot is not None and each.slot < self._floor()
 
     def _settle(self, first: Untaken, is_done: bool) -> None:
         if is_done:
