@@ -91,7 +91,7 @@ class Supervisor:
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
             self._has_served.clear()
-            process, served = await first_value(self._run(argv), self._while_serving())
+            process, served = await first_value(self._run(argv), self._drop_history(), self._watch_leader())
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             pause_s = RESTART_S
@@ -138,10 +138,13 @@ class Supervisor:
         while process not in self._children.reap():
             await asyncio.sleep(POLL_S)
 
-    async def _while_serving(self) -> NoReturn:
+    async def _drop_history(self) -> NoReturn:
         await self._has_served.wait()
-        config, peers = self._config, self._peers
-        await first_value(keep_dropping_history(config, peers), Leadership(config, peers).watch())
+        await keep_dropping_history(self._config, self._peers)
+
+    async def _watch_leader(self) -> NoReturn:
+        await self._has_served.wait()
+        await Leadership(self._config, self._peers).watch()
 
     def _start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         self._revocations.starting()
