@@ -12,6 +12,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Name tables](name-tables.md)
 - [Quick results: tiles, and the versions between them](quick-results.md)
 - [The faster refresh on real machines](faster-on-real-machines.md)
+- [The refresh on 100 and 400 machines](proof-at-scale.md)
 - [One exact summary, solved block by block](summary.md)
 - [Merging once, or in rounds](merging.md)
 - [Sums across 400 machines](sums.md)

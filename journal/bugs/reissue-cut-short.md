@@ -14,3 +14,8 @@ That lead reviews nothing until the reissue is done, so records that came meanwh
 Nothing new is stored. While it lasts, the lead does not rotate, and other ranges' late records wait.
 
 `test_a_reissue_that_takes_longer_than_a_period_is_finished_and_no_refresh_waits_for_it` shows it.
+
+## A change that was not taken
+
+Across regions, with a period of a few seconds, a refresh, its review and a reissue take more than a period together. In [this patch](reissue-cut-short.patch), a lead whose reissues are behind finishes each, and goes on
+to the next without a review. In `region-lost` a reissue then came every 2.5 to 3 s, against 9 to 12. It was left out because it had not been through all the fault trials, and without it that trial's longest wait used a quarter of its limit.
