@@ -89,7 +89,8 @@ def crowd(cluster, period, text=RAFFLE, room=ROOMS[0], of=None):
 
 
 def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_shows_them():
-    with rig(3, clock=float(START)) as cluster:
+    """A long result would pool these crowds, and add a row to the queue at a time of its own."""
+    with rig(3, clock=float(START), long_every_s=0) as cluster:
         at, client = ("--cluster", cluster.directory), library.Client(cluster.directory)
         for period, text in enumerate((RAFFLE, f"fingers crossed everybody {LINK}")):
             ruled = client.verdict(crowd(cluster, period, text), "benign", "the raffle")
