@@ -12,6 +12,7 @@ from shoal.deploy.etcd_config import etcd_program
 from tests.support.etcd import require_etcd
 
 RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4 = "31b22f7", "a75ada0", "fa15b5d", "f39ba3b"
+RELEASE_0_5 = "37869449"
 ROOT = Path(__file__).parents[2]
 _ONE_LEVEL_ON = """
 import shoal, shoal.windows.levels

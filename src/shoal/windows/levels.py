@@ -6,10 +6,11 @@ every release checks before it reads or writes anything else.
 
     level 4: release 0.4.0
     level 5: release 0.5.0
+    level 6: release 0.6.0
 """
 
 LEAST_LEVEL = 4  # no node serves below it; see node/migration.py
-NEWEST_LEVEL = 5
+NEWEST_LEVEL = 6
 
 
 class ReleaseTooOld(Exception):
