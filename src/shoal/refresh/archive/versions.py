@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 import zstandard
@@ -10,7 +10,7 @@ import zstandard
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.freed import Freeings, freeings_of
-from shoal.refresh.archive.head import is_long
+from shoal.refresh.archive.head import VersionNumbers, is_long
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
@@ -81,6 +81,18 @@ class Archive(Series[Head]):
         """In order. Those that lie close together take one scan of the ledger."""
         runs, wanted = _runs(versions, NEAR), set(versions)
         return [each for some in await together(map(self.pointers, runs)) for each in some if each.version in wanted]
+
+    async def first_kept(self, head: VersionNumbers, is_kept: Callable[[Pointer], bool]) -> int:
+        """The oldest version that is to stay, or else the number after the newest.
+
+        A number may have no pointer, since interim versions are dropped and a restore skips some.
+        """
+        for run in head.runs:
+            while run:
+                for pointer in filter(is_kept, await self.pointers(run[:NEAR])):
+                    return pointer.version
+                run = run[NEAR:]
+        return max(head.oldest, head.number_after(head.version))
 
     async def newest_versions(self, first_end: int, last_end: int) -> dict[int, int]:
         """The newest version of each published range, by its end."""

@@ -136,10 +136,8 @@ class Publisher:
 
     async def expire(self, head: Head, before: int) -> Head:
         """Forgets the oldest versions, as far as their ranges end before this time."""
-        oldest = head.oldest
-        while oldest < head.latest and (pointer := await self._archive.pointer(oldest)) and pointer.end < before:
-            oldest = head.number_after(oldest)
-        if oldest == head.oldest:
+        oldest = min(await self._archive.first_kept(head, lambda pointer: pointer.end >= before), head.latest)
+        if oldest <= head.oldest:
             return head
         head = await self._archive.advance(head, replace(head, oldest=oldest))
         await self._ledger.delete(pointer_key(0), pointer_key(oldest))

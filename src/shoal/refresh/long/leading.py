@@ -105,9 +105,7 @@ class LongLead:
         """A long version lasts as long as the refresh's version that was the newest when it was made."""
         if (oldest := self._archive.head.oldest) > self._expired_to and self._archive.long.head.version:
             long = await self._archive.long.fresh_head()
-            first = long.oldest
-            while first <= long.version and (pointer := await self._archive.pointer(first)) and pointer.as_of < oldest:
-                first = long.number_after(first)
+            first = await self._archive.first_kept(long, lambda pointer: pointer.as_of >= oldest)
             await self._archive.long.expire(long, first)
             self._expired_to = oldest
 
