@@ -7,18 +7,18 @@ import pytest
 
 from shoal.client import revocations
 from shoal.client.cluster import Cluster
-from shoal.client.revocations import Revocations
+from shoal.client.revocations import HostsList, Revocations
 from shoal.client.roster import KnownNodes
 from tests.support.site import shoal
 
 
 async def may_send(monkeypatch, listed, answers, tries=1):
     async def ask(_session, url):
-        return answers.get(url)
+        return HostsList(url, answers[url]) if url in answers else None
 
     monkeypatch.setattr(revocations, "_ask", ask)
     known = Revocations([f"n{number}" for number in range(listed)], [])
-    return any([await known.keep_fresh(None) for _ in range(tries)]), known
+    return any([await known.keep_fresh() for _ in range(tries)]), known
 
 
 @pytest.mark.parametrize(
@@ -34,7 +34,7 @@ async def operator(tmp_path, monkeypatch):
     """The folder of three hosts, of which only the first answers. No call is really made."""
 
     async def ask(_session, url):
-        return set() if "127.0.0.1" in url else None
+        return HostsList(url, set()) if "127.0.0.1" in url else None
 
     async def follow(*_):
         pass
@@ -47,7 +47,7 @@ async def operator(tmp_path, monkeypatch):
 
 async def sends_its_token(folder):
     async with Cluster.open(folder) as cluster:
-        return await cluster._revocations.keep_fresh(None)
+        return await cluster._revocations.keep_fresh()
 
 
 async def test_the_operators_folder_needs_no_second_node(operator):
@@ -71,6 +71,25 @@ async def test_two_nodes_are_found_among_many_that_are_down(monkeypatch):
 
 async def test_a_lone_host_cannot_bar_the_others(monkeypatch):
     assert "sound" not in (await may_send(monkeypatch, 3, {"n0": {"sound"}}))[1]
+
+
+@pytest.mark.parametrize(
+    ("gone", "sound", "lies"),
+    [(2, 1, False), *((*hosts, lies) for hosts in [(1, 2), (2, 3), (3, 2), (13, 3)] for lies in (False, True))],
+)
+async def test_revoked_hosts_never_outvote_one_that_lists_them(monkeypatch, gone, sound, lies):
+    """Two liars beside one sound host give the very answers of one liar beside two sound hosts."""
+    names = [f"n{number}" for number in range(gone + sound)]
+    old, real = set(names[:gone]), set(names[gone:])
+    answers = dict.fromkeys(old, real if lies else set()) | dict.fromkeys(real, old)
+    _, known = await may_send(monkeypatch, len(names), answers)
+    assert {name for name in names if name in known} == (old | real if lies and gone > 1 else old)
+
+    for name in real:
+        del answers[name]
+    monkeypatch.setattr(revocations, "ASK_EVERY_S", 0)
+    await known.keep_fresh()
+    assert all(name in known for name in old)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revoked host that answers alone looks the same")

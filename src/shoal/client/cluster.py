@@ -130,7 +130,7 @@ class Cluster:
     async def connect(
         cls, urls: Sequence[str], token: str, ca: Path | None = None, revoked: Sequence[str] = ()
     ) -> AsyncIterator["Cluster"]:
-        revocations = Revocations(urls, revoked)
+        revocations = Revocations(urls, revoked, ca)
         context = ca and refusing(ssl.create_default_context(cafile=ca), revocations)
         connector = aiohttp.TCPConnector(limit=0, ssl=context or True)
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
@@ -209,7 +209,7 @@ class Cluster:
                 tried.clear()
                 await asyncio.sleep(RETRY_S)
             tried.add(node.url)
-            is_trusted = not self._revocations or await self._revocations.keep_fresh(self._session)
+            is_trusted = not self._revocations or await self._revocations.keep_fresh()
             try:
                 if not is_trusted:
                     await self._while_alive(node, self._say_why_not(node))
