@@ -83,3 +83,11 @@ def test_no_text_stays_on_disk_after_a_kill(tmp_path):
 )
 def test_the_default_cluster_grows_with_the_input_and_the_cores(sightings, cores, nodes):
     assert fitting_nodes(sightings, cores) == nodes
+
+
+def test_an_error_that_quotes_a_file_cannot_steer_the_terminal(tmp_path):
+    rows = [f"{1767225600 + row},user{row},#a,hi \x1b]0;title\x07 \x9b2J there\n" for row in range(30)]
+    (path := tmp_path / "no-header.csv").write_text("".join(rows))
+    said = shoal("analyze", path, status=1).stderr
+    assert "\\x1b]0;title" in said
+    assert all(line.isprintable() for line in said.split("\n"))

@@ -8,6 +8,7 @@ import sys
 
 from shoal import __version__
 from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import printing_harmlessly
 
 COMMANDS = {
     "demo": "start a local cluster, feed it generated traffic and show the groups",
@@ -67,12 +68,19 @@ def main() -> None:
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args()
+    with printing_harmlessly():
+        sys.exit(_run(arguments))
+
+
+def _run(arguments: argparse.Namespace) -> int:
     try:
-        sys.exit(arguments.run(arguments))
+        status: int = arguments.run(arguments)
     except BrokenPipeError:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
-        sys.exit(141)
+        return 141
     except (CommandError, OSError) as error:
-        sys.exit(f"shoal {arguments.command}: {error}")
+        print(f"shoal {arguments.command}: {error}", file=sys.stderr)
+        return 1
     except KeyboardInterrupt:
-        sys.exit(130)
+        return 130
+    return status

@@ -1,10 +1,11 @@
 """Text for a terminal: tables, times, sizes and progress."""
 
+import contextlib
 import sys
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
-from typing import NoReturn
+from typing import Any, NoReturn, TextIO
 
 from tqdm import tqdm
 
@@ -59,7 +60,7 @@ def size(count_bytes: float) -> str:
 def progress(doing: str, total: float | None = None, unit: str = "") -> "tqdm[NoReturn]":
     """A bar on standard error, if that is a terminal. Without a unit it shows only the time that has passed."""
     return tqdm(
-        desc=doing,
+        desc=harmless(doing),
         total=total,
         unit=unit,
         unit_scale=unit == "B",
@@ -67,10 +68,33 @@ def progress(doing: str, total: float | None = None, unit: str = "") -> "tqdm[No
         disable=None,
         leave=False,
         miniters=0,
-        file=sys.stderr,
+        file=sys.__stderr__,  # it moves the cursor
     )
 
 
 def note(line: str) -> None:
     """One line on standard error, clear of any progress bar."""
-    tqdm.write(harmless(line), file=sys.stderr)
+    with tqdm.external_write_mode(sys.__stderr__):
+        print(harmless(line), file=sys.stderr)
+
+
+class _HarmlessStream:
+    def __init__(self, stream: TextIO) -> None:
+        self._stream = stream
+
+    def write(self, text: str, /) -> int:
+        self._stream.write("\n".join(map(harmless, text.split("\n"))))
+        return len(text)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+
+@contextlib.contextmanager
+def printing_harmlessly() -> Iterator[None]:
+    """No text that is printed can steer the terminal. Data, such as JSON, is written as bytes and stays as it is."""
+    with (
+        contextlib.redirect_stdout(_HarmlessStream(sys.stdout)),
+        contextlib.redirect_stderr(_HarmlessStream(sys.stderr)),
+    ):
+        yield

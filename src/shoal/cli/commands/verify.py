@@ -4,12 +4,11 @@ import argparse
 import asyncio
 from pathlib import Path
 
-import msgspec
-
 from shoal import __version__
 from shoal.central.check import Verification, central_run, report_on
 from shoal.central.pooling import saved_data
 from shoal.cli import options
+from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
 from shoal.client.results import Which
 from shoal.detector.agreement import LEAST_F1, TOLERANCE, Agreement
@@ -36,7 +35,10 @@ def run(arguments: argparse.Namespace) -> int:
         result, settings, lanes = asyncio.run(_fetch(arguments.cluster, options.version_of(arguments), folder))
         central = central_run(result, settings, lanes, workers)
     report = report_on(result, central)
-    print(msgspec.json.encode(report).decode() if arguments.json else _text(report, result, central.findings))
+    if arguments.json:
+        print_json(report)
+    else:
+        print(_text(report, result, central.findings))
     return 0 if report.ok else 1
 
 
