@@ -28,25 +28,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     report, evidence = asyncio.run(_read(arguments))
     if arguments.json:
-        render.print_json({"report": report, "evidence": evidence})
+        render.print_json({"report": report, "evidence": None if isinstance(evidence, str) else evidence})
     else:
         print("\n\n".join(_describe(report, evidence, None if arguments.full else MOST_MEMBERS)))
     return 0
 
 
-async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | None]:
-    """There is no evidence once the messages have expired, or for a group that the allowlist hides."""
+async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | str]:
+    """With the evidence, or why there is none. The report itself says so if the allowlist hides the group."""
     async with Cluster.open(arguments.cluster) as cluster:
         report = await _report(cluster, arguments)
         if not sources.parameters(arguments):
             arguments.version = report.version  # a newer one may be published meanwhile
         asked = sources.parameters(arguments, group=arguments.group, member=arguments.member)
         try:
-            return report, await cluster.get("/v1/evidence", Evidence, asked) if report.groups else None
+            return report, await cluster.get("/v1/evidence", Evidence, asked) if report.groups else ""
         except Refused as refusal:
+            if refusal.status == HTTPStatus.FORBIDDEN:
+                return report, f"The group's messages are not shown: {refusal.reason}."
             if refusal.status != HTTPStatus.GONE:
                 raise
-            return report, None
+            return report, "The group's messages are no longer retained."
 
 
 async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
@@ -66,12 +68,12 @@ async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
     return await _report(cluster, arguments)
 
 
-def _describe(report: Report, evidence: Evidence | None, most_members: int | None) -> Iterator[str]:
+def _describe(report: Report, evidence: Evidence | str, most_members: int | None) -> Iterator[str]:
     if not report.groups:
         yield from annotations.hidden_lines(report)
         return
-    if evidence is None:
-        yield from (render.describe(report, full=True), "The group's messages are no longer retained.")
+    if isinstance(evidence, str):
+        yield from (render.describe(report, full=True), evidence)
         return
     (group,) = report.groups
     version = f"version {report.version}" if report.version else "a query"

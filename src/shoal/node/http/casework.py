@@ -24,7 +24,7 @@ from shoal.identity.names import as_shown
 from shoal.node.http.auditing import BODY
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
-from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
+from shoal.node.http.web import Refusal, allow, caller, json, may_search, read_json, read_parameters
 from shoal.node.parts import parts_of
 from shoal.refresh.archive.head import FIRST_LONG, is_long
 from shoal.refresh.queries import NotRetained
@@ -185,6 +185,13 @@ def _shown(report: Report, id: str) -> Report:
     return report
 
 
+def _with_messages(request: web.Request, report: Report) -> Report:
+    """Any people who talk in a room may be listed as a conversation, so reading what they said is a search."""
+    if not may_search(request) and any(group.pattern == "conversation" for group in report.groups):
+        raise Refusal(403, "a conversation's messages need a token of the investigator or admin role")
+    return report
+
+
 async def _kept(request: web.Request, source: ResultAsked, id: str) -> CaseFile | None:
     """Any case with the messages of the same range stands in for one that lacks them, as that of a reissue may."""
     keeping = parts_of(request).casework.keeping
@@ -256,12 +263,13 @@ async def read_case(request: web.Request) -> web.Response:
     asked = read_parameters(request, CaseAsked, repeated="room")
 
     async def read() -> CaseFile:
-        report = _shown(await _of_one_group(request, asked, asked.group), asked.group)
+        report = _with_messages(request, _shown(await _of_one_group(request, asked, asked.group), asked.group))
         origin = Origin(report.version, report.start, report.end, asked.room, asked.allow_missing, asked.filter)
         case = await parts_of(request).casework.case(report, origin)
         return case if case.evidence else await _kept(request, asked, asked.group) or case
 
     case = await _or_kept(request, asked, asked.group, read, from_anywhere=True)
+    _with_messages(request, case.report)
     return await _file(asked, case.report, partial(_indented, case), "application/json", f"-{case.group}-case.json")
 
 
@@ -280,13 +288,13 @@ async def read_evidence(request: web.Request) -> web.Response:
             raise Refusal(404, f"that user is not a member of {asked.group}")
 
     async def read() -> Evidence:
-        report = _shown(await _of_one_group(request, asked, asked.group), asked.group)
+        report = _with_messages(request, _shown(await _of_one_group(request, asked, asked.group), asked.group))
         require_member(report)
         return await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member)
 
     if isinstance(found := await _or_kept(request, asked, asked.group, read), Evidence):
         return json(found)
-    require_member(found.report)
+    require_member(_with_messages(request, found.report))
     if (evidence := found.evidence_of(member)) is None:
         raise NotRetained("the messages had expired before the group was given its verdict")
     return json(evidence)

@@ -36,6 +36,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 Hold = Callable[[int], Awaitable[None]]
 
 ROLE = web.RequestKey("role", str)
+SEARCHING_ROLES: tuple[Role, ...] = "investigator", "admin"
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
 LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
@@ -132,6 +133,11 @@ async def require_level(request: web.Request, level: int, what: str) -> None:
 def caller(request: web.Request) -> str:
     """The name of the token that a guarded call came with."""
     return request[CALLER]
+
+
+def may_search(request: web.Request) -> bool:
+    """Whether a guarded call may be shown the messages of people who are in no reported group."""
+    return request[ROLE] in SEARCHING_ROLES
 
 
 def bearer_of(request: web.Request) -> str | None:
