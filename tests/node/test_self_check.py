@@ -80,7 +80,7 @@ class Cluster:
                 network, sync_s = self._network_of(name), lambda name=name: self.syncs_s.get(name, 0.005)
                 self.nodes[name] = SelfCheck(name, self, network, liveness, lambda: self.has_backlog, sync_s)
                 self.nodes[name]._core_share = self._core_of(name)
-            duties = [asyncio.create_task(duty) for node in self.nodes.values() for duty in node.duties()]
+            duties = [asyncio.create_task(duty()) for node in self.nodes.values() for duty in node.duties().values()]
             await story()
             assert not any(duty.done() for duty in duties)
 

@@ -69,8 +69,8 @@ class Node(Process):
         self.handlers = keeper.handlers | results.handlers
         self.calls = tuple(self.handlers)
         world.joined(self)
-        duties = [*keeper.duties(), *results.duties(), self._stand_still_when_given_up()]
-        await first_done(keeper.tenure.until_retired(), together(duties))
+        duties = [*keeper.duties().values(), *results.duties().values(), self._stand_still_when_given_up]
+        await first_done(keeper.tenure.until_retired(), together(duty() for duty in duties))  # no failure is excused
 
     async def _stand_still_when_given_up(self):
         def wake():

@@ -33,7 +33,7 @@ class PreviewingResults(Results):
         self.last_windows = last_windows.LastWindows(keeper, planner, self.tables, pool)
 
     def duties(self):
-        return [*super().duties(), self.last_windows.run()]
+        return super().duties() | {"prepare the last windows": self.last_windows.run}
 
 
 def previewing_node(seen):

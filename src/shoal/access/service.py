@@ -1,12 +1,12 @@
 """One node's part in access, wired together."""
 
-from collections.abc import Coroutine
-from typing import Any
+from functools import partial
 
 from shoal.access.audit import Audit
 from shoal.access.audit_parts import AuditLog
 from shoal.access.gate import Gate
 from shoal.access.leavers import revoke_leavers
+from shoal.runtime.duties import Duties
 from shoal.windows.keeper import Keeper
 
 
@@ -18,11 +18,11 @@ class Access:
         self.log = AuditLog(keeper.name, keeper.calendar, keeper.ledger, keeper.objects)
         keeper.storage.catalogs.append(self.log)
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
+    def duties(self) -> Duties:
         keeper = self._keeper
-        return [
-            self.gate.keep_confirming(),
-            self.audit.keep_counting(),
-            self.log.keep_packing(),
-            revoke_leavers(keeper.ledger, keeper.calendar, keeper.name),
-        ]
+        return {
+            "confirm the tokens": self.gate.keep_confirming,
+            "count repeated requests": self.audit.keep_counting,
+            "pack the audit log": self.log.keep_packing,
+            "revoke leavers' certificates": partial(revoke_leavers, keeper.ledger, keeper.calendar, keeper.name),
+        }

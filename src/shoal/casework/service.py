@@ -3,9 +3,9 @@
 import asyncio
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Container, Coroutine, Hashable
+from collections.abc import Callable, Container, Hashable
+from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from msgspec import UNSET
@@ -43,6 +43,7 @@ from shoal.records.record import stable_hash
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import Handlers
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.erasures import Erased
@@ -99,18 +100,19 @@ class Casework:
         self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
         self._answers, self.also_forget = OrderedDict[Hashable, Result](), list[Callable[[], None]]()
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        keep_up = (each.keep_up(self._name) for each in (self.keeping, self.member_lists, self._freeings))
-        filing = self._rulings.keep_filing(), keep_indexing(self.cases, self._refresher.filing)
-        orders = *self.rules.duties(), *self.watches.duties()
-        return [
-            self.sightings.keep_writing(),
-            self._search.keep_ready(),
-            self._thinning.keep_up(),
-            *filing,
-            *orders,
-            *keep_up,
-        ]
+    def duties(self) -> Duties:
+        return {
+            "write the sightings": self.sightings.keep_writing,
+            "index the results": self._search.keep_ready,
+            "drop the interim versions": self._thinning.keep_up,
+            "file the verdicts": self._rulings.keep_filing,
+            "index the kept cases": partial(keep_indexing, self.cases, self._refresher.filing),
+            **self.rules.duties(),
+            **self.watches.duties(),
+            "keep the cases": partial(self.keeping.keep_up, self._name),
+            "follow the renames of ruled members": partial(self.member_lists.keep_up, self._name),
+            "note which names were freed": partial(self._freeings.keep_up, self._name),
+        }
 
     def forget(self, held: Container[str]) -> None:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""

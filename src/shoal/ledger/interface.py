@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
+from shoal.runtime.errors import Unsafe
+
 
 class Entry(NamedTuple):
     """A value, and the revision of the write that made it. Revisions start above 0 and only grow."""
@@ -11,7 +13,7 @@ class Entry(NamedTuple):
     revision: int
 
 
-class LedgerWentBack(Exception):
+class LedgerWentBack(Unsafe):
     """The ledger has forgotten a write that it acknowledged. Nothing that it says can be trusted."""
 
 

@@ -75,7 +75,7 @@ def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Sig
     if signs.aside:
         cut_off = f"{sum(node.state == 'down' for node in nodes)} of {len(nodes)} nodes"
         return [Trouble("nodes_down", f"{signs.aside} is cut off from {cut_off} and stands aside; ask another node")]
-    return [*_of_saving(nodes, crews, signs), *_of_results(nodes, signs)]
+    return [*_of_saving(nodes, crews, signs), *_of_duties(nodes), *_of_results(nodes, signs)]
 
 
 def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> Iterator[Trouble]:
@@ -121,6 +121,12 @@ def _of_saving(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: S
     if unheard := deaf(node.listeners for node in nodes):
         why = _some([f"{harmless(relay)}: {harmless(trouble)}" for relay, trouble in unheard.items()])
         yield Trouble("listeners_deaf", f"{_count(len(unheard), 'listener', 'listeners')} unable to hear ({why})")
+
+
+def _of_duties(nodes: list[NodeStatus]) -> Iterator[Trouble]:
+    for duty, reason in {duty: why for node in nodes for duty, why in node.failing_duties.items()}.items():
+        names = [node.name for node in nodes if duty in node.failing_duties]
+        yield Trouble("duties_failing", f"{_some(names)} cannot {duty} ({harmless(reason)})")
 
 
 def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:

@@ -63,6 +63,7 @@ from shoal.node.rpc.links import Links
 from shoal.node.self_check import SelfCheck
 from shoal.node.tls import client_context, serial_of, server_context
 from shoal.refresh.service import Refresher
+from shoal.runtime.duties import Duties, supervised
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, keep_trying, together
@@ -77,7 +78,7 @@ log = logging.getLogger(__name__)
 
 
 async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
-    """True if a signal ends it, and False if the node is retired. A duty that fails ends it too, with that error."""
+    """True if a signal ends it, and False if the node is retired. An `Unsafe` error ends it too."""
     stop, stop_now, folder = asyncio.Event(), asyncio.Event(), Path(config.dir)
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, lambda: (stop_now if stop.is_set() else stop).set())
@@ -217,21 +218,21 @@ async def _live(
     )
     readiness.parts = parts
     log.info("%s is ready at %s.", me.name, me.url)
-    own_duties = (
-        links.watch(),
-        fronts.run(parts),
-        marked.keep_renewing(),
-        disk_watch.run(),
-        disk_watch.stand_still_when(keeper.view.until_given_up, store.stalled_s),
-        relays.keep_saving(),
-        refresher.watermarks.keep(Path(config.dir, "watermarks.json"), lambda: refresher.archive.head.done),
-        metrics.time_refreshes(parts),
-        webhooks.keep_sending(),
-        *self_check.duties(),
-        *eraser.duties(),
-    )
-    duties = *own_duties, *casework.duties(), *parts.access.duties(), *keeper.duties(), *refresher.duties()
-    await first_done(keeper.tenure.until_retired(), together(duties))
+    watermarks = Path(config.dir, "watermarks.json")
+    own_duties: Duties = {
+        "watch its links": links.watch,
+        "run its fronts": partial(fronts.run, parts),
+        "mark the ledger": marked.keep_renewing,
+        "time its disk": disk_watch.run,
+        "stand still with its disk": partial(disk_watch.stand_still_when, keeper.view.until_given_up, store.stalled_s),
+        "note its relays": relays.keep_saving,
+        "keep the watermarks": partial(refresher.watermarks.keep, watermarks, lambda: refresher.archive.head.done),
+        "time refreshes": partial(metrics.time_refreshes, parts),
+        "send events": webhooks.keep_sending,
+    }
+    duties = own_duties, *(part.duties() for part in (self_check, casework, access, keeper, refresher))
+    running = together([*(supervised(*duty) for some in duties for duty in some.items()), *eraser.duties()])
+    await first_done(supervised("leave when drained", keeper.tenure.until_retired), running)
     if (
         keeper.tenure.is_superseded
     ):  # an error, so that it is started again, and its peers say which machine is the node

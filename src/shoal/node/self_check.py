@@ -12,9 +12,8 @@ import random
 import statistics
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 from shoal.node.measures import (
     FEWEST_PEERS,
@@ -32,6 +31,7 @@ from shoal.node.measures import (
     pace_s,
 )
 from shoal.node.rpc.links import Links
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, Once, or_none, together
 from shoal.windows.calendar import Calendar
@@ -121,8 +121,12 @@ class SelfCheck:
     def _strictness(self) -> float:
         return STRICTNESS_WHEN_SLOW if self.is_set_aside else 1.0
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._watch_link(), self._watch_core(), self._watch_disk()]
+    def duties(self) -> Duties:
+        return {
+            "check its link": self._watch_link,
+            "check its processor": self._watch_core,
+            "check its disk": self._watch_disk,
+        }
 
     async def _tell_measures(self, _: AskMeasures) -> Measures | None:
         return self._readings.measures

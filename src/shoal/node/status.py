@@ -21,6 +21,7 @@ Cause = Literal[
     "relays_untimely",
     "lines_rejected",
     "listeners_deaf",
+    "duties_failing",
     "refresh_failing",
     "refresh_overdue",
     "periods_failed",
@@ -44,6 +45,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
 
     `level` is the newest format level that its release can write.
     `refresh_failure` says why the node's last try at leading failed, until a version has been published since.
+    `failing_duties` names the node's background work that keeps failing, each with its last error.
     `catching_up` says what the node is still doing before its disk counts as a copy.
     `oldest_read_s` bounds how long ago it last checked each stored object. A disk may have rotted unseen since.
     `stuck_lanes` are those whose records it has had to refuse in the last seconds, for want of a crew that could save.
@@ -74,6 +76,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     rejected_senders: dict[str, int] = {}
     listeners: dict[str, Hearing] = {}
     failing_webhooks: list[str] = []
+    failing_duties: dict[str, str] = {}
     bytes_received: dict[str, int] = {}
     messages_received: dict[str, int] = {}
     cpu_s: float = 0

@@ -18,6 +18,7 @@ from shoal.refresh.archive.entries import Head, LongHead
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.lead import schedule
 from shoal.refresh.long.schedule import next_end
+from shoal.runtime.duties import failing_duties
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import together
@@ -82,6 +83,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
         rejected_senders=gauges.rejecting.lines_by_sender(),
         listeners=parts.listeners.recent(),
         failing_webhooks=sorted(parts.webhooks.failing),
+        failing_duties=failing_duties(),
         bytes_received=dict(parts.dispatcher.received),
         messages_received=dict(parts.dispatcher.messages_received),
         cpu_s=parts.refresher.pool.cpu_s,

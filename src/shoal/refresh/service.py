@@ -1,8 +1,6 @@
 """One node's part in making and serving results, wired together."""
 
-from collections.abc import Coroutine
 from functools import partial
-from typing import Any
 
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.passing import Passing
@@ -36,6 +34,7 @@ from shoal.refresh.work.releases import Releases
 from shoal.refresh.work.residences import Residences
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
+from shoal.runtime.duties import Duties
 from shoal.runtime.memory import free_bytes
 from shoal.runtime.network import Handlers
 from shoal.runtime.processes.forker import Forker
@@ -91,8 +90,14 @@ class Results:
     def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
         keeper.load.is_shedding = is_shedding
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self.archive.follow(), self.lead.run(), self._early.run(), self.filing.run(), self._overload.watch()]
+    def duties(self) -> Duties:
+        return {
+            "follow the results": self.archive.follow,
+            "lead refreshes": self.lead.run,
+            "lead early passes": self._early.run,
+            "file the groups": self.filing.run,
+            "watch its load": self._overload.watch,
+        }
 
 
 class Refresher(Results):
@@ -165,7 +170,14 @@ class Refresher(Results):
         self.pool.take_turns(is_shedding)
         self._precedence.is_shedding = is_shedding
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        deriving = self.tables.keep_ready(), self._indexer.run(), self.reader.checkpoints.keep_up(self._name)
-        hastening = self._last_windows.run(), self.residences.run(), self._planner.keep_sharing_cores()
-        return [*super().duties(), *hastening, *deriving, self.archive.long.follow(), self._long_lead.run()]
+    def duties(self) -> Duties:
+        return super().duties() | {
+            "prepare the last windows": self._last_windows.run,
+            "dismiss idle children": self.residences.run,
+            "share its cores": self._planner.keep_sharing_cores,
+            "prepare the tables": self.tables.keep_ready,
+            "index the messages": self._indexer.run,
+            "checkpoint aliases": partial(self.reader.checkpoints.keep_up, self._name),
+            "follow the long results": self.archive.long.follow,
+            "lead long results": self._long_lead.run,
+        }

@@ -7,6 +7,10 @@ class CommandError(Exception):
     """Shown to a user as one line, with no traceback."""
 
 
+class Unsafe(Exception):
+    """A node that went on might lose data or answer wrongly. No other error of a duty ends a node."""
+
+
 class LedgerUnavailable(Exception):
     """No answer in time. After a write, the outcome is unknown: it may still land."""
 

@@ -7,7 +7,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hasha
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.duties import current_duty, streak_of
+from shoal.runtime.errors import LedgerUnavailable, Unsafe
 from shoal.runtime.network import RetryLater
 
 T = TypeVar("T")
@@ -96,15 +97,21 @@ async def first_value(*works: Awaitable[T]) -> T:
 
 
 async def keep_trying(step: Callable[[], Awaitable[T]], what: str, longest_pause_s: float = 2.0) -> T:
-    pause_s = 0.1
-    while True:
-        try:
-            return await step()
-        except PASSING as error:
-            if pause_s < longest_pause_s:
-                log.warning("Cannot %s yet: %s", what, error)
-        await asyncio.sleep(pause_s)
-        pause_s = min(2 * pause_s, longest_pause_s)
+    """Outwaits passing errors. In a duty, or a task that one started, it outwaits others too, and status shows them."""
+    pause_s, duty = 0.1, current_duty.get()
+    with streak_of(duty or what) as streak:
+        while True:
+            try:
+                return await step()
+            except PASSING as error:
+                if pause_s < longest_pause_s:
+                    log.warning("Cannot %s yet: %s", what, error)
+                wait_s, pause_s = pause_s, min(2 * pause_s, longest_pause_s)
+            except Exception as error:
+                if duty is None or isinstance(error, Unsafe):
+                    raise
+                wait_s = streak.add(error)
+            await asyncio.sleep(wait_s)
 
 
 async def first_answer(sources: Iterable[Callable[[], Coroutine[Any, Any, T]]], patience_s: float | None) -> T:

@@ -1,13 +1,14 @@
 """One node's part in keeping windows: the roles, wired together over a ledger, a network and a disk."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from shoal.ledger.interface import Ledger
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import Handlers, Messenger
 from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedFiles
@@ -135,33 +136,33 @@ class Keeper:
     def backlog(self) -> int:
         return self.router.backlog + self.owner.batcher.backlog
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        """What the node runs from its start. A duty may finish, but one that fails stops the node."""
+    def duties(self) -> Duties:
         liveness = self.liveness
-        return [
-            self._catch_up(),
-            self.member.make_up_for_absences(),
-            self.member.cover_for_absent_mates(),
-            self.calendar.follow(),
-            liveness.watch_mates(),
-            self.view.run(),
-            self.rerouting.run(),
-            liveness.close_slots(self._outage_watch),
-            self._outage_watch.run(),
-            liveness.open_ahead(),
-            self.router.look_ahead(),
-            self.sealer.run(),
-            SealedSlots(self.name, self.calendar, self.seals).run(),
-            self.sealer.work_ahead(liveness.now),
-            self._share_disk(),
-            *self.storage.duties(),
-            self.derived.run(),
-            self._leaving.see_off_the_dead(),
-        ]
+        return {
+            "catch up": self._catch_up,
+            "make up for its absences": self.member.make_up_for_absences,
+            "cover for absent mates": self.member.cover_for_absent_mates,
+            "follow the calendar": self.calendar.follow,
+            "watch its mates": liveness.watch_mates,
+            "take part in roll calls": self.view.run,
+            "reroute records": self.rerouting.run,
+            "close slots": partial(liveness.close_slots, self._outage_watch),
+            "note outages": self._outage_watch.run,
+            "open slots": liveness.open_ahead,
+            "sound the next hub": self.router.look_ahead,
+            "seal windows": self.sealer.run,
+            "note the sealed slots": SealedSlots(self.name, self.calendar, self.seals).run,
+            "seal ahead": partial(self.sealer.work_ahead, liveness.now),
+            "share its disk": self._share_disk,
+            **self.storage.duties(),
+            "expire derived files": self.derived.run,
+            "see off drained nodes": self._leaving.see_off_the_dead,
+        }
 
     async def _catch_up(self) -> None:
-        await self.member.catch_up()
-        self.caught_up.set()
+        if not self.caught_up.is_set():  # it begins a new life, which a duty that is started again must not
+            await self.member.catch_up()
+            self.caught_up.set()
         await self.member.note_recovery()
 
     async def _share_disk(self) -> None:

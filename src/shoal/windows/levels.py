@@ -9,11 +9,13 @@ every release checks before it reads or writes anything else.
     level 6: release 0.6.0
 """
 
+from shoal.runtime.errors import Unsafe
+
 LEAST_LEVEL = 4  # no node serves below it; see node/migration.py
 NEWEST_LEVEL = 6
 
 
-class ReleaseTooOld(Exception):
+class ReleaseTooOld(Unsafe):
     """The cluster writes formats that this release cannot read."""
 
     def __init__(self, level: int) -> None:

@@ -9,6 +9,7 @@ from shoal.casework.events.delivery import WebhookCalls
 from shoal.casework.service import Casework
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive
+from shoal.runtime.duties import supervised
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import due_step
@@ -67,7 +68,9 @@ class Sender:
 
     async def _start_deliveries(self) -> None:
         for webhook in await self._casework.webhooks.listed():
-            self._delivering.start(webhook.id, partial(self._deliver, webhook.id))
+            self._delivering.start(
+                webhook.id, partial(supervised, "call a webhook", partial(self._deliver, webhook.id))
+            )
         self._news.fire()
 
     async def _deliver(self, id: str) -> None:

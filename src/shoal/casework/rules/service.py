@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Coroutine, Sequence
-from typing import Annotated, Any
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Annotated
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -20,6 +21,7 @@ from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.queries import NotRetained
+from shoal.runtime.duties import Duties
 from shoal.runtime.tasks import together
 from shoal.windows.keeper import Keeper
 
@@ -70,9 +72,13 @@ class BenignRules:
         self._name, self._calendar, self._now = keeper.name, keeper.calendar, keeper.liveness.now
         self._archive, self._decisions, self._keeping, self._wall = archive, decisions, keeping, wall
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        expiry = self.book.keep_up(self._name, self._calendar, lambda settings: settings.result_life)
-        return [*(each.keep_up(self._name, self._calendar) for each in (self.hiding, self._long_hiding)), expiry]
+    def duties(self) -> Duties:
+        place = self._name, self._calendar
+        return {
+            "apply the benign rules": partial(self.hiding.keep_up, *place),
+            "apply the benign rules to long results": partial(self._long_hiding.keep_up, *place),
+            "expire the benign rules": partial(self.book.keep_up, *place, lambda settings: settings.result_life),
+        }
 
     def hiding_in(self, version: int) -> RuleHiding:
         """That of the version's series."""

@@ -1,7 +1,7 @@
 """Adds, lists and removes watches, and reads their matches."""
 
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable
+from functools import partial
 
 import msgspec
 from msgspec.structs import asdict
@@ -23,6 +23,7 @@ from shoal.casework.watches.watch import (
 from shoal.casework.watches.watcher import Watcher
 from shoal.records.keywords import keywords
 from shoal.refresh.service import Refresher
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.keeper import Keeper
@@ -37,9 +38,9 @@ class Watches:
         self.watcher = Watcher(keeper.calendar, keeper.ledger, refresher.archive, self.book, self.scanner)
         self._name, self._calendar, self._wall, self._now = keeper.name, keeper.calendar, wall, keeper.liveness.now
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        expiry = self.book.keep_up(self._name, self._calendar, lambda settings: settings.message_life)
-        return [self.watcher.keep_up(self._name), expiry]
+    def duties(self) -> Duties:
+        expiry = partial(self.book.keep_up, self._name, self._calendar, lambda settings: settings.message_life)
+        return {"search for what is watched": partial(self.watcher.keep_up, self._name), "expire the watches": expiry}
 
     async def add(self, asked: NewWatch, by: str) -> TextWatch:
         """It begins with the windows that are still open."""

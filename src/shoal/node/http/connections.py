@@ -16,6 +16,7 @@ from aiohttp import web
 
 from shoal.node.http.web import READ_BUFFER_BYTES, STALL_S, Handler, HttpProtocol, Refusal, next_piece, unsent_bytes
 from shoal.runtime.children import open_file_limit
+from shoal.runtime.duties import supervised
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import spawn
 
@@ -100,7 +101,7 @@ class Connections:
                 listener.setblocking(False)
                 self._listen(listener)
                 stack.callback(loop.remove_reader, listener.fileno())
-            stack.callback(spawn(self._keep_sweeping()).cancel)
+            stack.callback(spawn(supervised("close idle connections", self._keep_sweeping)).cancel)
             yield
 
     def _listen(self, listener: socket.socket) -> None:

@@ -10,8 +10,8 @@ from typing import Any
 
 import msgspec
 
-from shoal.ledger.interface import LedgerWentBack
 from shoal.node.rpc.channel import UNREADABLE, Channel, Kind
+from shoal.runtime.errors import Unsafe, described
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING
 
@@ -38,7 +38,14 @@ class Dispatcher:
         self.messages_received[traffic] += 1
 
     async def answer(self, call: Call[Any]) -> Any:
-        return await self._handlers[type(call)](call)
+        """An error that nobody expected is a refusal, to this node's own callers as to those of others."""
+        try:
+            return await self._handlers[type(call)](call)
+        except (*PASSING, Unsafe):
+            raise
+        except Exception as error:
+            log.exception("A call failed.")
+            raise RetryLater(described(error)) from error
 
     async def serve(self, transport: asyncio.Transport) -> None:
         """Calls that are still running when their caller goes are cancelled."""
@@ -49,7 +56,7 @@ class Dispatcher:
             try:
                 channel.send(Kind.REPLY, number, msgspec.msgpack.encode(await self.answer(self._read(payload))))
             except Exception as error:
-                if not isinstance(error, (*PASSING, LedgerWentBack)):
+                if not isinstance(error, (*PASSING, Unsafe)):
                     log.exception("A call from another node failed.")
                 channel.send(Kind.REFUSAL, number, str(error).encode(errors="replace"))
             except asyncio.CancelledError:

@@ -5,12 +5,13 @@ import contextlib
 import logging
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, few_at_a_time, first_done, or_none
 from shoal.windows.calendar import Calendar, Page
@@ -54,10 +55,14 @@ class Storage:
         self._folded = FoldedRepair(name, calendar, disk, self.objects, self.seals, holders)
         self._inventory = Inventory(name, calendar, disk, self.catalogs, self._folded)
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
+    def duties(self) -> Duties:
         """Each has its own passes, so that fetching a month of old windows never holds up a new one's third copy."""
-        passes = self._repair_once, self._folded.one_pass, self.folding.one_pass
-        return [self.scrubber.run(), *map(self._repeat, passes)]
+        return {
+            "check its copies": self.scrubber.run,
+            "repair copies": partial(self._repeat, self._repair_once),
+            "repair folded windows": partial(self._repeat, self._folded.one_pass),
+            "fold windows": partial(self._repeat, self.folding.one_pass),
+        }
 
     async def lacking(self) -> int:
         """How many of the objects that this node's crews keep it has not got. It takes one caller at a time."""
