@@ -1,5 +1,9 @@
+import subprocess
+from types import SimpleNamespace
+
 import pytest
 
+from shoal.deploy import etcd_supervisor
 from shoal.deploy.etcd_config import etcd_program
 from shoal.runtime.errors import CommandError
 
@@ -26,3 +30,16 @@ def test_an_unsafe_etcd_is_refused_by_its_version(installed, version):
 def test_a_safe_etcd_is_used(installed, version):
     program = installed(version)
     assert etcd_program() == program
+
+
+def test_etcd_gets_no_proxy_and_no_flags_from_the_environment(installed, tmp_path, monkeypatch):
+    async def inherited(*_):
+        return subprocess.check_output(["/usr/bin/env"], text=True).split()
+
+    installed("3.5.16")
+    names = "http_proxy", "HTTPS_PROXY", "all_proxy", "ETCD_NAME", "ETCD_UNSUPPORTED_ARCH"
+    for name in names:
+        monkeypatch.setenv(name, "x")
+    monkeypatch.setattr(etcd_supervisor, "_until_stopped", inherited)
+    seen = etcd_supervisor.run_member(SimpleNamespace(dir=tmp_path / "member"), trust_disk=False)
+    assert [name for name in names if f"{name}=x" in seen] == ["ETCD_UNSUPPORTED_ARCH"]

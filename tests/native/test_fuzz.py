@@ -37,6 +37,13 @@ def test_random_input_gets_the_plain_answers_under_the_sanitizers(tmp_path):
     assert "as in plain Python" in subprocess.check_output(fuzz, env=environment, text=True)
 
 
+def test_memory_goes_back_to_the_allocator_that_gave_it():
+    """With the sanitizers there is only one allocator, so they cannot tell."""
+    fuzz = [sys.executable, "-m", "tests.native.fuzz", "--rounds", "200"]
+    said = subprocess.check_output(fuzz, env=os.environ | {"PYTHONMALLOC": "debug"}, cwd=Path(__file__).parents[2])
+    assert b"as in plain Python" in said
+
+
 def test_no_piece_starts_with_a_character_that_composes_or_is_reordered():
     points = [chr(point) for point in range(0x20000) if not 0xD800 <= point < 0xE000]
     pairs = [each.split() for each in map(unicodedata.decomposition, points) if " " in each and "<" not in each]

@@ -1,7 +1,13 @@
+import contextlib
+import subprocess
+import sys
+
+import psutil
 import pytest
 
-from shoal.runtime import cgroups
+from shoal.runtime import cgroups, memory
 from shoal.runtime.memory import memory_limit
+from tests.support.cluster import wait_for
 
 VERSION_2 = {
     "a/memory.max": "2147483648",
@@ -43,3 +49,20 @@ def test_kills_for_memory_are_counted_in_the_nearest_group(tmp_path, monkeypatch
     for group in ("a", "a/b"):
         (tmp_path / group / "memory.events").write_text("oom 0\noom_kill 0\n")
         assert cgroups.memory_events() == tmp_path / group / "memory.events"
+
+
+@pytest.mark.parametrize("together", [1, 3])
+def test_nodes_share_a_limit_only_with_those_that_run_under_it(together, tmp_path, monkeypatch):
+    monkeypatch.setattr(cgroups, "MEMBERSHIP", tmp_path / "membership")
+    monkeypatch.setattr(cgroups, "MOUNT", tmp_path)
+    monkeypatch.setattr(memory, "memory_limit", memory_limit.__wrapped__)
+    monkeypatch.setattr(memory, "_shared_limits", memory._shared_limits.__wrapped__)
+    with contextlib.ExitStack() as stack:
+        commands = ([sys.executable, "-c", "open(0).read()", "node", "--config", f"n{n % together}"] for n in range(4))
+        pids = [stack.enter_context(subprocess.Popen(each, stdin=subprocess.PIPE)).pid for each in commands]
+        wait_for(lambda: all("node" in psutil.Process(pid).cmdline() for pid in pids), "the processes")
+        files = {"membership": "0::/", "memory.max": 768 << 20, "cgroup.procs": "\n".join(map(str, pids))}
+        for name, text in files.items():
+            (tmp_path / name).write_text(f"{text}\n")
+        assert memory.share_of_machine(3) == (768 << 20) // together
+        assert memory.free_bytes(100 << 20, 3) <= (672 << 20) // together - (100 << 20)

@@ -42,7 +42,7 @@ def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
     """True if a signal ends it, and False if the member's certificate is revoked."""
     etcd_program()
     raise_open_file_limit()
-    for variable in [name for name in os.environ if name.startswith("ETCD_")]:  # etcd reads these as flags
+    for variable in list(filter(_would_mislead_etcd, os.environ)):
         del os.environ[variable]
     make_folder(Path(config.dir))
     with contextlib.ExitStack() as stack:
@@ -50,6 +50,11 @@ def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
         children = Children()
         stack.callback(children.close, STOP_GRACE_S)
         return asyncio.run(_until_stopped(config, children, trust_disk))
+
+
+def _would_mislead_etcd(variable: str) -> bool:
+    """It reads its own as flags, but for one that it needs on arm64. It would call even itself through a proxy."""
+    return (variable.startswith("ETCD_") and variable != "ETCD_UNSUPPORTED_ARCH") or variable.lower().endswith("_proxy")
 
 
 async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> bool:

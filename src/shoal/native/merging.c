@@ -211,7 +211,7 @@ static PyObject *deal(PyObject *module, PyObject *args) {
             fits = (*one & ~narrow) < askers && append(hands + (*one & ~narrow), notices + at, sizeof *notices);
     }
     PyObject *each = fits ? PyList_New(askers) : NULL;
-    for (size_t asker = 0; asker < askers; PyMem_Free(hands[asker++].at)) {
+    for (size_t asker = 0; asker < askers; PyMem_RawFree(hands[asker++].at)) {
         PyObject *hand = each ? bytes_of(hands + asker) : NULL;
         if (hand) PyList_SET_ITEM(each, asker, hand);
         else Py_CLEAR(each);

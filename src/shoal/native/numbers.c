@@ -240,7 +240,7 @@ HOT static PyObject *pack(PyObject *module, PyObject *args) {
         if ((has_room = reserve(&out, 3 * MOST_HEAD + 10 * count))) out.size = write_part(out.at + out.size, scratch, count) - out.at;
     }
     PyObject *packed = has_room ? bytes_of(&out) : NULL;
-    PyMem_Free(scratch), PyMem_Free(out.at);
+    PyMem_Free(scratch), PyMem_RawFree(out.at);
     return released(&array, 1, packed, NULL);
 }
 

@@ -224,7 +224,7 @@ static PyObject *word_starts(PyObject *module, PyObject *args) {
         while (at < size && tokens[at] <= top) at++;
     }
     PyObject *result = has_room ? bytes_of(&starts) : NULL;
-    PyMem_Free(starts.at);
+    PyMem_RawFree(starts.at);
     return released(&buffer, 1, result, NULL);
 }
 

@@ -1,7 +1,10 @@
 """The limits that a container or a service manager has put on this process."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
+
+import psutil
 
 MEMBERSHIP = Path("/proc/self/cgroup")
 MOUNT = Path("/sys/fs/cgroup")
@@ -21,9 +24,24 @@ def _numbers(*files: Path) -> list[int]:
     return [int(word) for file in files if file.exists() for word in file.read_text().split() if word.isdigit()]
 
 
-def memory_limits() -> list[int]:
+def memory_limits() -> dict[Path, int]:
+    """By the group that each is set on."""
     names = "memory.max", "memory.high", "memory.limit_in_bytes"
-    return _numbers(*(group / name for group in _groups("memory") for name in names))
+    limits = {group: _numbers(*(group / name for name in names)) for group in _groups("memory")}
+    return {group: min(some) for group, some in limits.items() if some}
+
+
+def nodes_in(group: Path, most: int) -> int:
+    """How many nodes run in a group of this one's, or below it. A node's children have its command line."""
+    commands = set[tuple[str, ...]]()
+    with contextlib.suppress(OSError):  # a group may go meanwhile
+        for pid in (pid for file in group.rglob("cgroup.procs") for pid in _numbers(file)):
+            with contextlib.suppress(psutil.Error):
+                if {"node", "--config"}.issubset(command := psutil.Process(pid).cmdline()):
+                    commands.add(tuple(command))
+            if len(commands) >= most:
+                break
+    return max(len(commands), 1)
 
 
 def memory_events() -> Path | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import io
 import mmap
@@ -21,7 +22,9 @@ T = TypeVar("T")
 
 LONG_BYTES = 4096
 MOST_SENT_BYTES = 1 << 20
+MFD_CLOEXEC, PR_SET_DUMPABLE = 1, 4  # from Linux's headers
 _ALIGNMENT = 64
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 @dataclass(frozen=True)
@@ -83,6 +86,26 @@ def _opened(path: Path, mode: str, inode: int | None) -> Iterator[IO[bytes]]:
         yield file
 
 
+def _nameless_file() -> int:
+    """A Python that was built for an old C library, as conda's is, has no `os.memfd_create` even beside a new one."""
+    if not hasattr(_LIBC, "memfd_create"):
+        with tempfile.TemporaryFile() as file:
+            return os.dup(file.fileno())
+    if (number := int(_LIBC.memfd_create(b"shoal", MFD_CLOEXEC))) < 0:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return number
+
+
+def path_for_children(number: int) -> Path:
+    """Of a file that this process has open, on Linux.
+
+    That hides the files of a program that started with a capability. Showing them again opens the process only to
+    those of the same user that have the capability too.
+    """
+    _LIBC.prctl(PR_SET_DUMPABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    return Path(f"/proc/{os.getpid()}/fd/{number}")
+
+
 class MemoryFile:
     """A file that this process's children can open for as long as this object lives. On Linux it is on no disk."""
 
@@ -90,8 +113,7 @@ class MemoryFile:
 
     def __init__(self) -> None:
         if sys.platform == "linux":
-            number = os.memfd_create("shoal")
-            self.path = Path(f"/proc/{os.getpid()}/fd/{number}")
+            self.path = path_for_children(number := _nameless_file())
         else:
             number, name = tempfile.mkstemp(prefix="shoal-")
             self.path = Path(name)

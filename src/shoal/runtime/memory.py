@@ -7,6 +7,7 @@ import gc
 import os
 import platform
 import resource
+import time
 
 import psutil
 
@@ -16,6 +17,7 @@ COLLECT_AFTER_ALLOCATIONS = 50_000
 SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
 RESERVE_SHARE, MOST_RESERVE_BYTES = 1 / 8, 1 << 30  # for the system, and for what is taken between two looks
+COUNT_NODES_EVERY_S = 30
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -3, -4, -8  # from glibc's malloc.h
 
 
@@ -25,22 +27,36 @@ def _machine_bytes() -> int:
 
 
 def share_of_machine(nodes_here: int) -> int:
-    """Caches grow until they are full, so the nodes of one machine must not each size theirs for all of it."""
-    return _machine_bytes() // max(nodes_here, 1)
+    """Caches grow until they are full, so nodes that share a machine or container must not each count on all of it."""
+    return min(_machine_bytes() // max(nodes_here, 1), _share_of_container(nodes_here))
+
+
+def _share_of_container(nodes_here: int, reserve: int = 0) -> int:
+    shared = _shared_limits(nodes_here, int(time.monotonic() // COUNT_NODES_EVERY_S))
+    return min(((limit - reserve) // nodes for limit, nodes in shared), default=_machine_bytes())
+
+
+@functools.lru_cache(maxsize=1)
+def _shared_limits(nodes_here: int, _: int) -> list[tuple[int, int]]:
+    """Each with the number of nodes under it. The nodes of one host may well have a limit each."""
+    limits = cgroups.memory_limits().items() if nodes_here > 1 else ()
+    return [(limit, cgroups.nodes_in(group, nodes_here)) for group, limit in limits if limit < _machine_bytes()]
 
 
 @functools.cache
 def memory_limit() -> int:
     """In bytes: the least of the machine's memory, its container's and this process's own limits."""
     own = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA))
-    return min([_machine_bytes(), *cgroups.memory_limits(), *(each for each in own if each != resource.RLIM_INFINITY)])
+    return min(
+        [_machine_bytes(), *cgroups.memory_limits().values(), *(each for each in own if each != resource.RLIM_INFINITY)]
+    )
 
 
 def free_bytes(held: int, nodes_here: int) -> int:
     """How much more a node may take, which has `held` so much. Other programs count, and so do the machine's nodes."""
     reserve = min(int(RESERVE_SHARE * memory_limit()), MOST_RESERVE_BYTES)
     of_machine = (int(psutil.virtual_memory().available) - reserve) // max(nodes_here, 1)
-    return min(memory_limit() - held - reserve, of_machine)
+    return min(memory_limit() - held - reserve, of_machine, _share_of_container(nodes_here, reserve) - held)
 
 
 def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:

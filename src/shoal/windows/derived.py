@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 import xxhash
 
+from shoal.runtime.mapped import path_for_children
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, or_none, spawn
 from shoal.windows.calendar import Calendar, Page
@@ -73,7 +74,7 @@ class OpenedFile:
     def __init__(self, path: Path) -> None:
         number = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
-        self._path, self._pin = path, Path(f"/proc/{os.getpid()}/fd/{number}") if sys.platform == "linux" else path
+        self._path, self._pin = path, path_for_children(number) if sys.platform == "linux" else path
         status = os.fstat(number)
         self.state = status.st_ino, status.st_size, status.st_ctime_ns
 
