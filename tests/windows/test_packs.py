@@ -4,6 +4,8 @@ import asyncio
 import errno
 import os
 import random
+import threading
+from functools import partial
 
 import pytest
 import zstandard
@@ -127,3 +129,29 @@ async def test_large_objects_make_several_packs_which_are_then_left_alone(tmp_pa
     await Packer(disk).repack(0, range(10), copies)
     assert len(files) == 3 and files == {path: path.stat().st_ino for path in (tmp_path / "objects").iterdir()}
     assert [await disk.get(copy.digest) for copy in copies] == blobs
+
+
+@pytest.mark.parametrize("kept", [COPIES[:10], COPIES[1:]], ids=["expiry", "erasure"])
+@pytest.mark.parametrize("step", ["members", "truncate", "put"])
+async def test_a_read_that_fails_in_the_middle_of_packing_loses_nothing(disk, tmp_path, monkeypatch, kept, step):
+    async def and_doubt(*arguments, real=getattr(disk, step)):  # noqa: B008
+        answer = await real(*arguments)
+        for digest in disk.copies():
+            disk.copies().doubt(digest)
+        return answer
+
+    monkeypatch.setattr(disk, step, and_doubt)
+    await Packer(disk).repack(7, SLOTS, kept)
+    assert await held(tmp_path) == [{copy.serial for copy in kept}] * 2
+
+
+async def test_asking_for_an_object_that_is_being_cut_off_casts_no_doubt_on_its_pack(disk, monkeypatch):
+    is_cut, was_read, read = threading.Event(), threading.Event(), disk._read
+    monkeypatch.setattr(os, "fsync", lambda _: (is_cut.set(), was_read.wait()))
+    loop, cutting = asyncio.get_running_loop(), asyncio.ensure_future(Packer(disk).repack(7, SLOTS, COPIES[:10]))
+    await asyncio.to_thread(is_cut.wait)
+    release = partial(loop.call_soon_threadsafe, loop.call_later, 0.1, was_read.set)
+    monkeypatch.setattr(disk, "_read", lambda *asked: (read(*asked), release())[0])
+    assert await disk.get_many(DIGESTS[-1:]) == [None]
+    await cutting
+    assert list(filter(disk.has, DIGESTS)) == DIGESTS[:10]

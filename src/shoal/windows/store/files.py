@@ -138,9 +138,11 @@ class ObjectFiles:
         answers = await self._in_thread(lambda: self._read(digests, files))
         for place, (digest, file, found) in enumerate(zip(digests, files, answers, strict=False)):
             if file and isinstance(found, OSError):
-                if self.file_with(digest) == file:
+                async with self._turns.get(file.digest) or contextlib.nullcontext():
+                    is_still_there = self.file_with(digest) == file
+                if is_still_there:
                     self._files.doubt(file.digest)  # repair will read it again, or else write it again
-                else:  # it has just been packed or removed
+                else:  # it has just been packed, cut off or removed
                     (answers[place],) = await self._get([digest])
             elif isinstance(found, bytes) and file and file.digest == digest and digest in self._files.unreadable:
                 self._files.unreadable.discard(digest)

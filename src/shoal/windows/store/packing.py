@@ -63,28 +63,30 @@ class Packer:
         """Leaves the packs of these slots with only the `kept` objects, and packs those that have files of their own.
 
         `kept` has the last to expire first. A pack that cannot be read stays until all of them are in other files.
+        Each pack is judged once, so a read that fails elsewhere in the meantime changes nothing about what goes.
         """
         async with self._one_at_a_time:
             files, unplaced = self._disk.copies(), {copy.digest for copy in kept}
-            spoilt, small = list[Copy](), dict[Copy, set[str]]()
+            unread, spoilt, small = list[Copy](), dict[Copy, set[str]](), dict[Copy, set[str]]()
             for pack in files.between(PACK, lane, slots):
-                if pack.digest not in files.unreadable and (members := await self._cut_short(pack, unplaced)):
+                if pack.digest in files.unreadable:
+                    unread.append(pack)
+                elif members := await self._cut_short(pack, unplaced):
                     if not (digests := {each.copy.digest for each in members}) <= unplaced:
-                        spoilt.append(pack)
+                        spoilt[pack] = digests
                         continue
                     unplaced -= digests
                     if members[-1].stop < SMALL_PACK_BYTES:
                         small[pack] = digests
-            loose = [copy.digest for copy in kept if copy.digest in files]
-            moving = set(filter(self._disk.has, unplaced))
+            loose, made = [copy.digest for copy in kept if copy.digest in files], dict[Copy, set[str]]()
+            moving = set(filter(self._disk.has, unplaced)).union(*spoilt.values()) & unplaced
             if moving or spoilt or len(small) > 1:
                 moving.update(*small.values())
                 made = await self._move([copy for copy in kept if copy.digest in moving])
                 await self._remove([pack.digest for pack in (*spoilt, *small) if pack not in made])
             await self._remove([digest for digest in loose if digest in moving or digest not in unplaced])
-            if unplaced <= moving:
-                packs = files.between(PACK, lane, slots)
-                await self._remove([pack.digest for pack in packs if pack.digest in files.unreadable])
+            if not unplaced.difference(*made.values()):
+                await self._remove([pack.digest for pack in unread if pack not in made])
 
     async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
         """Cuts off the members after the last that is wanted, and returns the rest."""
@@ -96,14 +98,15 @@ class Packer:
             await self._disk.truncate(pack, members[count - 1].stop)
         return members[:count]
 
-    async def _move(self, copies: list[Copy]) -> set[Copy]:
-        """Writes them into new packs, and returns those. A damaged one is left out, so repair will fetch it."""
-        made = set[Copy]()
+    async def _move(self, copies: list[Copy]) -> dict[Copy, set[str]]:
+        """Writes them into new packs, and says what each has. A damaged one is left out, so repair will fetch it."""
+        made = dict[Copy, set[str]]()
         while digests := [copy.digest for copy in copies]:
             if None in (blobs := await self._disk.get_many(digests)):
                 raise RetryLater("an object could not be read")
             if sound := await sound_among(digests, blobs):
-                made.add(await self.add([(copy, sound[copy.digest]) for copy in copies if copy.digest in sound]))
+                pack = await self.add([(copy, sound[copy.digest]) for copy in copies if copy.digest in sound])
+                made[pack] = set(sound)
             copies = copies[len(blobs) :]
         return made
 
