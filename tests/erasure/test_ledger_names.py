@@ -1,13 +1,18 @@
 """The ledger's files never have a name, and the key that hides them is as safe as the ledger."""
 
 import asyncio
+import errno
 import shutil
+from pathlib import Path
 
 import pytest
 
+from shoal.erasure.keyring import Keyring, SearchForKey
 from shoal.ledger.cipher import LedgerKey
 from shoal.ledger.key_file import KeyFile
 from shoal.ledger.sqlite.database import entries_at_rest
+from shoal.refresh.everyone import Route
+from shoal.runtime.network import RetryLater
 from tests.erasure.test_erasing import NAME, NICK, RENAMED, SECRETS, publish
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.etcd import require_etcd
@@ -139,3 +144,20 @@ def test_a_key_opens_later_generations_and_no_earlier_one():
     early, late = first.encrypt(b"ann", 0), first.at(3).encrypt(b"bob", 7)
     assert (first.decrypt(early), first.decrypt(late)) == ((b"ann", 0), (b"bob", 7))
     assert (first.at(1).decrypt(early), LedgerKey.random().decrypt(early)) == (None, None)
+
+
+async def test_a_key_file_that_cannot_be_read_is_not_written_and_its_key_is_not_given_up(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    await KeyFile(tmp_path).add(old := LedgerKey.random())
+    search = SearchForKey(Route.from_root(["n0"], 0), old.id)
+    with monkeypatch.context() as failing:
+        failing.setattr(Path, "read_bytes", fail)
+        (keyring := Keyring(None, KeyFile(tmp_path))).join("n0", None, None)
+        assert await keyring.handlers[SearchForKey](search) == []
+        with pytest.raises(RetryLater):
+            await keyring.file.add(new := LedgerKey.random())
+    assert await keyring.handlers[SearchForKey](search) == [old]
+    await keyring.file.save()
+    assert set(keys_of(tmp_path)) == {old, new}

@@ -38,7 +38,7 @@ class FetchKey(Call[LedgerKey]):
 
 
 class SearchForKey(Call[list[LedgerKey | None]]):
-    """One answer from each of the route's nodes that is up."""
+    """One answer from each of the route's nodes that is up, and can tell."""
 
     route: Route
     id: bytes
@@ -165,4 +165,10 @@ class Keyring:
 
     async def _search(self, call: SearchForKey) -> list[LedgerKey | None]:
         others = await ask_the_rest(self._network, call.route, partial(SearchForKey, id=call.id))
+        try:
+            if call.id not in self.file.keys:
+                await self.file.load()
+        except RetryLater as error:
+            log.warning("This node cannot tell whether it has the ledger's key: %s", error)
+            return others
         return [self.file.keys.get(call.id), *others]

@@ -18,7 +18,7 @@ from typing import TypeVar
 from shoal.ledger.calls import writes_of
 from shoal.ledger.interface import Entry, Ledger, LedgerWentBack
 from shoal.ledger.opening import SeenRevision
-from shoal.runtime.syncing import sync, write_whole
+from shoal.runtime.syncing import sync
 from shoal.runtime.tasks import keep_trying, together
 
 MARKS, LAST_WRITES = "mark/", "wrote/"
@@ -34,11 +34,9 @@ class MarkedLedger:
 
     def __init__(self, ledger: Ledger, name: str, folder: Path) -> None:
         self._ledger, self._mark_key, self._write_key = ledger, MARKS + name, LAST_WRITES + name
-        self._mark_file, self._write_file = folder / "ledger-mark", folder / "ledger-write"
+        self._mark, self._write_file = SeenRevision(folder / "ledger-mark"), folder / "ledger-write"
         self._note = SeenRevision(self._write_file)
-        self._marked, self._wrote, self._heard_at = 0, self._note.recall(), -math.inf
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            self._marked = int(self._mark_file.read_bytes())
+        self._marked, self._wrote, self._heard_at = self._mark.recall(), self._note.recall(), -math.inf
 
     async def check(self) -> int:
         """The mark's revision. Raises LedgerWentBack if either key is older than this node's last write to it."""
@@ -117,7 +115,7 @@ class MarkedLedger:
         if revision := await self._ledger.swap(self._mark_key, await self.check(), b""):
             self._marked = revision
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(write_whole, self._mark_file, b"%d\n" % revision)
+                await asyncio.to_thread(self._mark.keep_for_good, revision)
 
     async def _keep_syncing(self) -> None:
         synced = 0

@@ -11,6 +11,7 @@ from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Ledger
 from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.runtime.syncing import write_whole
 
 
 def open_ledger(where: str | list[str], ssl_context: ssl.SSLContext | None, memory_file: Path) -> Ledger:
@@ -39,6 +40,10 @@ class SeenRevision:
             if content.startswith(_line(revision)):
                 return revision
         return 0
+
+    def keep_for_good(self, revision: int) -> None:
+        """Waits for the sync."""
+        write_whole(self._path, _line(revision))
 
     def keep(self, revision: int) -> None:
         self._revision = revision
