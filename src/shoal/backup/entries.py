@@ -7,8 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.access import leavers
-from shoal.backup.folder import Backup
+from shoal.backup.folder import RESTORES, Backup, Restore
 from shoal.ledger.etcd.dropping import HISTORY_KEY
+from shoal.ledger.mark import LAST_WRITES, MARKS
 from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead
 from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.series import H
@@ -23,7 +24,7 @@ from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
-from shoal.windows.settings import LONG_LEVEL, Member
+from shoal.windows.settings import Member
 from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
 from shoal.windows.view import ROLL
@@ -46,7 +47,7 @@ def restored_entries(
 ) -> dict[str, bytes]:
     """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
     old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
-    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL, BLOCKS
+    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL, BLOCKS, MARKS, LAST_WRITES
     entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
     lacking = set(backup.lacking)
     for key in (key for key in old if key.startswith(MANIFESTS)):
@@ -66,13 +67,13 @@ def restored_entries(
     entries |= {each.key: each.encoded for each in erasures}
     if erasures:
         entries[DUE] = b"%d" % erasures[-1].last_step
-    if page.level >= LONG_LEVEL:
-        long = msgspec.json.decode(old.get(LONG_HEAD, b"{}"), type=LongHead)
-        entries[LONG_HEAD] = msgspec.json.encode(_skipping(long, wall, FIRST_LONG))
+    long = msgspec.json.decode(old.get(LONG_HEAD, b"{}"), type=LongHead)  # the old cluster may have begun them since
     return entries | {
         **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
+        LONG_HEAD: msgspec.json.encode(_skipping(long, wall, FIRST_LONG)),
+        RESTORES: msgspec.json.encode([*backup.restores, Restore(wall, backup.taken_at)]),
     }
 
 

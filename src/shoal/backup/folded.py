@@ -30,8 +30,7 @@ OBJECT_PATIENCE_S = 3.0
 
 def only_aliases(seal: Seal) -> Seal:
     """A window as if it had no message. Without its aliases, a restore would split whoever was renamed."""
-    aliases = LOST if seal.digest == LOST and not seal.owner else seal.aliases  # its seal could not be had
-    return replace(seal, records=0, aliases=aliases, late=(), late_alias=None, parts=())
+    return replace(seal, records=0, late=(), late_alias=None, parts=())
 
 
 class FoldedCopier:

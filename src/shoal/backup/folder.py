@@ -16,6 +16,7 @@ from shoal.node.snapshot import Snapshot
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder, sync
+from shoal.runtime.terminal import note
 from shoal.windows.calendar import Page, page_in, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
@@ -24,10 +25,18 @@ from shoal.windows.store.files import copy_named, file_name
 from shoal.windows.store.interface import Copy, FileListing
 from shoal.windows.store.lost import LOST
 from shoal.windows.store.packing import sound_members
-from shoal.windows.store.packs import PACK, packed
+from shoal.windows.store.packs import PACK, PackTable, packed
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
+RESTORES = "restores"  # the ledger's list of those that a cluster has come through
+
+
+class Restore(msgspec.Struct, frozen=True):
+    """By the wall clock: when it was made, and when its backup had been taken."""
+
+    at: float
+    taken_at: float
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -46,6 +55,7 @@ class Backup(msgspec.Struct, kw_only=True):
     lacking: list[str]
     origin: str = ""
     has_aliases: bool = False  # for one without messages, whose seals then point at nothing else
+    taken_at: float = 0.0  # by the wall clock, since a replay's may stand still between two backups
 
     @property
     def page(self) -> Page:
@@ -58,6 +68,10 @@ class Backup(msgspec.Struct, kw_only=True):
     @property
     def head(self) -> Head:
         return msgspec.json.decode(self.snapshot.entries.get(HEAD, b"{}"), type=Head)
+
+    @property
+    def restores(self) -> list[Restore]:
+        return msgspec.json.decode(self.snapshot.entries.get(RESTORES, b"[]"), type=list[Restore])
 
     @property
     def copies(self) -> set[Copy]:
@@ -97,9 +111,19 @@ class BackupFolder:
                 raise CommandError(f"{self.path} holds other files; choose a new folder")
             self._objects.mkdir(mode=0o700, exist_ok=True)
             earlier = None
-            with contextlib.suppress(DamagedBackup):
+            try:
                 earlier = self.read() if self.file.exists() else None
+            except DamagedBackup:
+                note(f"{self.file} is damaged, so it will be written again.")
             yield earlier
+
+    def has_messages(self) -> bool:
+        """By its objects, for a backup whose description cannot say."""
+        kinds = {copy.kind for path in self._objects.iterdir() if (copy := copy_named(path.name))}
+        for pack in self.packs().values():
+            with self.path_of(pack).open("rb") as file:
+                kinds.update(member.copy.kind for member in PackTable(pack, file).members())
+        return bool(kinds & {"messages", "late"})
 
     def has(self, copy: Copy) -> bool:
         """It reads the file, since a backup's disk can damage one like any other."""
@@ -145,8 +169,10 @@ class BackupFolder:
             page_in(backup.snapshot.entries)
         except (FileNotFoundError, NotADirectoryError):
             raise CommandError(f"{self.path} holds no finished backup: it has no {FILE_NAME}") from None
-        except (zstandard.ZstdError, msgspec.DecodeError) as error:
-            raise DamagedBackup(f"{self.file} is damaged, or from a later release: {error}") from None
+        except (zstandard.ZstdError, MemoryError) as error:  # its first bytes give its size
+            raise DamagedBackup(f"{self.file} is damaged: {error}") from None
+        except msgspec.DecodeError as error:
+            raise CommandError(f"{self.file} is from a later release: {error}") from None
         except ReleaseTooOld as error:
             raise CommandError(f"this backup is from a later release: {error}") from None
         return backup

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 from typing import get_args
 
@@ -10,9 +11,9 @@ from msgspec.structs import replace
 
 from shoal import __version__
 from shoal.access.table import Role
+from shoal.backup.comparing import why_worse
 from shoal.backup.folded import OBJECT_PATIENCE_S, FoldedCopier, only_aliases
 from shoal.backup.folder import Backup, BackupFolder
-from shoal.backup.withdrawals import Withdrawals
 from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES
@@ -21,7 +22,7 @@ from shoal.node.snapshot import Holding, Snapshot
 from shoal.node.status import Status
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import few_at_a_time
-from shoal.runtime.terminal import counted, moment, note, progress
+from shoal.runtime.terminal import moment, note, progress
 from shoal.windows.calendar import Page, page_in
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.seal.contents import digest_of
@@ -48,7 +49,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
         if with_messages and status.settings.clock is None:
             await _wait_for_close(cluster, status.now, page)
         for _ in range(MOST_SNAPSHOTS):
-            snapshot = await _between_steps(cluster, with_messages)
+            taken_at, snapshot = time.time(), await _between_steps(cluster, with_messages)
             lacking = await _copy_objects(cluster, snapshot, folder, copied)
             page = page_in(snapshot.entries).forgetting_below(snapshot.floor)
             lacking += await FoldedCopier(cluster, folder, page, with_messages).copy(snapshot)
@@ -63,25 +64,12 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
         files=_files(directory, earlier),
         snapshot=snapshot,
         lacking=lacking,
+        taken_at=taken_at,
         origin=directory.resolve().as_uri(),
     )
-    if earlier and (why := _why_worse(backup, earlier)):
+    if earlier and (why := why_worse(backup, earlier, folder)):
         raise CommandError(f"{folder.path} still holds the backup as of {moment(earlier.snapshot.now)}: {why}")
     return backup
-
-
-def _why_worse(backup: Backup, earlier: Backup) -> str | None:
-    ours, theirs = (Withdrawals.in_ledger(each.snapshot.entries) for each in (backup, earlier))
-    is_another = backup.page.first != earlier.page.first or not ours.is_of_cluster(theirs)
-    if is_another or backup.head.version < earlier.head.version:
-        return "that one is of another cluster, or has later results than this one; choose a new folder"
-    is_behind = any(first <= earlier.head.version <= last for first, last in backup.head.skipped)
-    if is_behind or (earlier.has_messages and backup.page.lost_before > earlier.page.lost_before):
-        return "this cluster was restored from a backup that had less than that one; choose a new folder"
-    if lacked := backup.lacked - earlier.lacked:
-        advice = "see `shoal status` and try again, or save the rest in a new folder"
-        return f"no node could give {counted(len(lacked), 'object')}; {advice}"
-    return None
 
 
 async def _wait_for_close(cluster: Cluster, now: float, page: Page) -> None:

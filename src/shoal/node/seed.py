@@ -48,18 +48,27 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None
             await asyncio.sleep(POLL_S)
             continue
         entries = _read_entries(file) | (_read_entries(newest) if newest.exists() else {})
-        calendar = {KEY: entries.pop(KEY)}
-        if StoredPage.read(calendar[KEY]).level >= keyring.LEVEL:
+        calendar = entries.pop(KEY)
+        if StoredPage.read(calendar).level >= keyring.LEVEL:
             entries = await keep_trying(partial(_under_a_new_key, entries, keys), "store the ledger's key")
-        for batch in (*batches_of(entries.items()), calendar):
-            first = next(iter(batch))  # if that is there, an earlier try wrote the whole batch
-            await keep_trying(partial(ledger.swap, first, 0, batch[first], batch), "restore the ledger")
+        await keep_trying(partial(_write_ledger, entries, calendar, ledger), "restore the ledger")
     file.unlink(missing_ok=True)
     newest.unlink(missing_ok=True)
 
 
+async def _write_ledger(entries: dict[str, bytes], calendar: bytes, ledger: Ledger) -> None:
+    """The calendar is written only once every entry has been read back. No write lands after it."""
+    while await ledger.get(KEY) is None:
+        found = await ledger.scan(min(entries), max(entries) + "\0")
+        differing = [(key, value) for key, value in entries.items() if key not in found or found[key].value != value]
+        for batch in batches_of(differing or [(KEY, calendar)]):
+            first = next(iter(batch))
+            await ledger.swap(first, found[first].revision if first in found else 0, batch[first], batch, {KEY: 0})
+
+
 async def _under_a_new_key(entries: dict[str, bytes], keys: KeyFile) -> dict[str, bytes]:
     """A backup has plain values. A second try uses the first one's key."""
+    await keys.load()
     await keys.add(key := next(iter(keys.keys.values()), None) or LedgerKey.random())
     stored = encrypted({name: value for name, value in entries.items() if name != PLAIN_HISTORY}, key)
     return stored | {KEY_IN_USE: msgspec.json.encode(KeyInUse(key.id, is_shared=False))}

@@ -22,7 +22,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     with (folder := BackupFolder(arguments.out)).writing(arguments.update) as earlier:
-        with_messages = arguments.messages or bool(earlier and earlier.has_messages)
+        had_messages = earlier.has_messages if earlier else arguments.update and folder.has_messages()
+        with_messages = arguments.messages or had_messages
         if not earlier:  # first, for an erasure that comes meanwhile; but an update may be refused as another cluster's
             records.remember_backup(arguments.cluster, folder.path)
         backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))

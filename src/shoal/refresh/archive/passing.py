@@ -50,7 +50,7 @@ class Passing:
         restored, unreadable = dict[str, str](), set[int]()
         while lacked := sorted(set(memory.unread) - unreadable, reverse=True):
             if len(lacked) > FEW_VERSIONS:  # one call to each holder costs less than trying them all
-                held = set(await self._archive.held(range(lacked[-1], lacked[0] + 1)))
+                held = set(await self._archive.held(lacked))
                 unreadable.update(set(lacked) - held)
                 lacked = [each for each in lacked if each in held][:FEW_VERSIONS]
             for earlier, found in zip(lacked, await together(map(self.memory_in, lacked)), strict=True):
@@ -120,7 +120,7 @@ class Passing:
         """Raises RetryLater rather than pass over a version that a node has, once `most_tried` such have failed."""
         if memory := await self.memory_in(head.version):
             return head.version, memory
-        for tried, version in enumerate(await self._archive.held(range(head.oldest, head.version))):
+        for tried, version in enumerate(await self._archive.held(head.versions[:-1])):
             if tried == most_tried:
                 raise RetryLater("the results that give the group ids cannot be fetched")
             if memory := await self.memory_in(version):

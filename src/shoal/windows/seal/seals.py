@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, TypeVar
 import msgspec
 import xxhash
 import zstandard
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
@@ -31,7 +31,7 @@ from shoal.windows.seal.manifests import (
     stop_key,
 )
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Copy
+from shoal.windows.store.interface import LOST, Copy
 from shoal.windows.store.objects import Objects
 
 SEALS = "seal/"
@@ -100,6 +100,15 @@ class Seal(Stored, frozen=True, kw_only=True):
     alias_bytes: int = 0  # what its aliases take in a reader's memory
     erasure: int = 0  # the number of the last one that took records out of it
 
+    def __post_init__(self) -> None:
+        if self.records and self.is_lost:  # releases up to 0.5.0 stored such a seal without aliases
+            force_setattr(self, "aliases", LOST)
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether it stands for a seal that a backup could not get. The window may then have held anything."""
+        return not self.owner and self.digest == LOST
+
     @property
     def window(self) -> Window:
         return Window(self.lane, self.slot)
@@ -151,8 +160,8 @@ class Seal(Stored, frozen=True, kw_only=True):
         return any(max(run.start, slots.start) < min(run.stop, slots.stop) for run in self.late_runs)
 
     def has_late_for(self, slots: range) -> bool:
-        """Whether this later window holds a record that a result over those slots must read."""
-        return self.holds_late(slots) or (self.late_alias is not None and self.late_alias < slots.stop)
+        """Whether this later window may hold a record that a result over those slots must read."""
+        return self.holds_late(slots) or (self.late_alias is not None and self.late_alias < slots.stop) or self.is_lost
 
 
 def as_runs(slots: Sequence[int]) -> tuple[int | tuple[int, int], ...]:
@@ -198,7 +207,7 @@ class _Folded(msgspec.Struct):
 def fold(seals: Sequence[Seal], slots: range, generation: int) -> tuple[Manifest, bytes]:
     """The manifest of one lane's seals in these slots, with no holders yet, and its object."""
     plain = msgspec.json.encode(_Folded(1, generation, [replace(seal, holders=()) for seal in seals]))
-    blob = zstandard.compress(plain)
+    blob, late_aliases = zstandard.compress(plain), (0 if seal.is_lost else seal.late_alias for seal in seals)
     manifest = Manifest(
         lane=seals[0].lane,
         first=slots.start,
@@ -211,7 +220,7 @@ def fold(seals: Sequence[Seal], slots: range, generation: int) -> tuple[Manifest
         alias_bytes=sum(seal.alias_bytes for seal in seals),
         alias_fingerprint=reduce(xor, (seal.alias_fingerprint for seal in seals)),
         late=min((seal.late_runs[0].start for seal in seals if seal.late), default=None),
-        late_alias=min((seal.late_alias for seal in seals if seal.late_alias is not None), default=None),
+        late_alias=min((each for each in late_aliases if each is not None), default=None),
         erasure=max(seal.erasure for seal in seals),
     )
     return manifest, blob

@@ -8,6 +8,7 @@ from typing import IO, NamedTuple, Protocol
 from shoal.windows.settings import Window
 
 MANY_BYTES = 8 << 20  # of objects that are read, sent or packed together
+LOST = "0" * 32  # the digest of an object that a backup lacked
 
 
 class Copy(NamedTuple):

@@ -6,13 +6,12 @@ from msgspec.structs import replace
 
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
-
-LOST = "0" * 32  # the digest that its entry then has
+from shoal.windows.store.interface import LOST as LOST
 
 
 def lost_seal(window: Window) -> Seal:
     """Stands for a seal that could not be had. A restored cluster would take a window without one for empty."""
-    return Seal(lane=window.lane, slot=window.slot, owner="", holders=(), records=1, digest=LOST)
+    return Seal(lane=window.lane, slot=window.slot, owner="", holders=(), records=1, digest=LOST, aliases=LOST)
 
 
 def with_lost(seal: Seal, digests: Container[str]) -> Seal:
