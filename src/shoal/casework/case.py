@@ -28,7 +28,7 @@ class CaseFile(msgspec.Struct, kw_only=True):
     """`report` has the group and the coverage, and `allowlisted` says why any members are left out.
 
     `messages` has the members' every counted message, oldest first. It and `evidence` are null if those had expired.
-    Of a long query's group with very many, it has only those that show who used which keywords in each bin.
+    Of very many or very long ones, it has only some that show who used which keywords in each bin.
     A case that `is_kept` was stored at `made_at`, when the group was given a verdict; only its verdicts are current.
 
     It names no user outside the group, so those who have left it are only counted, in `members_left`.

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -21,9 +22,11 @@ from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, stable_hashes
 from shoal.records.reported import packed_relays, plain, with_relays
-from shoal.records.table import Table
+from shoal.records.table import Columns, Table
+from shoal.refresh.alias_chains import AliasChains
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.listing_memory import Load
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
@@ -31,8 +34,9 @@ from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.grid import DIRECT_UP_TO
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import first_answer, or_none, together
+from shoal.runtime.tasks import first_answer, in_thread_if_large, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Only, messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
@@ -45,22 +49,47 @@ from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
 HOLDER_PATIENCE_S = 0.5
-WINDOWS_AT_ONCE = 4
+WINDOWS_AT_ONCE = min(max(memory_limit() >> 30, 2), 4)
 ALONG_GRID_LEVEL = 5
 LANE_PATIENCE_S = 5.0  # beyond the asker's own, after which it turns to the rest of that lane's crew
 
 
 class Excerpt(msgspec.Struct, array_like=True):
-    """`relays` has those of each alias. A node of release 0.3.0 gives none."""
+    """`relays` has those of each alias. A node of release 0.3.0 gives none.
+
+    If the messages would take too much memory, it has their `weights` instead: how much each name's would take.
+    """
 
     messages: list[bytes]
     aliases: list[Alias]
     stamps: list[Stamp] = []
     relays: list[str] = []
+    weights: dict[str, int] = {}
 
     @property
     def reported_aliases(self) -> list[Alias]:
         return list(map(with_relays, self.aliases, self.relays)) or self.aliases
+
+
+class Portion(NamedTuple):
+    """One `part` of so many `parts` of some messages, by their ids, unless that takes more than the `most` memory."""
+
+    most: int | None = None
+    part: int = 0
+    parts: int = 1
+
+    def has(self, ids: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        return np.asarray(ids % np.uint64(self.parts) == self.part)
+
+
+EVERYTHING = Portion()
+
+
+class TooHeavy(Exception):
+    """More than the portion allows. `weights` has the memory that each name's messages would take."""
+
+    def __init__(self, weights: Counter[str]) -> None:
+        self.weights = weights
 
 
 class ReadNames(Call[Excerpt]):
@@ -77,10 +106,11 @@ class ReadNames(Call[Excerpt]):
     with_messages: bool
     rooms: tuple[str, ...] | None = None
     both_ways: bool = False  # also the aliases that give other names to these
+    portion: Portion = EVERYTHING  # a node of release 0.5.0 passes over it
 
 
 class ReadEveryAlias(ReadNames):
-    """The same, with all of the lane's aliases."""
+    """The same, with all of the lane's aliases. Only a node of release 0.5.0 asks for them."""
 
 
 class ReadAlongGrid(Call[list[tuple[int, Excerpt]]]):
@@ -98,6 +128,38 @@ class Recounted(NamedTuple):
 
     counted: Table
     saved: Table
+
+
+class _Gathering:
+    """A portion of a lane's messages. Once that is too heavy, they are only weighed."""
+
+    def __init__(self, portion: Portion) -> None:
+        self._portion, self._weights = portion, Counter[str]()
+        self.messages, self.stamps, self.excess = list[bytes](), list[Stamp](), dict[str, int]()
+
+    async def add(self, some: Excerpt) -> None:
+        messages, most = some.messages, self._portion.most
+        if messages and self._portion != EVERYTHING:
+            messages, weights = await in_thread_if_large(sum(map(len, messages)), partial(self._weighed, messages))
+            self._weights.update(weights)
+        self.messages += messages
+        self.stamps += some.stamps
+        if most is not None and self._weights.total() > most:
+            self.messages, self.stamps, self.excess = [], [], dict(self._weights)
+
+    def _weighed(self, messages: list[bytes]) -> tuple[list[bytes], Counter[str]]:
+        if self._portion.parts > 1:
+            messages = list(compress(messages, self._portion.has(Columns.of(b"".join(messages)).id)))
+        return messages, _weights(messages)
+
+
+def _weights(messages: list[bytes]) -> Counter[str]:
+    columns, memory = Columns.of(b"".join(messages)), [Load(1, len(each)).memory for each in messages]
+    return Counter(dict(zip(columns.names, map(int, np.bincount(columns.user, memory)), strict=True)))
+
+
+def names_of(person: str, result: Result) -> set[str]:
+    return {founding_name(person), *result.other_names.get(person, ())}
 
 
 class Excerpts:
@@ -118,20 +180,20 @@ class Excerpts:
         self.handlers: Handlers = {ReadNames: self._read_names, ReadEveryAlias: self._read_names}
         self.handlers[ReadAlongGrid] = self._read_along_grid
         self._reader, self._tables, self._segments = reader, tables, segments
-        self._room = asyncio.Semaphore(WINDOWS_AT_ONCE)
+        self._room, self.chains = asyncio.Semaphore(WINDOWS_AT_ONCE), AliasChains(name, calendar, network, reader)
 
-    async def messages_of(self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None) -> Recounted:
+    async def messages_of(
+        self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None, portion: Portion
+    ) -> Recounted:
         """A name may belong to a person for only part of the range, so names are resolved afresh, as the result did."""
-        asked = {
-            *map(founding_name, people),
-            *(name for person in people for name in result.other_names.get(person, ())),
-        }
-        sighted, count = await self.to_count(asked, result, rooms)
+        asked = {name for person in people for name in names_of(person, result)}
+        sighted, count = await self.to_count(asked, result, rooms, portion)
         table = await asyncio.to_thread(count, sighted)
-        return Recounted(await asyncio.to_thread(lambda: table.take(is_of(table, set(people)))), sighted)
+        theirs = await asyncio.to_thread(lambda: table.take(is_of(table, set(people)) & portion.has(table.id)))
+        return Recounted(theirs, sighted)
 
     async def to_count(
-        self, names: Set[str], result: Result, rooms: tuple[str, ...] | None
+        self, names: Set[str], result: Result, rooms: tuple[str, ...] | None, portion: Portion = EVERYTHING
     ) -> tuple[Table, Callable[[Table], Table]]:
         """The sightings under these names, and what turns any of them into people's messages, as the result did."""
 
@@ -139,12 +201,15 @@ class Excerpts:
             found = await self._ask(some, result, None, with_messages=False, reach=reach)
             return [alias for excerpt in found for alias in excerpt.reported_aliases]
 
-        excerpts = await self._ask(names, result, rooms, with_messages=True)
+        excerpts = await self._ask(names, result, rooms, with_messages=True, portion=portion)
+        if any(each.weights for each in excerpts):
+            weights = (Counter(each.weights) + _weights(each.messages) for each in excerpts)
+            raise TooHeavy(await asyncio.to_thread(lambda: sum(weights, Counter[str]())))
         records = [record for excerpt in excerpts for record in excerpt.messages]
         stamps = [stamp for excerpt in excerpts for stamp in excerpt.stamps]
-        aliases = list(
-            await AliasSearch(read, self._calendar.settings.alias_life, result.coverage.clocks).including(names)
-        )
+        scope = Scope(result.start, result.end, result.read_through, result.since)
+        ahead, life = partial(self.chains.ahead, scope, self._unread(result)), self._calendar.settings.alias_life
+        aliases = list(await AliasSearch(read, ahead, life, result.coverage.clocks).including(names))
         for excerpt in await self._ask(contested(aliases), result, None, with_messages=True):
             records += excerpt.messages  # whether such a name spoke, in any room, decides who was who
             stamps += excerpt.stamps
@@ -171,14 +236,13 @@ class Excerpts:
         *,
         with_messages: bool,
         reach: Reach = "own",
+        portion: Portion = EVERYTHING,
     ) -> list[Excerpt]:
         calendar = self._calendar
         last = calendar.settings.slot(result.read_through - 1)
         await calendar.require(lambda page: page.closed >= last, "the range is not closed")
-        settings, unread = calendar.settings, defaultdict[int, list[int]](list)
+        settings, unread = calendar.settings, self._unread(result)
         by_lane = lanes_to_ask(names, reach, settings.first_alias_slot(result.since), settings)
-        for window in result.coverage.unread_windows(settings):
-            unread[window.lane].append(window.slot)
 
         def scope(lane: int) -> Scope:
             elsewhere = result.coverage.copies_elsewhere
@@ -186,9 +250,17 @@ class Excerpts:
             slots = OpenSlots.as_of(self._calendar.page, (settings.slot(each.start) for each in peeked))
             return Scope(result.start, result.end, result.read_through, result.since, slots, elsewhere)
 
-        kind = ReadEveryAlias if reach == "every" else ReadNames
+        share = portion._replace(most=portion.most and portion.most // max(len(by_lane), 1))
         asked = ((lane, scope(lane), unread[lane], some) for lane, some in by_lane.items())
-        return await together(self.ask_crew(kind(*each, with_messages, rooms, reach != "own")) for each in asked)
+        return await together(
+            self.ask_crew(ReadNames(*each, with_messages, rooms, reach != "own", share)) for each in asked
+        )
+
+    def _unread(self, result: Result) -> dict[int, list[int]]:
+        unread = defaultdict[int, list[int]](list)
+        for window in result.coverage.unread_windows(self._calendar.settings):
+            unread[window.lane].append(window.slot)
+        return unread
 
     async def ask_crew(self, call: ReadNames, patience_s: float = HOLDER_PATIENCE_S) -> Excerpt:
         network = self._network
@@ -236,30 +308,32 @@ class Excerpts:
         settings, aliases = self._calendar.settings, list[Alias]()
         slots = range(settings.first_alias_slot(scope.since), last + 1)
         sealed = await self._reader.aliases.table(call.lane, slots, call.unread)
-        found = await self._sealed_messages(call) if call.with_messages else []
-        runs, stamps = [each.messages for each in found], [stamp for each in found for stamp in each.stamps]
+        found = _Gathering(call.portion)
+        if call.with_messages:
+            await self._gather_sealed(call, found)
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
         for late in await together(self._reader.open.late(Window(call.lane, slot), peeked) for slot in open_slots):
             aliases += late.aliases
-            runs += (messages_among(late.messages, name) for name in names if call.with_messages)
-            stamps += _stamps_of(names, late.stamps)
+            theirs = [each for name in names if call.with_messages for each in messages_among(late.messages, name)]
+            await found.add(Excerpt(theirs, [], _stamps_of(names, late.stamps)))
         table, asked = NameTable.joined([sealed, NameTable(aliases)]), None if type(call) is ReadEveryAlias else names
         wanted = await asyncio.to_thread(table.reports, asked, call.both_ways)
-        messages = [record for run in runs for record in run]
-        return Excerpt(messages, plain(wanted), stamps, list(map(packed_relays, wanted)))
+        return Excerpt(found.messages, plain(wanted), found.stamps, list(map(packed_relays, wanted)), found.excess)
 
-    async def _sealed_messages(self, call: ReadNames) -> list[Excerpt]:
+    async def _gather_sealed(self, call: ReadNames, gathering: _Gathering) -> None:
         settings, scope, names = self._calendar.settings, call.scope, frozenset(call.names)
         stretches = scope.stretches(settings)
         slots = range(min(each.start for each in stretches), settings.slot(scope.read_through - 1) + 1)
         found = await self._segments.sources_with(call.lane, Terms(names), slots, stretches, call.unread)
         sources = iter(merged(found, settings))
 
-        async def read_on() -> list[Excerpt]:
-            return [await self._messages(source, names, call.rooms) for source in sources]
+        async def read_on() -> None:
+            for source in sources:
+                async with self._room:
+                    await gathering.add(await self._messages(source, names, call.rooms))
 
-        return [each for some in await together(read_on() for _ in range(WINDOWS_AT_ONCE)) for each in some]
+        await together(read_on() for _ in range(WINDOWS_AT_ONCE))
 
     async def _messages(self, source: Source, names: frozenset[str], rooms: tuple[str, ...] | None) -> Excerpt:
         """A table that a refresh has left in memory is ten times as quick to search as the sealed object."""
@@ -276,11 +350,9 @@ class Excerpts:
             contents = unpack(blob, Only(names, None if rooms is None else frozenset(rooms)))
             return Excerpt(contents.messages, [], _stamps_of(names, contents.stamps))
 
-        async with self._room:
-            if ready := self._tables.if_ready(source):
-                return await asyncio.to_thread(lambda: from_shards(ready.tables()))
-            blob = await source.fetch(self._objects)
-            return await asyncio.to_thread(from_object, blob)
+        if ready := self._tables.if_ready(source):
+            return await asyncio.to_thread(lambda: from_shards(ready.tables()))
+        return await asyncio.to_thread(from_object, await source.fetch(self._objects))
 
 
 def _stamps_of(names: Set[str], stamps: Iterable[Stamp]) -> list[Stamp]:

@@ -83,8 +83,7 @@ class FreeingsKeeper:
             freed = dict(compress(noted.items(), is_kept)) | {n: sorted({*expired[n], *news[n]}) for n in news}
             return {name: times for name, times in freed.items() if times}
 
-        aliased = list(await self._names.aliased_since(since))
-        changed = set(compress(aliased, await are_wanted(await asyncio.to_thread(stable_hashes, aliased))))
+        changed = await self._names.aliased_since(since, are_wanted)
         found = await self._names.changes_of_hands(changed | self._belated)
         news, (_, retained) = {stable_hash(name): found[name] for name in found}, retained_since(self._calendar)
         freed, needed = await updated(old.names, news), (set(map(stable_hash, listed)), set(stored.ruled_on.tolist()))

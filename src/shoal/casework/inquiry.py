@@ -19,13 +19,12 @@ from shoal.casework.evidence import (
     marks_in,
 )
 from shoal.casework.excerpts import Excerpts
-from shoal.casework.members_messages import MembersMessages, gathered
+from shoal.casework.members_messages import MOST_MEMORY, MembersMessages, distinct_posts, gathered, in_full
 from shoal.casework.reporters import Reporters, reporters_of
 from shoal.casework.sightings import SightingLog
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
-from shoal.records.table import Table
 from shoal.refresh.long.schedule import retained_part
 from shoal.refresh.result import Result
 from shoal.refresh.work.scope import look_back
@@ -65,17 +64,24 @@ class Inquiry:
     async def messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> list[Said]:
         """The members' messages as they are `gathered`, oldest first."""
         async with self._room:
-            table, *_ = await self._messages(result, group.members, rooms)
-            return await asyncio.to_thread(sorted, (Said.of(table, row) for row in range(len(table))), key=_IN_ORDER)
+            kept = await self._messages(result, group.members, rooms)
+            said = (Said.of(kept.counted, row) for row in np.flatnonzero(kept.is_at_hand).tolist())
+            return await asyncio.to_thread(sorted, said, key=_IN_ORDER)
+
+    async def posts(self, result: Result, group: Group) -> list[Said]:
+        """For a judgment that must miss no text: see `distinct_posts`."""
+        async with self._room:
+            await self._excerpts.require_retained(result := await self._retained_part(result))
+            return await distinct_posts(self._excerpts, group.members, result)
 
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
         result = await self._retained_part(result)
-        table, saved, stands_for = await self._messages(result, group.members, rooms)
+        table, _, stands_for, _ = kept = await self._messages(result, group.members, rooms)
         tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end, stands_for)
         members, (samples, carriers) = await asyncio.gather(
-            asyncio.to_thread(tally.members, result), self._samples(tally, saved, result, member)
+            asyncio.to_thread(tally.members, result), self._samples(tally, kept, result, rooms, member)
         )
         return Evidence(
             version=result.version,
@@ -98,7 +104,9 @@ class Inquiry:
     async def _messages(self, result: Result, members: Iterable[str], rooms: tuple[str, ...] | None) -> MembersMessages:
         async def fetch() -> MembersMessages:
             self._cache[key] = found = await gathered(self._excerpts, people, result, rooms)
-            if len(self._cache) > MOST_CACHED:
+            while len(self._cache) > (
+                1 if sum(each.nbytes for each in self._cache.values()) > MOST_MEMORY else MOST_CACHED
+            ):
                 self._cache.popitem(last=False)
             return found
 
@@ -117,12 +125,20 @@ class Inquiry:
         return replace(result, start=left.start, coverage=coverage)
 
     async def _samples(
-        self, tally: EvidenceTally, saved: Table, result: Result, member: str | None
+        self,
+        tally: EvidenceTally,
+        kept: MembersMessages,
+        result: Result,
+        rooms: tuple[str, ...] | None,
+        member: str | None,
     ) -> tuple[list[Sample], set[str]]:
         """Also the relays that carry members, which are traced further only when some relay was silent."""
-        table, rows = tally.table, tally.sampled(member).tolist()
-        traced = tally.one_each()[:MOST_TRACED].tolist() if result.coverage.silences else []
-        messages = [Said.of(table, row) for row in rows + traced]
+        rows, one_each = tally.sampled(member).tolist(), tally.one_each()
+        if not kept.is_at_hand.all():
+            at_hand = np.flatnonzero(kept.is_at_hand)
+            one_each = at_hand[np.unique(kept.counted.user[at_hand], return_index=True)[1]]
+        traced = one_each[:MOST_TRACED].tolist() if result.coverage.silences else []
+        messages, saved = await in_full(self._excerpts, kept, rows + traced, result, rooms)
         relays = await self._relays_of(await asyncio.to_thread(reporters_of, messages, saved, result))
         weakest = set() if member else set(tally.weakest.tolist())
         samples = [

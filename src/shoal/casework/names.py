@@ -3,23 +3,23 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Awaitable, Callable, Set
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from shoal.casework.excerpts import Excerpts, ReadEveryAlias
+from shoal.casework.excerpts import Excerpts
 from shoal.casework.nicks import Nicks
 from shoal.casework.survey import Survey, all_retained
+from shoal.identity.events import Hashes
 from shoal.identity.holders import Identity, NameHolders
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
 from shoal.refresh.archive.versions import Archive
-from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Stretch
 from shoal.windows.seal.open_windows import OpenSlots
-
-LANES_AT_ONCE = 8
 
 
 class Person(NamedTuple):
@@ -106,18 +106,12 @@ class Names:
         holders = await self._holders(set(map(founding_name, names)))
         return await asyncio.to_thread(lambda: {name: _tenure(name, now, holders) for name in names})
 
-    async def aliased_since(self, since: int) -> set[str]:
-        """At least the names that have an alias in a closed window from that time on."""
-        page, room = await self._calendar.refresh(), asyncio.Semaphore(LANES_AT_ONCE)
+    async def aliased_since(self, since: int, are_wanted: Callable[[Hashes], Awaitable[NDArray[np.bool_]]]) -> set[str]:
+        """At least the wanted names that have an alias in a closed window from that time on."""
+        page = await self._calendar.refresh()
         life, closed = page.settings.alias_life, replace(all_retained(page), open=OpenSlots.as_of(page, ()))
         closed = replace(closed, since=max(int(life.end_of(since)), closed.since))  # a call looks a life further back
-
-        async def in_lane(lane: int) -> set[str]:
-            async with room:
-                excerpt = await self._excerpts.ask_crew(ReadEveryAlias(lane, closed, [], [], False))
-            return {alias.user for alias in excerpt.aliases}
-
-        return set[str]().union(*await together(map(in_lane, range(page.settings.lanes))))
+        return await self._excerpts.chains.aliased(closed, are_wanted)
 
     async def changes_of_hands(self, names: set[str]) -> dict[str, list[float]]:
         """The retained ones, for each of the names."""

@@ -4,7 +4,7 @@ import asyncio
 import sys
 from collections.abc import Set
 
-from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, Excerpts, ReadEveryAlias, ReadNames
+from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, Excerpts, ReadNames
 from shoal.casework.speakers import WhoSpoke
 from shoal.casework.timing import TrueTiming
 from shoal.identity.events import contested
@@ -31,7 +31,7 @@ class Survey:
     def __init__(self, calendar: Calendar, excerpts: Excerpts, head: Head, both_ways: bool = False) -> None:
         self._calendar, self._excerpts, self._scope = calendar, excerpts, all_retained(page := calendar.page)
         self.since, self.aliases_since = retained_since(calendar)
-        self._search = AliasSearch(self._read_aliases, page.settings.alias_life, head.clocks, both_ways)
+        self._search = AliasSearch(self._read_aliases, self._ahead, page.settings.alias_life, head.clocks, both_ways)
         self.names, self.learn = self._search.names, self._search.learn
         self.aliases, self.expired = set[Alias](), set[Alias]()
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
@@ -72,14 +72,16 @@ class Survey:
             if (speakers := await self.including(names)).names_of(who) <= names:
                 return speakers
 
+    async def _ahead(self, names: Set[str], both_ways: bool, most: int) -> tuple[set[str], bool]:
+        return await self._excerpts.chains.ahead(self._scope, {}, names, both_ways, most)
+
     async def _read_aliases(self, names: Set[str], reach: Reach) -> list[Alias]:
         return [each for some in await self._ask(names, reach, with_messages=False) for each in some.reported_aliases]
 
     async def _ask(self, names: Set[str], reach: Reach, with_messages: bool) -> list[Excerpt]:
-        settings, kind = self._calendar.settings, ReadEveryAlias if reach == "every" else ReadNames
-        by_lane = lanes_to_ask(names, reach, self._alias_floor, settings)
-        call = kind(0, self._scope, [], [] if reach == "own" else list(names), with_messages, None, reach != "own")
-        patience_s = CREW_PATIENCE_S if with_messages or reach == "every" else HOLDER_PATIENCE_S
+        by_lane = lanes_to_ask(names, reach, self._alias_floor, self._calendar.settings)
+        call = ReadNames(0, self._scope, [], [] if reach == "own" else list(names), with_messages, None, reach != "own")
+        patience_s = CREW_PATIENCE_S if with_messages else HOLDER_PATIENCE_S
         return await self._excerpts.ask_crews(call, by_lane, patience_s) if by_lane else []
 
 

@@ -9,12 +9,15 @@ from shoal.identity.unnamed import possible_errors
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias
 from shoal.records.reported import packed_relays
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.memory import memory_limit
 from shoal.windows.settings import Settings
 
-ROUNDS_A_DAY = 12  # each asks for one more link of a chain, and so many cost as much as asking for a day's every alias
+ROUNDS_A_DAY = 12  # each asks for one more link of a chain, and so many cost as much as looking ahead through a day
+MOST_ALIASES = memory_limit() // 4 // 800  # each takes about so many bytes
 
-Reach = Literal["own", "both ways", "every"]
-"""The aliases of the names alone, also those that give other names to them, or everybody's."""
+Reach = Literal["own", "both ways"]
+"""The aliases of the names alone, or also those that give other names to them."""
 
 
 def lanes_to_ask(names: Iterable[str], reach: Reach, first_slot: int, settings: Settings) -> dict[int, list[str]]:
@@ -27,20 +30,24 @@ def lanes_to_ask(names: Iterable[str], reach: Reach, first_slot: int, settings: 
 class AliasSearch:
     """`read` asks the crews once. Going `both_ways`, it also finds the names that were given to those asked about.
 
+    A long chain is asked for at once, as far as `look_ahead` can guess it: see `AliasChains.ahead`.
     The `clocks` are None if they are still to be measured.
     """
 
     def __init__(
         self,
         read: Callable[[Set[str], Reach], Awaitable[Iterable[Alias]]],
+        look_ahead: Callable[[Set[str], bool, int], Awaitable[tuple[set[str], bool]]],
         life: Lifetime,
         clocks: Clocks | None,
         both_ways: bool = False,
     ) -> None:
-        self._read, self._both_ways = read, both_ways
+        self._read, self._look_ahead, self._both_ways = read, look_ahead, both_ways
         self._goes_by_gaps = clocks is None or bool(possible_errors(KnownClocks(clocks)))
-        self._rounds_left = ROUNDS_A_DAY * max(life.seconds // 86_400, 1)
+        self._rounds = self._rounds_left = ROUNDS_A_DAY * max(life.seconds // 86_400, 1)
         self._of, self._to = defaultdict[str, set[Alias]](set), defaultdict[str, set[Alias]](set)
+        self._asked, self._aliases_read = defaultdict[Reach, set[str]](set), 0
+        self._foreseen = set[str]()  # with all that lead to them, so going back from them costs nothing
         self.names = set[str]()
 
     def learn(self, aliases: Iterable[Alias]) -> None:
@@ -57,7 +64,7 @@ class AliasSearch:
             if halved and not self._both_ways:
                 await self._ask(halved, "both ways")
             self.names |= further
-            backwards = further if self._both_ways and self._rounds_left < 0 else halved  # it then costs nothing
+            backwards = halved | (further & self._foreseen)
             further = {each.same_as for name in further for each in self._of.get(name, ())}
             further = further.union(each.user for name in backwards for each in self._to.get(name, ())) - self.names
         sides = (self._of, self._to) if self._both_ways else (self._of,)
@@ -69,6 +76,20 @@ class AliasSearch:
         return len(freeings) > 1 and not all(map(packed_relays, freeings))
 
     async def _ask(self, names: Set[str], reach: Reach) -> None:
+        if not (names := names - self._asked[reach]):
+            return
         self._rounds_left -= 1
-        if self._rounds_left >= -1:
-            self.learn(await self._read(names, reach if self._rounds_left >= 0 else "every"))
+        if self._rounds_left < 0:
+            self._rounds = self._rounds_left = 2 * self._rounds
+            ahead, is_both_ways = await self._look_ahead(names, self._both_ways, MOST_ALIASES // 8)
+            names = names | ahead
+            self._foreseen.update(names if is_both_ways else ())
+        aliases = list(await self._read(names, reach))
+        self._aliases_read += len(aliases)
+        if self._aliases_read > MOST_ALIASES:
+            raise TooLarge(
+                f"these names lead to over {MOST_ALIASES:,} aliases, which is all that a node has memory for"
+            )
+        self.learn(aliases)
+        self._foreseen.update([each.same_as for each in aliases if each.user in self._foreseen])
+        self._asked[reach] |= names

@@ -10,6 +10,7 @@ from shoal.identity.name_table import NameTable
 from shoal.records.record import Alias
 from shoal.records.reported import ReportedAlias, reported
 from shoal.records.stubs import Stubs
+from shoal.refresh.alias_chains import AliasChains
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.result import AliasGap
 from shoal.refresh.work.alias_reading import AliasReader
@@ -49,7 +50,13 @@ class ReadOldAliases(Call[_OldAliases]):
 
 class OldAliasSearch:
     def __init__(
-        self, name: str, calendar: Calendar, network: Messenger, objects: Objects, reader: AliasReader
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Messenger,
+        objects: Objects,
+        reader: AliasReader,
+        chains: AliasChains,
     ) -> None:
         self._name, self._calendar, self._network, self._objects, self._reader = (
             name,
@@ -58,6 +65,7 @@ class OldAliasSearch:
             objects,
             reader,
         )
+        self._chains = chains
         self.handlers: Handlers = {ReadOldAliases: self._answer}
 
     async def complete(self, lanes: Sequence[Reading[Source, Source]], scope: Scope) -> None:
@@ -65,30 +73,28 @@ class OldAliasSearch:
         settings, every = self._calendar.settings, range(len(lanes))
         first, stop = settings.first_alias_slot(scope.since), settings.slot(scope.start)
 
+        def unread(lane: int) -> list[int]:
+            return [settings.slot(gap.start) for gap in lanes[lane].alias_gaps]
+
         async def ask(lane: int, names: list[str] | None, both_ways: bool = False) -> _OldAliases:
-            unread = [settings.slot(gap.start) for gap in lanes[lane].alias_gaps]
-            return await self._ask_crew(ReadOldAliases(lane, first, stop, unread, names, both_ways))
+            return await self._ask_crew(ReadOldAliases(lane, first, stop, unread(lane), names, both_ways))
 
         async def read(names: Set[str], reach: Reach) -> list[Alias]:
             by_lane = (each for each in lanes_to_ask(names, reach, first, settings).items() if each[0] in every)
-            found = await together(
-                ask(lane, None if reach == "every" else some, reach != "own") for lane, some in by_lane
-            )
-            if any(each.gaps for each in found):
-                raise RetryLater("a window has just been lost")
-            return [alias for each in found for alias in each.aliases]
+            return _whole(await together(ask(lane, some, reach != "own") for lane, some in by_lane))
 
         tables = await together(ask(lane, []) for lane in every)
         for reading, table in zip(lanes, tables, strict=True):
             reading.alias_gaps += table.gaps
         if (events := sum(each.events for each in tables)) > FEW_EVENTS:
+            ahead = partial(self._chains.ahead, scope, {lane: unread(lane) for lane in every})
             search = AliasSearch(
-                read, settings.alias_life, None if any(each.is_unmeasured for each in lanes) else scope.clocks
+                read, ahead, settings.alias_life, None if any(each.is_unmeasured for each in lanes) else scope.clocks
             )
             search.learn(alias for each in lanes for alias in each.aliases)
             lanes[0].history = NameTable(list(await search.including(await self._speakers(lanes))))
         elif events:
-            lanes[0].history = NameTable(await read(set(), "every"))
+            lanes[0].history = NameTable(_whole(await together(ask(lane, None) for lane in every)))
 
     async def _speakers(self, lanes: Sequence[Reading[Source, Source]]) -> set[str]:
         names = set[str]()
@@ -115,3 +121,9 @@ class OldAliasSearch:
             return _OldAliases(list(map(reported, table.reports(call.names, call.both_ways))), gaps, events)
 
         return await asyncio.to_thread(answer)
+
+
+def _whole(found: list[_OldAliases]) -> list[Alias]:
+    if any(each.gaps for each in found):
+        raise RetryLater("a window has just been lost")
+    return [alias for each in found for alias in each.aliases]

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from shoal.refresh.alias_chains import AliasChains
 from shoal.refresh.archive.catalog import ResultCatalog
 from shoal.refresh.archive.passing import Passing
 from shoal.refresh.archive.versions import Archive
@@ -116,8 +117,9 @@ class Refresher(Results):
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
-        self._name, self.old_aliases = name, OldAliasSearch(name, calendar, network, objects, self.reader.aliases)
-        self.handlers |= self.old_aliases.handlers
+        self._name, chains = name, AliasChains(name, calendar, network, self.reader)
+        self.old_aliases = OldAliasSearch(name, calendar, network, objects, self.reader.aliases, chains)
+        self.handlers |= self.old_aliases.handlers | chains.handlers
         self.tables = Tables(
             calendar, objects, keeper.seals, keeper.sealer, planner, self.pool, lambda: keeper.nodes_here
         )
