@@ -21,6 +21,7 @@ from tests.support.release import (
     RELEASE_0_2,
     RELEASE_0_3,
     RELEASE_0_4,
+    RELEASE_0_5,
     release_environment,
     require_release,
 )
@@ -68,7 +69,7 @@ def test_nodes_go_forward_and_back_one_at_a_time_until_the_upgrade_is_finished(m
 @pytest.fixture(scope="module")
 def releases(tmp_path_factory):
     """The environment of the release at each format level."""
-    commits = {2: RELEASE_0_2, 3: RELEASE_0_3, 4: RELEASE_0_4}
+    commits = {2: RELEASE_0_2, 3: RELEASE_0_3, 4: RELEASE_0_4, 5: RELEASE_0_5}
     for commit in commits.values():
         require_release(commit)
     return {level: release_environment(tmp_path_factory.mktemp("release"), each) for level, each in commits.items()}
@@ -108,12 +109,13 @@ class Periods:
         assert len(verdicts["rulings"]) == self.number
 
 
-def test_nodes_of_release_0_4_are_upgraded_one_at_a_time_and_can_go_back(tmp_path, releases):
+@pytest.mark.parametrize("level", [4, 5], ids=["0.4", "0.5"])
+def test_nodes_of_a_recent_release_are_upgraded_one_at_a_time_and_can_go_back(tmp_path, releases, level):
     folder, periods = tmp_path / "site", Periods()
-    with up(folder, "--nodes", 3, "--clock", START, env=releases[4]) as (_, manifest), ExitStack() as stack:
+    with up(folder, "--nodes", 3, "--clock", START, env=releases[level]) as (_, manifest), ExitStack() as stack:
         processes = [psutil.Process(node["pid"]) for node in manifest["nodes"]]
         periods.run(manifest)
-        for number, environment in [(0, None), (1, None), (0, releases[4]), (2, None), (0, None)]:
+        for number, environment in [(0, None), (1, None), (0, releases[level]), (2, None), (0, None)]:
             processes[number].terminate()
             processes[number].wait()
             processes[number] = psutil.Popen([*SHOAL, *manifest["nodes"][number]["argv"][-3:]], env=environment)
@@ -161,6 +163,6 @@ def test_an_old_cluster_is_migrated_once_it_has_stopped_and_can_go_back_to_0_4_u
         assert shoal_json("upgrade", "--finish", "--cluster", folder)["state"] == "finished"
         periods.run(manifest)
         assert shoal_json("verify", "--cluster", folder)["ok"]
-    assert "at format level 5" in shoal("up", "--dir", folder, env=releases[4], status=1).stderr
+    assert f"at format level {NEWEST_LEVEL}" in shoal("up", "--dir", folder, env=releases[4], status=1).stderr
     with up(folder) as (_, manifest):
         periods.run(manifest)

@@ -1,15 +1,15 @@
-"""What releases 0.3.0 and 0.4.0 stored and backed up, in this release. test_upgrade.py has the two before them."""
+"""What releases 0.3.0 to 0.5.0 stored and backed up, in this release. test_upgrade.py has the two before them."""
 
 import pytest
 
 from tests.casework.test_webhooks import receiver
 from tests.cluster.test_upgrade import answer
 from tests.support.cluster import json_lines, shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_3, RELEASE_0_4, release_environment, require_release
+from tests.support.release import RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, release_environment, require_release
 from tests.support.scripted import END, START, bots, chatter, sighting
 
 
-@pytest.fixture(scope="module", params=[RELEASE_0_3, RELEASE_0_4], ids=["0.3", "0.4"])
+@pytest.fixture(scope="module", params=[RELEASE_0_3, RELEASE_0_4, RELEASE_0_5], ids=["0.3", "0.4", "0.5"])
 def commit(request):
     require_release(request.param)
     return request.param
@@ -50,7 +50,7 @@ def test_its_cluster_and_its_backup_keep_their_ids_verdicts_and_cases_and_post_n
             with up(folder) as (_, new):
                 assert answer(new, "GET", paths[0]).json()["messages"] == kept.json()["messages"] != []
                 assert sorted(answer(new, "GET", paths[1]).body.splitlines()) == sorted(listed.body.splitlines())
-                assert answer(new, "GET", "/v1/upgrade").json()["level"] == 4
+                assert answer(new, "GET", "/v1/upgrade").json()["level"] == (5 if commit == RELEASE_0_5 else 4)
                 answer(new, "POST", "/v1/upgrade")
                 report = publish(new, END, END if commit == RELEASE_0_3 else START)  # its verdicts cover a site
                 since = answer(new, "GET", f"/v1/messages?from={END}&to={END + 900}").body
