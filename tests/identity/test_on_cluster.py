@@ -39,3 +39,21 @@ def test_quick_renames_and_alike_texts_count_the_same_everywhere():
         (group,) = (each for each in cluster.query(START, END, rooms=ROOMS)["groups"] if members[0] in each["members"])
         evidence = read(cluster, "/v1/evidence", group=group["id"], **in_rooms)
         assert [member["messages"] for member in evidence["members"]] == [6] * 15
+
+
+def test_reports_of_a_rename_from_before_and_after_a_growth_are_one_rename_in_checkpoints():
+    def renames(relay, lag):
+        return [e | {"relay": relay} for n in range(60) for e in rename(START + 400 + n + lag, f"old{n}", f"new{n}")]
+
+    def lines(start, name):
+        return [sighting(f"{start} {n}", start + n, f"{name}{n}") for n in range(60)]
+
+    with rig(3, clock=float(START), lanes=3, long_every_s=0) as cluster:
+        cluster.save(lines(START + 100, "old") + renames("a", 0))
+        cluster.close_through(END)
+        cluster.join("n3")
+        cluster.close_through(END + 900)
+        cluster.save(renames("b", 0.3) + lines(END + 1000, "new"))
+        cluster.close_through(START + 7200)
+        result = cluster.query(START, START + 7200)
+        assert (max(each["lane"] for each in result["coverage"]["windows"]), result["users"]) == (3, 60)

@@ -40,6 +40,12 @@ def test_a_repeat_by_the_same_relays_another_text_a_near_copy_and_one_with_no_re
     assert twins(("abc", 5000, "Hello"), other) == set()
 
 
+def test_the_twins_of_a_busy_user_are_found_though_a_table_leaves_their_texts_unread():
+    said = [sighting(n, 150 * n, text=f"word{n} " + "x" * 300, relay="a") for n in range(60)]
+    keys, _ = keys_of(Saved([*said, *(each | {"relay": "z", "ts": 15_000} for each in said)]).table, 150)
+    assert set(twins_between(keys, [keys], 6)) == {(100, n) for n in range(60)}
+
+
 def test_a_steady_error_and_a_backlog_need_one_link_each():
     steady = [(slot, slot - gap) for slot in range(100, 676) for gap in (24, 25)]
     backlog = [(700, slot) for slot in range(650, 690)]

@@ -1,6 +1,10 @@
-"""The central run behind `verify --long`. It starts from the raw messages, and uses nothing that a node derived."""
+"""The central run behind `verify --long`. It starts from the raw messages, and uses nothing that a node derived.
 
-from collections.abc import Iterator, Sequence
+Every hour is counted with the people of the whole range, so it also checks how the cluster joins its hours' people.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -9,15 +13,18 @@ from shoal.central.recount import RecountScope, SavedLane, read_lane
 from shoal.collectives.team import Team
 from shoal.detector.findings import Findings
 from shoal.detector.long.search import long_pass
-from shoal.identity.name_table import NameTable
-from shoal.identity.nearby import Nearby
+from shoal.detector.long.summary import HourSummary, summarize
+from shoal.detector.long.words import WordUsers, word_table
+from shoal.identity.clocks import KnownClocks
+from shoal.identity.name_table import NameHistory, NameTable
+from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.people import counted
+from shoal.identity.seat_rows import SeatRows
 from shoal.records.question import Question
 from shoal.records.record import Message
 from shoal.records.table import Table
-from shoal.refresh.long.hour import CountedHour, hours_of
-from shoal.refresh.long.people import RangePeople
+from shoal.refresh.long.hour import hours_of
 from shoal.refresh.result import Result
-from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.scope import look_ahead, look_back
 
 
@@ -25,17 +32,30 @@ def long_run(
     result: Result, scope: RecountScope, files: list[list[Path]], team: Team
 ) -> tuple[tuple[int, int], Findings | None]:
     """The seat's messages and users, and on the root what is found. A collective operation."""
-    lanes, whole, settings = [read_lane(own, scope, team.seat) for own in files if own], scope.question, scope.settings
-    names = NameTable([alias for lane in lanes for alias in lane.aliases])
+    lanes, asked, settings = [read_lane(own, scope, team.seat) for own in files if own], scope.question, scope.settings
+    names, stubs = NameTable([alias for lane in lanes for alias in lane.aliases]), [lane.outside for lane in lanes]
+    whole = _whole(lanes, names, scope, team)
+    messages, names_of, summaries = 0, defaultdict[str, set[str]](set), list[HourSummary]()
+    for hour in hours_of(asked.start, asked.end):
+        nearby = _around(hour, result, scope)._replace(stubs=stubs, whole=whole)
+        tables = [_near(lane.table, nearby, settings.window_s) for lane in lanes]
+        people = counted(tables, names, hour, settings.alias_life, team, nearby)
+        messages += people.messages
+        for person in people.table.names:
+            names_of[person].update((person, *people.other_names.get(person, ())))
+        summaries.append(summarize(people.table, word_table([WordUsers.of(people.table)], team)))
+    found = long_pass(summaries, asked.start, asked.end, team, lambda wanted: _said(wanted, names_of, lanes))
+    return (messages, len(names_of)), found.findings
 
-    def count(hour: Question) -> CountedHour:
-        holdings = _holdings(lanes, names, _around(hour, result, scope), settings.window_s)
-        return CountedHour.of([holdings], [], hour, settings, team)
 
-    hours = list(map(count, hours_of(whole.start, whole.end)))
-    people = RangePeople(hours, names, whole, scope.nearby, settings.alias_life, team)
-    found = long_pass(people.summaries, whole.start, whole.end, team, lambda wanted: _said(wanted, people, lanes))
-    return (sum(hour.census.messages for hour in hours), len(people.totals)), found.findings
+def _whole(lanes: Sequence[SavedLane], names: NameTable, scope: RecountScope, team: Team) -> WholeRange:
+    """With all that its contested names said."""
+    whole, life = WholeRange.of(scope.question, scope.nearby), scope.settings.alias_life
+    history = NameHistory(names, KnownClocks(scope.nearby.clocks), whole.bounds(life), team)
+    contested = names.names_with(history.contested.name)
+    theirs = [lane.table.take(lane.table.is_of(contested)) for lane in lanes]
+    nearby = scope.nearby._replace(stubs=[lane.outside for lane in lanes])
+    return whole._replace(spoken=SeatRows(theirs, names, scope.question, life, team, nearby).spoken)
 
 
 def _around(hour: Question, result: Result, scope: RecountScope) -> Nearby:
@@ -46,19 +66,16 @@ def _around(hour: Question, result: Result, scope: RecountScope) -> Nearby:
     return Nearby(since, until, (), result.coverage.clocks, elsewhere.get(hour.start, ()), twinned=twinned)
 
 
-def _holdings(lanes: Sequence[SavedLane], names: NameTable, around: Nearby, window_s: int) -> Holdings:
+def _near(table: Table, around: Nearby, window_s: int) -> Table:
     """A row's sightings are all in one slot, so none is a window's length after its first."""
-
-    def near(table: Table) -> Table:
-        return table.take(np.any([(table.ts > a - window_s) & (table.ts < b) for a, b in around.spans], axis=0))
-
-    stubs = [lane.outside for lane in lanes]
-    return Holdings([near(lane.table) for lane in lanes], names, (), (), around._replace(stubs=stubs))
+    return table.take(np.any([(table.ts > a - window_s) & (table.ts < b) for a, b in around.spans], axis=0))
 
 
-def _said(wanted: list[tuple[str, int]], people: RangePeople, lanes: Sequence[SavedLane]) -> Iterator[Message]:
+def _said(
+    wanted: list[tuple[str, int]], names_of: Mapping[str, set[str]], lanes: Sequence[SavedLane]
+) -> Iterator[Message]:
     """From this seat's own lanes, which is enough to tell a group by."""
-    names = {name for person, _ in wanted for name in people.names_of(person)}
+    names = {name for person, _ in wanted for name in names_of[person]}
     for table in (lane.table for lane in lanes):
         is_then = np.isin(table.ts.astype(np.int64), [second for _, second in wanted])
         yield from map(table.message, np.flatnonzero(table.is_of(names) & is_then).tolist())

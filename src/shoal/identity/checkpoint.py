@@ -71,7 +71,7 @@ _EPISODE_TYPES = np.float64, np.float64, np.int64, np.bool_
 class CheckpointHeader(msgspec.Struct, array_like=True):
     """Its episodes lie within `since` and `until`, and went by these `clocks`.
 
-    The `outliers` are those that reach beyond its own windows' times. Only they can meet another checkpoint's.
+    The `outliers` are those that reach beyond its own windows' times.
     """
 
     events: int
@@ -146,10 +146,19 @@ class Sections(NamedTuple):
 
 
 class Checkpoint:
-    """`read` gives sections by their numbers. Reports that were saved in the slot `stop` or later are left out."""
+    """`read` gives sections by their numbers. Reports that were saved in the slot `stop` or later are left out.
 
-    def __init__(self, label: str, read: Callable[[Sequence[int]], Sequence[bytes]], stop: float = math.inf) -> None:
-        self.label, self._read, self.stop = label, read, stop
+    If it `spans_growth`, names changed lanes in its run, so another lane's may have their reports of the same times.
+    """
+
+    def __init__(
+        self,
+        label: str,
+        read: Callable[[Sequence[int]], Sequence[bytes]],
+        stop: float = math.inf,
+        spans_growth: bool = False,
+    ) -> None:
+        self.label, self._read, self.stop, self._spans_growth = label, read, stop, spans_growth
 
     @cached_property
     def _front(self) -> tuple[CheckpointHeader, int]:
@@ -173,6 +182,11 @@ class Checkpoint:
         *columns, notes = self._read(_EVENTS)
         types = (each.dtype for each in NO_EVENTS[1:-1])
         return NameEvents._make([self.names, *map(np.frombuffer, columns, types), notes])
+
+    @property
+    def exposed(self) -> Spans:
+        """Of two checkpoints' episodes that meet, at least one is among these."""
+        return self.spans_of(np.arange(self.header.events)) if self._spans_growth else Spans.of(self.header.outliers)
 
     def rows_of(self, names: Hashes) -> Places:
         return matches(self.names, names)[0]

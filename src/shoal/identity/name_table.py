@@ -222,7 +222,7 @@ class NameHistory:
         reports, parts = self._own(newest), self._parts
         if not parts:
             return reports
-        outliers = [Spans.of(each.checkpoint.header.outliers) for each in parts]
+        outliers = [each.checkpoint.exposed for each in parts]
         origin, strays = np.repeat(range(len(parts)), [len(each.name) for each in outliers]), Spans.joined(outliers)
         whole, new = Spans.throughout(self._going_by_gaps(reports)), list(reports)
         for number, part in enumerate(parts):

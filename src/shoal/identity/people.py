@@ -26,6 +26,7 @@ from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
 from shoal.identity.seat_rows import SeatRows
+from shoal.identity.spells import Spells
 from shoal.identity.twinned import row_keys, united, unpacked
 from shoal.native import counting
 from shoal.records.lifetime import Lifetime
@@ -59,6 +60,7 @@ class Counted:
     fingerprint: int
     taken_over: int
     held_since: dict[str, float]
+    spells: Spells
     doubts: Doubts
     clocks: Clocks
     word: FirstWord
@@ -75,13 +77,16 @@ def counted(
     readings: ClockReadings | None = None,
     agree: Agree | None = None,
     memo: CountingMemo | None = None,
+    with_spells: bool = False,
 ) -> Counted:
     """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation.
 
     With `readings`, it first measures the clocks, and counts by the table of `nearby` with that added.
     """
     nearby = nearby or Nearby(question.start, question.end)
-    seated = partial(SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo())
+    seated = partial(
+        SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo(), with_spells=with_spells
+    )
     with team.phase("people", "aliases"):
         try:
             seat, doubtful = seated(nearby, is_optimistic=team.size > 1), None
@@ -267,7 +272,7 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
         contested_names=seat.contested_names,
     )
     totals = len(table), len(table.names), settled.counted_earlier, fingerprint, settled.taken_over
-    return Counted(table, others, *totals, held_since, doubts, clocks, word, settled.twinned)
+    return Counted(table, others, *totals, held_since, seat.spells, doubts, clocks, word, settled.twinned)
 
 
 def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[str]]) -> int:

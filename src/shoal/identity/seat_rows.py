@@ -25,6 +25,7 @@ from shoal.identity.majority import Majorities
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameHistory, NameTable, Saved
 from shoal.identity.nearby import Nearby, Outside, WholeRange, reaches
+from shoal.identity.spells import Spells, first_and_last
 from shoal.identity.timeline import Spoken
 from shoal.records.lifetime import Lifetime
 from shoal.records.marks import NO_RELAY
@@ -48,6 +49,7 @@ class _Arrival(msgspec.Struct, array_like=True):
     outside: list[bytes] = []
     borderline: list[tuple[bytes, float]] = []
     stamps: list[Stamp] = []
+    spell: tuple[float, ...] = ()
 
 
 class _Aliased(NamedTuple):
@@ -76,6 +78,7 @@ class SeatRows:
 
     Making it is a collective operation. Each seat passes the messages, aliases and nearby records of its own lanes.
     If it `is_optimistic`, as a `NameHistory` may be, it may raise VoidChains on every seat.
+    It has `spells` only if it is made `with_spells`.
     """
 
     def __init__(
@@ -88,6 +91,7 @@ class SeatRows:
         nearby: Nearby,
         memo: CountingMemo | None = None,
         is_optimistic: bool = False,
+        with_spells: bool = False,
     ) -> None:
         memo = memo or CountingMemo()
         self.question, self.nearby, self.known = question, nearby, KnownClocks(nearby.clocks)
@@ -106,7 +110,8 @@ class SeatRows:
         contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
         self.spoken = self._spoken(contested)
         self.aliases = Aliases(history, life, whole.end, whole.spoken or self.spoken)
-        self._put_under_people(team)
+        self.spells = Spells()
+        self._put_under_people(team, with_spells)
 
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)
@@ -171,7 +176,7 @@ class SeatRows:
         speeches = zip(map(numbers.__getitem__, user[rows].tolist()), said[rows].tolist(), strict=True)
         return Spoken.of(self.nearby.since, speeches)
 
-    def _put_under_people(self, team: Team) -> None:
+    def _put_under_people(self, team: Team, with_spells: bool) -> None:
         stack, outside = self.stack, self.outside
         now, around, _, _ = self.aliased
         in_force, places, which, close = self._applying()
@@ -180,6 +185,12 @@ class SeatRows:
         stays = seats == team.seat
         shown = iter(self.aliases.shown(list(compress(holders, stays))))
         people = [next(shown) if here else "" for here in stays]
+        spells = first_and_last(which, self.aliased.said[places]) if with_spells else {}
+        if with_spells:
+            self._note_own_spells(places)
+            self.spells.aliased.update(
+                (people[n], in_force[n].user, ts) for n in spells if stays[n] for ts in spells[n]
+            )
         numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
         is_now = places < len(now)
         stack.user[now[places[is_now]]] = numbers[which[is_now]]
@@ -190,7 +201,9 @@ class SeatRows:
 
         goes = ~stays[which]
         self.inside[now[places[is_now & goes]]] = False
-        going = {n: _Arrival(holders[n], in_force[n].user) for n in {*which[goes].tolist(), *close}}
+        going = {
+            n: _Arrival(holders[n], in_force[n].user, spell=spells.get(n, ())) for n in {*which[goes].tolist(), *close}
+        }
         records = self.records(now, around, places[goes])
         for number, is_inside, record in zip(which[goes].tolist(), is_now[goes].tolist(), records, strict=True):
             (going[number].inside if is_inside else going[number].outside).append(record)
@@ -202,6 +215,15 @@ class SeatRows:
             leaving[int(seats[number])].append(each)
         arrived = msgspec.convert(team.exchange(leaving), list[_Arrival])
         self._take_in(arrived, self.aliases.shown([each.holder for each in arrived]))
+
+    def _note_own_spells(self, linked: Rows) -> None:
+        """Of the rows that stay under the name that spoke, which are all but these of the aliased ones."""
+        stack, names, is_plain = self.stack, list(self.stack.numbers), self.inside.copy()
+        is_plain[self.aliased.now] = False
+        plain = first_and_last(stack.user[is_plain], stack.each(lambda part: part.ts)[is_plain])
+        self.spells.plain = {names[number]: last for number, (_, last) in plain.items()}
+        others = first_and_last(np.delete(self.aliased.user, linked), np.delete(self.aliased.said, linked))
+        self.spells.aliased.update((names[number], names[number], ts) for number in others for ts in others[number])
 
     def _applying(self) -> tuple[list[NameLink], Rows, Rows, dict[int, list[tuple[bytes, float]]]]:
         """Some aliases, the places of the aliased rows that any applies to, and for each the number of that one.
@@ -242,6 +264,7 @@ class SeatRows:
             return
         for person, each in zip(people, arrived, strict=True):
             self.stamps += each.stamps
+            self.spells.aliased.update((person, each.name, ts) for ts in each.spell)
             if each.inside:
                 self.other_names[person].add(each.name)
         numbers = self.stack.numbered(people)

@@ -38,6 +38,10 @@ class Spoken(NamedTuple):
             times[name].append(ts)
         return cls(since, times)
 
+    @property
+    def speeches(self) -> list[tuple[str, float]]:
+        return [(name, ts) for name, times in self.times.items() for ts in times]
+
 
 NOTHING_KNOWN = Spoken()
 

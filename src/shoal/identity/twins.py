@@ -69,8 +69,7 @@ class Stray(NamedTuple):
 
 def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
     least, greatest = np.frombuffer(outermost(blob_at(table.stores, table.places)), np.uint32).reshape(-1, 2).T
-    first_word = np.append(table.words, np.uint64(0))[table.word_starts[:-1]] * (np.diff(table.word_starts) > 0)
-    bare = mixed(mixed(mixed(table.id) + table.room) + first_word)
+    bare = mixed(mixed(mixed(table.id) + table.room) + table.first_words())
     of_name = mixed(bare + stable_hashes(table.names)[table.user]) >> np.uint64(64) - _NAME_BITS
     key, slot = bare << _NAME_BITS | of_name, (table.ts // window_s).astype(np.uint32)
     keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW)

@@ -213,6 +213,13 @@ class Table:
         words[is_gained], words[~is_gained] = gained, kept
         return replace(self, text=text, word_starts=_offsets(lengths), words=words)
 
+    def first_words(self) -> NDArray[np.uint64]:
+        """Each row's first keyword, or 0 if its text has none. It also reads those beyond their name's rate."""
+        first, unread = _first_words(self.words, self.word_starts), np.flatnonzero(self.text == UNREAD)
+        for rows in np.split(unread, range(_ROWS_IN_CACHE, len(unread), _ROWS_IN_CACHE)):
+            first[rows] = _first_words(*_read(self.records(rows))[:2])
+        return first
+
     @cached_property
     def within_caps(self) -> NDArray[np.bool_]:
         """Which rows the detector sees. The table must hold all of each person's rows."""
@@ -458,6 +465,10 @@ class Stack:
 def _read(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.int64], NDArray[np.uint64]]:
     """`words`, `word_starts` and `text` for these messages, at any rate."""
     return keyword_hashes(b"".join(records), _offsets(list(map(len, records)))[:-1])
+
+
+def _first_words(words: NDArray[np.uint64], starts: NDArray[np.int64]) -> NDArray[np.uint64]:
+    return np.asarray(np.append(words, np.uint64(0))[starts[:-1]] * (np.diff(starts) > 0))
 
 
 def _in_use(names: list[str], user: NDArray[np.int32]) -> tuple[list[str], NDArray[np.int32]]:

@@ -21,7 +21,7 @@ from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
-KIND = "twins1"
+KIND = "twins2"  # a change to the rules for keywords needs a new one
 KEY_BYTES = 16
 CHILDREN_AT_ONCE = max(memory_limit() >> 30, 1)
 MOST_IN_MEMORY = memory_limit() // 256 // KEY_BYTES  # keys of small objects, for which a file would cost more

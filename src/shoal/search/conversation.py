@@ -15,7 +15,13 @@ async def conversation(
     """Up to so many messages on each side of the one with this time and id, or of just this time."""
     place, back_s, ahead_s = PagePlace(ts, len(id_), id_), FIRST_REACH_S, FIRST_REACH_S
     asked = SearchAsked(
-        room=room, allow_missing=allow_missing, older=around, before=place, newer=around + 1, since=place
+        room=room,
+        allow_missing=allow_missing,
+        older=around,
+        before=place,
+        newer=around + 1,
+        since=place,
+        names_as_now=True,
     )
     while True:
         first, last = await search.retained()

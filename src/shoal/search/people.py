@@ -44,9 +44,11 @@ class SearchedPeople:
         others = own | {person for name, person in holders if name in own}
         return own, own | {name for name, person in holders if person in others}
 
-    async def behind(self, speakers: Iterable[NameInUse]) -> dict[NameInUse, str]:
+    async def behind(self, speakers: Iterable[NameInUse], scope: Scope | None = None) -> dict[NameInUse, str]:
+        """What the search's range calls them, or that of this scope."""
         people = {each: each.name for each in speakers}
         if aliased := [each for each in people if each.spell]:
-            names = await self.including({each.name for each in aliased})
+            table = (await self.including({each.name for each in aliased})).table
+            names = RangeNames(table, scope or self._scope, self._settings, self.speeches)
             people.update(zip(aliased, await asyncio.to_thread(names.people, aliased), strict=True))
         return people

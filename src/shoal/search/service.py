@@ -24,7 +24,7 @@ from shoal.records.table import Columns
 from shoal.refresh.lead import schedule
 from shoal.refresh.queries import NotRetained, waiting_spans
 from shoal.refresh.service import Refresher
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained
 from shoal.refresh.work.stretches import STRETCH_RECORDS
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
@@ -36,7 +36,8 @@ from shoal.search.lane_search import USUAL_RECORD_BYTES, SearchPlan
 from shoal.search.people import SearchedPeople
 from shoal.search.scanning import Sought
 from shoal.search.searchers import LanesSearched, Searchers
-from shoal.search.tally import MatchTally, PageEntry, PagePlace, busiest
+from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, busiest
+from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
 from shoal.windows.segments.terms import Numbers
 
@@ -54,6 +55,7 @@ class SearchAsked(NamedTuple):
     """Without a `start` or an `end`, the range reaches as far as sealed messages are retained.
 
     It wants so many messages `older` than the place `before`, and so many `newer` from the place `since` on.
+    People have the names of the range's end, or with `names_as_now`, its messages have those that open their accounts.
     """
 
     phrases: tuple[Phrase, ...] = ()
@@ -66,6 +68,7 @@ class SearchAsked(NamedTuple):
     before: PagePlace = PagePlace(math.inf)
     newer: int = 1
     since: PagePlace = PagePlace(-math.inf)
+    names_as_now: bool = False
 
 
 class SearchOutcome(NamedTuple):
@@ -158,6 +161,9 @@ class MessageSearch:
         counts = Counter[str]()
         for speaker, count in tally.speakers:
             counts[who[speaker]] += count
+        if asked.names_as_now:
+            sides = _timed(sides[0]), _timed(sides[1])
+            who = await people.behind((e.speaker for it in sides for e in it), _all_retained(plan.scope, calendar.page))
         await queries.confirm(scope := plan.scope, 0)
         if calendar.page.erasure_step != plan.erasure_step:
             raise RetryLater("somebody was erased during the search")
@@ -248,6 +254,18 @@ class MessageSearch:
             return found
         finally:
             spawn(searchers.end(plan))
+
+
+def _all_retained(scope: Scope, page: Page) -> Scope:
+    start, end = page.readable_from * page.settings.window_s, scope.read_through
+    return replace(scope, start=start, end=end, since=look_back_retained(start, end, page))
+
+
+def _timed(entries: list[PageEntry]) -> list[PageEntry]:
+    """A name that had no alias by the range's end may have got one since."""
+    return [
+        e if e.speaker.spell else replace(e, speaker=NameInUse(e.speaker.name, "own", e.message.ts)) for e in entries
+    ]
 
 
 def _is_small(scope: Scope, covered: Covered) -> bool:

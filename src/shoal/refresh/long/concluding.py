@@ -13,6 +13,7 @@ from shoal.identity.doubts import Doubts
 from shoal.identity.measuring import FirstWord
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, names_hash
+from shoal.identity.spells import Spells
 from shoal.records.question import Question
 from shoal.records.record import fold
 from shoal.records.table import Table
@@ -48,7 +49,7 @@ def long_result(
     first = next((hour.census for own, hour in hours.items() if own.start == scope.start), None)
     census.counted_earlier, census.taken_over = (first.counted_earlier, first.taken_over) if first else (0, 0)
     word = FirstWord(np.array(sorted({mark for hour in hours.values() for mark in hour.compared}), np.uint32))
-    clocks = Counted(Table.of([]), {}, 0, 0, 0, 0, 0, {}, Doubts(), scope.clocks, word, b"")
+    clocks = Counted(Table.of([]), {}, 0, 0, 0, 0, 0, {}, Spells(), Doubts(), scope.clocks, word, b"")
     names, question = [_names_of(person, people) for person in found.members], Question(scope.start, scope.end)
     return concluded(found.findings, census, clocks, names, question, around, settings, team)
 

@@ -16,7 +16,9 @@ from shoal.detector.long.summary import HOUR_S, HourSummary, summarize
 from shoal.detector.long.words import WordUsers, word_table
 from shoal.identity.measuring import ClockReadings
 from shoal.identity.names import founding_name
+from shoal.identity.nearby import WholeRange
 from shoal.identity.people import counted
+from shoal.identity.spells import Spells
 from shoal.records.question import Question
 from shoal.records.record import decode_message, stable_hashes
 from shoal.records.table import Table
@@ -30,10 +32,10 @@ NAME_HASHES = 0  # the section by which an erasure knows whether the hour has so
 
 
 class HourPeople(msgspec.Struct, array_like=True):
-    """Those who spoke in an hour, by the `names` that a result of that hour alone would show.
+    """Those who spoke in an hour, by the `names` that they had when it was counted.
 
-    A longer range may call them otherwise. So of one message of each, this has the name that they `spoke_as`, the time
-    that they `spoke_at`, and its nick. `counts` are those of `loud.counts_in`.
+    Of one message of each, this has the name that they `spoke_as`, the time that they `spoke_at`, and its nick.
+    `counts` are those of `loud.counts_in`.
     """
 
     names: list[str]
@@ -45,7 +47,7 @@ class HourPeople(msgspec.Struct, array_like=True):
 
     @classmethod
     def of(cls, table: Table, other_names: Mapping[str, set[str]]) -> "HourPeople":
-        """It takes each person's middle message, which is the least likely to lie at a change of names."""
+        """It takes each person's middle message."""
         said = np.bincount(table.user, minlength=len(table.names))
         rows = np.lexsort((table.id, table.ts, table.user))[np.cumsum(said) - said // 2 - 1]
         messages = list(map(decode_message, table.records(rows)))
@@ -56,11 +58,16 @@ class HourPeople(msgspec.Struct, array_like=True):
 
 
 class CountedHour(NamedTuple):
-    """The relays that were `compared` are given by their marks. Each share of the `people` has a summary."""
+    """The relays that were `compared` are given by their marks. Each share of the `people` has a summary.
+
+    Its names were resolved as for the range that it is `named_for`. Seats must not mix hours that differ in that.
+    """
 
     census: Census
     compared: list[int]
     people: list[HourPeople]
+    spells: Spells
+    named_for: tuple[int, int]
     summaries: list[HourSummary]
 
     @classmethod
@@ -72,12 +79,18 @@ class CountedHour(NamedTuple):
         The counted messages wait in `tables`. An empty list will do if there is only one part.
         """
         other_names, compared = defaultdict[str, set[str]](set), set[int]()
+        spells, named_for = Spells(), list[tuple[int, int]]()
 
         def count(holdings: Holdings) -> Census:
             nearby = holdings.nearby._replace(stamps=holdings.stamps)
             hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
             readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
-            people = counted(holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree)
+            people = counted(
+                holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree, with_spells=True
+            )
+            spells.add(people.spells)
+            whole = WholeRange.of(hour, nearby)
+            named_for.append((whole.since, whole.end))
             tables.append(people.table)
             compared.update(people.word.compared.tolist())
             for person, names in people.other_names.items():
@@ -91,7 +104,8 @@ class CountedHour(NamedTuple):
         with team.phase("summaries", "counts"):
             words = word_table(list(map(WordUsers.of, tables)), team)
             shares = [(HourPeople.of(table, other_names), summarize(table, words)) for table in tables]
-        return cls(census, sorted(compared), [people for people, _ in shares], [summary for _, summary in shares])
+        people, summaries = [people for people, _ in shares], [summary for _, summary in shares]
+        return cls(census, sorted(compared), people, spells, named_for[0], summaries)
 
     @property
     def keys(self) -> int:
@@ -99,15 +113,15 @@ class CountedHour(NamedTuple):
 
     @property
     def sections(self) -> list[bytes]:
-        names = set[str]()
+        names = {each for person, name, _ in self.spells for each in (founding_name(person), name)}
         for people in self.people:
             names.update(map(founding_name, people.names), people.spoke_as, *people.other_names.values())
-        counts = zstandard.compress(msgspec.msgpack.encode((self.census, self.compared, self.people)), 1)
+        counts = zstandard.compress(msgspec.msgpack.encode(self[:-1]), 1)
         return [np.sort(stable_hashes(names)).tobytes(), counts, *(each.encode() for each in self.summaries)]
 
     @classmethod
     def read(cls, sections: list[bytes]) -> "CountedHour":
-        shape = tuple[Census, list[int], list[HourPeople]]
+        shape = tuple[Census, list[int], list[HourPeople], Spells, tuple[int, int]]
         counts = msgspec.msgpack.decode(zstandard.decompress(sections[1]), type=shape)
         return cls(*counts, list(map(HourSummary.decode, sections[2:])))
 

@@ -21,6 +21,9 @@ from shoal.windows.seal.contents import ALL, Only
 from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 
+Check = Callable[[Holdings], None]
+"""Is shown whatever has been read, before it is used."""
+
 
 class HourLoader(StretchLoader):
     """It asks the node for each large source only when that is to be read, and only once for all of an hour's parts."""
@@ -32,35 +35,38 @@ class HourLoader(StretchLoader):
         self._ask_node, self._spilled = ask, dict[Hashable, Spilled]()
         self._spill: Spill | None = None
 
-    def counted(self, hour: Scope, parts: int, check: Callable[[Holdings], None]) -> CountedHour:
-        """A collective operation. `check` is shown whatever has been read, before it is used."""
+    def counted(self, hour: Scope, parts: int, check: Check, whole: WholeRange | None = None) -> CountedHour:
+        """With the people of the `whole`, or else as a range of its own. A collective operation."""
         question, settings, team = Question(hour.start, hour.end), self._settings, self._team
 
-        def load(only: Only, whole: WholeRange | None = None) -> Holdings:
+        def load(only: Only) -> Holdings:
             check(holdings := self.load(hour, only, None))
             if parts > 1:
                 self.let_go()
-            return replace(holdings, nearby=holdings.nearby._replace(whole=whole))
+            return replace(holdings, nearby=holdings.nearby._replace(whole=whole and whole._replace(start=hour.start)))
 
         if parts == 1:
             return CountedHour.of([load(ALL)], [], question, settings, team)
         with spilling_to(self._ask_node(AskFolder())) as self._spill:
-            whole = self._whole(hour, load)
-            each = (load(Only(part=(part, parts)), whole) for part in range(parts))
+            whole = whole or self.whole(hour, hour, check)
+            each = (load(Only(part=(part, parts))) for part in range(parts))
             made = CountedHour.of(each, ByPerson(parts, self._spill), question, settings, team)
         self._spill, self._spilled = None, {}
         return made
 
-    def _whole(self, hour: Scope, load: Callable[[Only], Holdings]) -> WholeRange:
-        """Who was who under a name that was freed and given at one instant goes by what it said in all the parts."""
-        question, life, team = Question(hour.start, hour.end), self._settings.alias_life, self._team
-        until = look_ahead(hour.end, hour.read_through, self._settings)
-        whole = WholeRange.of(question, Nearby(hour.since, until, elsewhere=hour.elsewhere))
-        if not (names := self.contested_names(whole, hour.clocks)):
+    def whole(self, scope: Scope, stretch: Scope, check: Check) -> WholeRange:
+        """The scope's, with what its contested names said in one stretch of it. A collective operation."""
+        life, until = self._settings.alias_life, look_ahead(scope.end, scope.read_through, self._settings)
+        whole = WholeRange.of(Question(scope.start, scope.end), Nearby(scope.since, until, elsewhere=scope.elsewhere))
+        if not (names := self.contested_names(whole, scope.clocks)):
             return whole
-        theirs = load(Only(names))
-        nearby = theirs.nearby._replace(stamps=theirs.stamps)
-        with team.phase("people", "aliases"):
+        check(theirs := self.load(stretch, Only(names), None))
+        self.let_go()
+        question, nearby = (
+            Question(stretch.start, stretch.end),
+            theirs.nearby._replace(stamps=theirs.stamps, whole=whole),
+        )
+        with (team := self._team).phase("people", "aliases"):
             return whole._replace(spoken=SeatRows(theirs.tables, theirs.aliases, question, life, team, nearby).spoken)
 
     def _stored(self, source: Source, given: bytes) -> bytes:

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from shoal.detector.long.search import LongFound, long_pass
 from shoal.detector.long.sums import KeptSums
 from shoal.identity.clocks import FOREVER, WrongClock
-from shoal.identity.nearby import Nearby
-from shoal.records.question import Question
+from shoal.identity.nearby import Nearby, WholeRange
 from shoal.records.record import Message, decode_message
 from shoal.refresh.long import room
 from shoal.refresh.long.concluding import long_result
 from shoal.refresh.long.hour import CountedHour, hours_of
 from shoal.refresh.long.loader import HourLoader
+from shoal.refresh.long.naming import RangeNaming
 from shoal.refresh.long.people import RangePeople
 from shoal.refresh.long.reading import (
     AskHour,
@@ -83,7 +83,7 @@ class LongSeat:
             found = [ask(AskSeals(lane)) for lane in self._lanes]
             self._seals, self._lost = [seal for seals, _ in found for seal in seals], set[Window]()
             self._learn_lost(window for _, lost in found for window in lost)
-        self._counted, self._room = 0, room.claim_memory(memory) // plan.job.caution
+        self._counted, self._room = set[int](), room.claim_memory(memory) // plan.job.caution
 
     def result(self) -> Result | None:
         job, team, settings = self._job, self._team, self._settings
@@ -99,15 +99,51 @@ class LongSeat:
         hours = self._hours_that_fit(names, survey, loader)
         scope = self._scope_of(hours, is_shortened := len(hours) < len(names))
         until = look_ahead(scope.end, scope.read_through, settings)
-        question, around = Question(scope.start, scope.end), Nearby(scope.since, until, (), job.clocks, scope.elsewhere)
-        with team.phase("people", "aliases"):
-            people = RangePeople(list(hours.values()), loader.names, question, around, settings.alias_life, team)
+        around = Nearby(scope.since, until, (), job.clocks, scope.elsewhere)
+        people = self._people(hours, scope, names, survey, loader)
         found = self._search(people, scope, survey)
         covered = survey.coverage(scope, self._lanes)
         if result := long_result(found, hours, people, covered, scope, around, settings, team):
             elsewhere = {each.start: each.elsewhere for each in hours if each.elsewhere}
-            result.inputs, result.long = inputs, LongRun(len(names), self._counted, records, elsewhere, is_shortened)
+            result.inputs, result.long = (
+                inputs,
+                LongRun(len(names), len(self._counted), records, elsewhere, is_shortened),
+            )
         return result
+
+    def _people(
+        self,
+        hours: dict[Scope, CountedHour],
+        scope: Scope,
+        files: dict[Scope, DerivedName],
+        survey: SealSurvey,
+        loader: HourLoader,
+    ) -> RangePeople:
+        """It counts anew, and replaces, each of the hours whose people are not those of the whole range."""
+        team, settings = self._team, self._settings
+
+        def named(whole: WholeRange) -> RangeNaming:
+            return RangeNaming(list(hours.values()), loader.names, whole, scope.clocks, settings.alias_life, team)
+
+        look_back = replace(scope, end=scope.start + 1, elsewhere=())
+        whole = loader.whole(scope, look_back, self._check)
+        with team.phase("people", "aliases"):
+            naming = named(whole)
+            miscounted = [list(hours)[place] for place in naming.miscounted()]
+        for hour in miscounted:
+            if not (parts := self._parts_for(hour, sum(each.keys for each in hours.values()), survey)):
+                raise TooLarge("has too little free memory to count an hour again")
+            with team.phase("seal and read", "counts"):
+                parts = team.agree(parts, max)
+            hours[hour] = loader.counted(hour, parts, self._check, naming.whole)
+            loader.let_go()
+            self._ask(AskToKeep(files[hour], hours[hour].sections))
+            self._counted.add(hour.start)
+        with team.phase("people", "aliases"):
+            return RangePeople(list(hours.values()), named(whole) if miscounted else naming, team)
+
+    def _parts_for(self, hour: Scope, keys: int, survey: SealSurvey) -> int:
+        return room.parts_for(survey.of_hour(hour).read, self._room - keys * room.BYTES_A_KEPT_KEY)
 
     def _search(self, people: RangePeople, scope: Scope, survey: SealSurvey) -> LongFound:
         last, file = self._ask(AskSums())
@@ -189,22 +225,31 @@ class LongSeat:
                 if not self._can_search(keys := keys + hour.keys):
                     break
                 own.append(hour)
-            return own[: self._team.agree(len(own), min)]
+            return own[: self._alike_on_all(own)]
+
+    def _alike_on_all(self, own: list[CountedHour]) -> int:
+        """How many of the first of these every seat has, with the same people. A seat may have missed a recount."""
+
+        def shared(lists: list[list[str]]) -> list[str]:
+            return [same[0] for same in takewhile(lambda each: len(set(each)) == 1, zip(*lists, strict=False))]
+
+        return len(self._team.agree([str(each.named_for) for each in own], shared))
 
     def _counted_anew(
         self, hour: Scope, name: DerivedName, keys: int, survey: SealSurvey, loader: HourLoader
     ) -> list[CountedHour]:
         """That hour, if some seat lacks it and all have room. All count it, since renamed people span lanes."""
-        parts = room.parts_for(survey.of_hour(hour).read, self._room - keys * room.BYTES_A_KEPT_KEY)
+        parts = self._parts_for(hour, keys, survey)
         with self._team.phase("seal and read", "counts"):
-            own = np.array([is_new := not self._ask(AskHour(name)), not parts, parts])
-            lacks, cannot, parts = self._team.agree(own, np.maximum.reduce).tolist()
+            kept = [CountedHour.read(sections)] if (sections := self._ask(AskHour(name))) else []
+            lacks = not self._alike_on_all(kept)
+            cannot, parts = self._team.agree(np.array([not parts, parts]), np.maximum.reduce).tolist()
         if cannot or not lacks:
             return []
         made = loader.counted(hour, parts, self._check)
-        if is_new:
+        if [each.named_for for each in kept] != [made.named_for]:
             self._ask(AskToKeep(name, made.sections))
-        self._counted += 1
+        self._counted.add(hour.start)
         return [made] if self._team.agree(self._can_search(keys + made.keys), all) else []
 
     def _can_search(self, keys: int) -> bool:

@@ -93,10 +93,13 @@ class Checkpoints:
         for name in names:
             if name not in files and (sections := await self._making.run(name, partial(self._make, name))):
                 files |= await self._derived.opened([name])
-                found += [] if name in files else [Checkpoint(str(name), Sections(sections).read, stop)]
+                found += [] if name in files else [self._reading(name, Sections(sections).read, stop)]
             elif name not in files:
                 failed.append(_run_of(name))
-        return [*found, *(Checkpoint(str(name), file.read, stop) for name, file in files.items())], failed
+        return [*found, *(self._reading(name, file.read, stop) for name, file in files.items())], failed
+
+    def _reading(self, name: DerivedName, read: Callable[[Sequence[int]], Sequence[bytes]], stop: int) -> Checkpoint:
+        return Checkpoint(str(name), read, stop, len(self._calendar.settings.lanes_between(name.first, name.last)) > 1)
 
     async def _make(self, name: DerivedName) -> list[bytes] | None:
         run, window_s, stored = _run_of(name), self._calendar.settings.window_s, dict[str, bytes]()
