@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -14,7 +15,7 @@ from shoal.node.config import read_node_config
 from shoal.windows.erasures import Erased
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.etcd import closing
-from tests.support.scripted import END, START, bots, chatter
+from tests.support.scripted import END, START, bots, chatter, sighting
 
 
 def test_reads_exports_rulings_and_changes_outlive_the_node_that_served_them():
@@ -105,7 +106,7 @@ async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path
         assert sum(len(entry.value) for entry in (await ledger.scan("audit/", "audit0")).values()) < 30_000
 
 
-def test_an_export_goes_out_only_once_it_is_logged():
+def test_a_read_or_an_export_goes_out_only_once_it_is_logged():
     with rig(3, clock=START) as cluster:
         cluster.save(chatter(20))
         cluster.close_through(END)
@@ -114,7 +115,34 @@ def test_an_export_goes_out_only_once_it_is_logged():
         with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as file:
             refuse = "WHEN CAST(new.key AS TEXT) LIKE 'audit/%' BEGIN SELECT RAISE(ABORT, 'slow'); END"
             file.execute(f"CREATE TRIGGER slow BEFORE INSERT ON entries {refuse}")
-            answer = cluster.call("GET", "/v1/report?format=csv", node="n0")
-            assert answer.status == 503 and "audit log" in answer.json()["error"]
+            for asked in ("/v1/report?format=csv", "/v1/results/1", "/v1/results/1", "/v1/search?user=user3"):
+                answer = cluster.call("GET", asked, node="n0")
+                assert answer.status == 503 and "audit log" in answer.json()["error"]
             file.execute("DROP TRIGGER slow")
         wait_for(lambda: cluster.call("GET", "/v1/report?format=csv", node="n0").status == 200, "the export")
+
+
+def test_the_log_tells_long_calls_apart_and_says_whose_messages_were_read():
+    with rig(1, clock=START) as cluster:
+        rare = [sighting(user, START + 9, user, "a rare word", "#quiet") for user in ("ann", "bob")]
+        cluster.save([*chatter(20), *rare])
+        cluster.close_through(END)
+        cluster.latest()
+        padded = [f"/v1/account?{'allow_missing=false&' * 3000}name=user{number}" for number in range(20)]
+        rooms = [f"#a-room-with-a-long-name-{number}" for number in range(60)]
+        for path in (*padded, "/v1/search?q=rare", f"/v1/conversation?room=%23quiet&ts={START + 9}"):
+            assert cluster.when_sealed("GET", path).status == 200
+        for last in ("#room1", "#room2"):
+            cluster.query(START, END, rooms=[*rooms, last])
+
+        def events(start):
+            return [each for each in cluster.call("GET", "/v1/audit").json() if each["call"].startswith(start)]
+
+        def speakers():
+            return [json.loads(each["detail"]) for each in events(("GET /v1/search", "GET /v1/conversation"))]
+
+        assert [each["call"] for each in events("GET /v1/account")] == [f"GET {path}" for path in padded]
+        assert [each["times"] for each in events("POST /v1/queries")] == [1, 1]
+        assert speakers() == [{"messages_of": ["ann", "bob"]}] * 2
+        cluster.request("POST", "/v1/erasures", json={"name": "ann"})
+        assert speakers() == [{"messages_of": ["[erased]", "bob"]}] * 2

@@ -26,8 +26,11 @@ class Person:
     has_nick: bool = False
 
 
-def history(seed):
-    """The people, and each period's records. A rename is at a period's start, and frees the old name."""
+def history(seed, like_irc=False):
+    """The people, and each period's records. A rename is at a period's start, and frees the old name.
+
+    If it is `like_irc`, each message has its name as its nick too.
+    """
     rng, periods = random.Random(seed), []
     people = {bot: Person(f"qz{number:02}", has_nick=rng.random() < 0.5) for number, bot in enumerate(bot_names(0))}
     for period, start in enumerate(range(START, END, PERIOD_S)):
@@ -43,6 +46,7 @@ def history(seed):
         for record in bots(1, start, seed=period):
             person = people[record["user"]]
             nick = {"nick": f"{person.mark.upper()}Nick{period // 3}"} if person.has_nick else {}
+            nick = {"nick": person.names[-1]} if like_irc else nick
             records.append(record | nick | {"user": person.names[-1], "id": f"{person.mark}id{record['ts']}"})
         periods.append(records)
     return list(people.values()), periods
@@ -99,10 +103,10 @@ def erase(cluster, name, at=None):
     return answer.json() if answer.status == 200 else None
 
 
-@pytest.mark.parametrize("seed", [2, 7, 19])
-def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed):
+@pytest.mark.parametrize(("seed", "like_irc"), [(2, False), (7, False), (19, False), *((s, True) for s in range(12))])
+def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed, like_irc):
     """Once aliases have lapsed, the cluster may say that it is in doubt. A time for each name then settles it."""
-    (people, periods), rng = history(seed), random.Random(seed)
+    (people, periods), rng = history(seed, like_irc), random.Random(seed)
     with rig(3, clock=START, lanes=3, retain_s=RETAIN_S) as cluster:
         play(cluster, people, periods, rng)
         for person in rng.sample(people, 3):
@@ -110,7 +114,7 @@ def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed):
             wanted = without(person, *before)
             assert len(before[0] - wanted[0]) == PERIODS
             words = [name for name in person.names if name not in GUESTS]
-            words += [f"{person.mark}nick{period // 3}"] * person.has_nick
+            words += [f"{person.mark}nick{period // 3}"] * (person.has_nick and not like_irc)
             erased = erase(cluster, rng.choice(words)) if words else None
             now = seen(cluster)
             if not erased:

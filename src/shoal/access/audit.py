@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import re
 import secrets
+from bisect import bisect
 from collections.abc import AsyncIterator, Callable
 from functools import partial
+from itertools import accumulate
 from typing import Literal
 from urllib.parse import quote_plus, unquote_plus
 
@@ -20,7 +23,7 @@ from shoal.windows.erasures import Erased
 
 LOOSE = "audit/loose/"
 REPEAT_S = 60.0
-MOST_A_WRITE = 100  # with a call and a detail of the longest, a write stays under the ledger's limit
+MOST_A_WRITE, CHARACTERS_A_WRITE = 100, 100_000  # so a write stays under the ledger's limit, however they are escaped
 LONGEST_TEXT = 1_000
 PATIENCE_S = 3.0
 
@@ -37,6 +40,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     """One call, or `times` like calls, the last of them at `at`. `status` is null if the caller hung up first.
 
     `name` is the token's, `call` has the method, path and query, and `detail` the start of a JSON body.
+    For a search, a conversation or a watch's matches, `detail` lists the people whose messages were shown.
     """
 
     at: float
@@ -90,12 +94,12 @@ class Audit:
         self._ledger, self._run = ledger, secrets.token_hex(8)
         self.erased: Callable[[], Erased] = Erased  # whose names are not to be written
         self._queue: list[Event] = []
-        self._repeats: dict[Event, Event] = {}
+        self._repeats: dict[tuple[Event, bytes], Event] = {}
         self._queued, self._written, self._count = Signal(), Signal(), 0
 
-    def note(self, event: Event, may_repeat: bool) -> None:
-        event = replace(event, call=_cut(event.call), detail=_cut(event.detail))
-        kind = replace(event, at=0)
+    def note(self, event: Event, may_repeat: bool, body: bytes = b"") -> None:
+        """The event has only the start of the `body`, and a call with another rest is no repeat."""
+        kind = replace(event, at=0), hashlib.sha256(body).digest()
         if (earlier := self._repeats.get(kind)) is not None:
             self._repeats[kind] = replace(event, times=earlier.times + 1)
             return
@@ -138,7 +142,9 @@ class Audit:
         """One write at a time, under keys that rise, so that a packer can delete exactly those that it has read."""
         while True:
             await self._queued.after(self._count)
-            key, events = f"{LOOSE}{self._run}/{self._count:012}", self._queue[:MOST_A_WRITE]
+            sizes = accumulate(len(each.call) + len(each.detail) for each in self._queue[:MOST_A_WRITE])
+            events = self._queue[: max(bisect(list(sizes), CHARACTERS_A_WRITE), 1)]
+            key = f"{LOOSE}{self._run}/{self._count:012}"
             await keep_trying(partial(self._write, key, events), "write the audit log")
             del self._queue[: len(events)]
             self._count += len(events)
@@ -157,8 +163,8 @@ class Audit:
         self._queued.fire()
 
 
-def _cut(text: str) -> str:
-    """Between words if it can, since an erasure would not know a part of a name."""
+def start_of(text: str) -> str:
+    """It is cut between words if it can, since an erasure would not know a part of a name."""
     if len(text) <= LONGEST_TEXT:
         return text
     last = _LAST_WORD.search(start := text[: LONGEST_TEXT - 3], LONGEST_TEXT // 2)

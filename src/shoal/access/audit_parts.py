@@ -23,6 +23,7 @@ PARTS = "audit/part/"
 LANE = 0
 LOOK_EVERY_S = 30.0
 PART_EVENTS = 1_000  # about 250 kB of the ledger
+PART_BYTES = 4 << 20  # fewer events make a part if their calls are very long
 MOST_EVENTS = 1_000_000  # the ledger then holds at most 1,000 pointers
 
 
@@ -83,7 +84,8 @@ class AuditLog:
     async def pack(self) -> None:
         """A packer that dies midway leaves some events in two places, and readers count them once."""
         loose = await self._loose()
-        if len(events := _in_order(_events_in(loose.values()))) < PART_EVENTS:
+        events = _in_order(_events_in(loose.values()))
+        if len(events) < PART_EVENTS and sum(len(each.value) for each in loose.values()) < PART_BYTES:
             return
         parts, erased = await self._parts(), self._calendar.erased
         events = await asyncio.to_thread(lambda: [event.without(erased) for event in events])

@@ -4,20 +4,25 @@ Each kind is one ledger entry. An order ends at a time of the chat's clock, and 
 """
 
 import secrets
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Annotated, Generic, Self, TypeVar
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.decisions import BadDecision, Reason
+from shoal.detector.everyday import is_everyday
+from shoal.detector.index.tokens import word_of
 from shoal.ledger.interface import Ledger
 from shoal.ledger.rewriting import rewrite_entries
+from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.lifetime import Lifetime
+from shoal.refresh.groups.keys import keys_of
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import Erased
+from shoal.windows.erasures import MASK, Erased
 from shoal.windows.settings import Settings
 
 LANE = 4  # its crew's first member looks after them; other duties have the lanes before it
@@ -42,13 +47,22 @@ class NewOrder(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class StandingOrder(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    """It was first made `at` this time, was last renewed `by` this token, and holds `until` that one."""
+    """It was first made `at` this time, was last renewed `by` this token, and holds `until` that one.
+
+    `erasure` is the number of the erasure that has ended it, if one has.
+    """
 
     id: str
     reason: str
     by: str
     at: int
     until: int
+    erasure: int = 0
+
+    @property
+    def wording(self) -> Sequence[str]:
+        """The texts, links and words that it is for."""
+        raise NotImplementedError
 
     @property
     def essence(self) -> Hashable:
@@ -58,9 +72,23 @@ class StandingOrder(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def renewing(self, earlier: Self) -> Self:
         return replace(self, id=earlier.id, at=earlier.at)
 
+    def is_about(self, erased: Erased) -> bool:
+        """Whether it has one of their names that is no everyday word, or has nothing but their names and nicks.
+
+        Users choose their own nicks, so a nick beside other words is not enough. Nor is any part of a link.
+        """
+        pieces = [piece for text in self.wording for piece in text.split()]
+        text = " ".join(words := [piece for piece in pieces if not keys_of(keywords(piece)).sites])
+        theirs, others = erased.words_in(text), keywords(erased.from_text(text).replace(MASK, " "))
+        if theirs and words == pieces and not others:
+            return True
+        in_names = [keyword_hash(word) for name in filter(erased.has_name, theirs) for word in keywords(name)]
+        return not is_everyday(word_of(np.array(in_names, np.uint64))).all()
+
     def without(self, erased: Erased) -> Self:
-        """One that is for an erased name also ends, since it would mean something else. It stays listed, to say so."""
-        return replace(self, reason=erased.from_text(self.reason))
+        """One that is about them also ends, since it would mean something else. It stays listed, to say so."""
+        erasure = erased.each[-1].number if self.is_about(erased) else self.erasure
+        return replace(self, reason=erased.from_text(self.reason), erasure=erasure)
 
 
 T = TypeVar("T", bound=StandingOrder)

@@ -23,7 +23,7 @@ from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.network import Handlers, RetryLater
 from shoal.runtime.tasks import Once, keep_trying, or_none, spawn
-from shoal.windows.erasures import STEPS, Erased, due_step, number_at
+from shoal.windows.erasures import STEPS, Erased, Erasure, due_step, number_at
 from shoal.windows.keeper import Keeper
 from shoal.windows.store.disk import Store
 
@@ -44,6 +44,8 @@ class ErasedPerson(msgspec.Struct):
     If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
     `nicks_unlisted` counts the nicks of theirs that have left the allowlist, where one may have meant a silent account.
     `still_listed` counts their names and nicks that stay there, because they were listed before they were theirs.
+    `ended` has the ids of the rules and watches that were about them. Those that are `left_alone` have one of their
+    names or nicks too, but are about something else.
     `awaits_upgrade` is always false.
     """
 
@@ -56,6 +58,8 @@ class ErasedPerson(msgspec.Struct):
     spared: int = 0
     nicks_unlisted: int = 0
     still_listed: int = 0
+    ended: list[str] = []
+    left_alone: list[str] = []
     awaits_upgrade: bool = False  # the command of release 0.4.0 takes its absence for true
 
 
@@ -124,7 +128,14 @@ class Eraser:
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
         counts = erasure.messages, len(erasure.names), len(erasure.shared)
         others = found.spared, found.nicks_unlisted, found.still_listed
-        return ErasedPerson(erasure.number, erasure.until, *counts, away, *others)
+        return ErasedPerson(erasure.number, erasure.until, *counts, away, *others, *await self._orders_with(erasure))
+
+    async def _orders_with(self, erasure: Erasure) -> tuple[list[str], list[str]]:
+        """The ids of those that it has ended, and of the others that have one of its words."""
+        books, erased = (self._casework.rules.book, self._casework.watches.book), Erased([erasure])
+        orders = [each for book in books for each in await book.read()]
+        ended = [each.id for each in orders if each.erasure == erasure.number]
+        return ended, [each.id for each in orders if each.id not in ended and any(map(erased.words_in, each.wording))]
 
     async def until_purged(self) -> None:
         """Raises RetryLater if it takes long. It goes on all the same."""

@@ -6,7 +6,7 @@ The calendar counts steps, three for each erasure: it is rewriting windows, it i
 import math
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache, cached_property, partial
 
 import msgspec
@@ -308,22 +308,34 @@ class Erased:
         stays[rows] = [bool(self._left_of(record)) for record in table.records(rows)]
         return table.take(stays)
 
+    def has_name(self, name: str) -> bool:
+        """Whether it was one of their names, and not only a nick."""
+        return stable_hash(name) in self._by_name
+
+    def words_in(self, text: str) -> set[str]:
+        """Those of their names and nicks that it has, other than as part of a longer word."""
+        return {fold(text)[start:end] for start, end in self._places_in(fold(text))}
+
     def from_text(self, text: str) -> str:
-        """With MASK for each of their names and nicks that is not part of a longer word."""
+        """With MASK for each of those."""
         if not self.each:
             return text
-        (words, lengths), folded, pieces, done = self._words, fold(text), list[str](), 0
+        folded, pieces, done = fold(text), list[str](), 0
         source = text if len(folded) == len(text) else folded
-        in_word = [*map(_is_in_word, folded), False]
+        for start, end in self._places_in(folded):
+            pieces += source[done:start], MASK
+            done = end
+        return "".join([*pieces, source[done:]]) if pieces else text
+
+    def _places_in(self, folded: str) -> Iterator[tuple[int, int]]:
+        (words, lengths), in_word, done = self._words, [*map(_is_in_word, folded), False], 0
         for start in (place for place, character in enumerate(folded) if not character.isspace()):
             if in_word[start - 1] and not _is_unspaced(folded[start]):
                 continue
             ends = (start + length for length in lengths if done <= start <= len(folded) - length)
             whole = (end for end in ends if not in_word[end] or _is_unspaced(folded[end - 1]))
             if end := next((end for end in whole if stable_hash(folded[start:end]) in words), None):
-                pieces += source[done:start], MASK
-                done = end
-        return "".join([*pieces, source[done:]]) if pieces else text
+                yield start, (done := end)
 
 
 def aliases_in(blob: bytes, rows: NDArray[np.void]) -> dict[int, Alias]:

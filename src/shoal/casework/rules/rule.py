@@ -37,11 +37,17 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
         first, renewed = self if earlier.is_removed else earlier, replace(super().renewing(earlier), usual_words=words)
         return replace(renewed, after_version=first.after_version, after_long_version=first.after_long_version)
 
+    @property
+    def wording(self) -> Sequence[str]:
+        return *self.links, *self.script
+
     def without(self, erased: Erased) -> Self:
-        words = tuple(word for word in self.usual_words if erased.from_text(word) == word)
+        if not self.is_about(erased):
+            return super().without(erased)
+        words = tuple(word for word in self.usual_words if not erased.words_in(word))
         links, script, rooms = (tuple(map(erased.from_text, it)) for it in (self.links, self.script, self.rooms))
         masked = replace(super().without(erased), links=links, script=script, usual_words=words, rooms=rooms)
-        return masked if masked.essence == self.essence else masked.removed(erased.each[-1].until)
+        return masked.removed(erased.each[-1].until)
 
     def removed(self, now: float) -> Self:
         return replace(self, is_removed=True, until=min(self.until, int(now)))

@@ -1,6 +1,6 @@
 """A watch, and what the ledger keeps of its matches. No I/O."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from typing import Literal, Self
 
 import msgspec
@@ -38,8 +38,12 @@ class TextWatch(StandingOrder, frozen=True, kw_only=True):
     def essence(self) -> Hashable:
         return frozenset(map(keyword_hash, self.keywords))
 
+    @property
+    def wording(self) -> Sequence[str]:
+        return (self.text,) if self.keywords else ()
+
     def without(self, erased: Erased) -> Self:
-        if all(erased.from_text(each) == each for each in (self.text, *self.keywords)):
+        if not self.is_about(erased):
             return super().without(erased)
         until = min(self.until, int(erased.each[-1].until))
         return replace(super().without(erased), text=MASK, keywords=(), until=until)

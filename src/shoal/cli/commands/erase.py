@@ -50,6 +50,11 @@ def _text(erased: ErasedPerson) -> str:
     if erased.still_listed:
         names = f"{erased.still_listed:,} of their names and nicks"
         lines.append(f"The allowlist keeps {names}, which it may have had first. Take off any that meant this person.")
+    if erased.ended:
+        lines.append(f"These rules and watches were about them, and have ended: {' '.join(erased.ended)}.")
+    if erased.left_alone:
+        ids = " ".join(erased.left_alone)
+        lines.append(f"These have a name or nick of theirs among other things, and stay unless you remove them: {ids}.")
     if erased.away:
         lines.append(harmless(f"Still to erase its disk, when it is back: {some(erased.away, MOST_NAMED)}."))
     return "\n".join([*lines, WHAT_STAYS])

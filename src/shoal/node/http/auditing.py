@@ -1,15 +1,18 @@
 """Turns a guarded call into an event of the audit log."""
 
 import time
+from collections.abc import Iterable
 
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from shoal.access.audit import Action, Event
+from shoal.access.audit import Action, Event, start_of
 from shoal.node.parts import parts_of
 from shoal.runtime.network import RetryLater
 
 CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
+_SPEAKERS = web.RequestKey("speakers", str)
 # They show no user and no message.
 UNAUDITED = {
     "/v1/records",
@@ -21,6 +24,7 @@ UNAUDITED = {
     "/v1/results",
 }
 EXPORTS = ("/v1/messages", "/v1/salvage", "/v1/objects", "/v1/case", "/v1/backup")
+OF_THE_CLUSTER = ("/v1/expiry", "/v1/upgrade", "/v1/tokens")  # they show no user
 ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the name
 REFUSED = (401, 403)
 
@@ -33,12 +37,21 @@ async def audited(request: web.Request, handler: Handler) -> web.StreamResponse:
     return response
 
 
+def note_speakers(request: web.Request, users: Iterable[str]) -> None:
+    """For a call whose address does not say whose messages it shows."""
+    request[_SPEAKERS] = msgspec.json.encode({"messages_of": sorted(set(users))}).decode()
+
+
 async def audit_answer(request: web.Request, response: web.StreamResponse) -> None:
-    """Every answer waits for its event to be in the ledger, and an export is refused if that takes too long."""
+    """Every answer waits for its event to be in the ledger. If that takes too long, nothing of any user is shown.
+
+    A change has been made by then, so its answer goes out.
+    """
     if (event := note_call(request, response.status)) is not None:
         is_logged = await parts_of(request).access.audit.flush()
-        if not is_logged and event.action == "export" and response.status not in REFUSED:
-            raise RetryLater("the export could not be written to the audit log")
+        shows_users = event.action in ("read", "export") and not request.path.startswith(OF_THE_CLUSTER)
+        if not is_logged and shows_users and response.status not in REFUSED:
+            raise RetryLater(f"the {event.action} could not be written to the audit log")
 
 
 def note_call(request: web.Request, status: int | None) -> Event | None:
@@ -60,12 +73,12 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
         name=name,
         action=action,
         call=f"{request.method} {route if in_bulk or route == ERASING else address}",
-        detail=request.get(BODY, b"").decode(errors="replace"),
+        detail=request.get(_SPEAKERS) or start_of(request.get(BODY, b"").decode(errors="replace")),
         status=status,
         node=parts.keeper.name,
         address=request.remote or "",
     )
-    parts.access.audit.note(event, may_repeat=in_bulk or is_read)
+    parts.access.audit.note(event, may_repeat=in_bulk or is_read, body=b"" if in_bulk else request.get(BODY, b""))
     return event
 
 

@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from shoal.node.http.auditing import note_speakers
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range
 from shoal.node.http.rooms import ROOMS
@@ -82,7 +83,9 @@ async def _admitted(request: web.Request) -> AsyncIterator[Parts]:
 async def search_messages(request: web.Request) -> web.Response:
     given = read_parameters(request, SearchParameters)
     async with _admitted(request) as parts:
-        return json(await parts.search.result(given.asked(), given.user))
+        found = await parts.search.result(given.asked(), given.user)
+    note_speakers(request, (each.user for each in (*found.messages, found.first) if each))
+    return json(found)
 
 
 @routes.get("/v1/conversation")
@@ -90,7 +93,9 @@ async def search_messages(request: web.Request) -> web.Response:
 async def read_conversation(request: web.Request) -> web.Response:
     given = read_parameters(request, ConversationParameters)
     async with _admitted(request) as parts:
-        return json(await conversation(parts.search, given.room, given.ts, given.id, given.around, given.allow_missing))
+        found = await conversation(parts.search, given.room, given.ts, given.id, given.around, given.allow_missing)
+    note_speakers(request, (each.user for each in found.messages))
+    return json(found)
 
 
 @routes.get("/v1/account")

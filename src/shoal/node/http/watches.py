@@ -4,6 +4,7 @@ from aiohttp import web
 
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.watches.watch import NewWatch
+from shoal.node.http.auditing import note_speakers
 from shoal.node.http.casework import refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
@@ -34,7 +35,9 @@ async def read_watch(request: web.Request) -> web.Response:
     watches, id = parts_of(request).casework.watches, request.match_info["watch"]
     if (watch := await watches.book.get(id)) is None:
         raise Refusal(404, f"there is no watch {id}")
-    return json(await watches.record_of(watch))
+    record = await watches.record_of(watch)
+    note_speakers(request, (each.user for match in record.matches for each in match.messages))
+    return json(record)
 
 
 @routes.delete(ONE)
