@@ -69,10 +69,17 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
     members = {name for group in groups for name in group.members}
     other_names = {name: others for name, others in result.other_names.items() if name in members}
     nicks = {name: shown for name, shown in result.nicks.items() if name in members}
+    both = {name: some for name, some in (result.names_among_nicks or {}).items() if name in members}
     named = members.union(*(each.members for each in hidden))
     held_since = {name: since for name, since in result.held_since.items() if name in named}
     shown_of = replace(
-        result, groups=groups, tracking=tracking, other_names=other_names, nicks=nicks, held_since=held_since
+        result,
+        groups=groups,
+        tracking=tracking,
+        other_names=other_names,
+        nicks=nicks,
+        names_among_nicks=both or UNSET,
+        held_since=held_since,
     )
     if only:
         loudest = [each for each in result.capped.loudest if each.user in members]

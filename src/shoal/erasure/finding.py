@@ -65,7 +65,9 @@ class _Search:
     async def about(self, words: set[str]) -> People:
         """With the members who share one of the words, and whoever those were in other results."""
         survey, mentions = self.survey, await self._reader.including(words)
-        await self._reader.including(words := words | {each.founder for each in mentions.members(words)})
+        await self._reader.including(
+            words := mentions.linked(words | {each.founder for each in mentions.members(words)})
+        )
         await survey.including(words := words.union(*(each.words for each in mentions.members(words))))
         await self._reader.including(survey.names)
         noted = (await freeings_of(self._ledger, survey.names)).names

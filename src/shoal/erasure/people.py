@@ -5,7 +5,7 @@ what it calls a former holder. Where a freeing that nothing shows would change w
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -47,7 +47,11 @@ class People:
                 return [speaker, labelled] if is_same else [speaker]
         if reissued := self._reissued(mention):
             return self.behind(reissued)
-        if not member.names and (lent := self.holders.lent_throughout(member.founder, *place[:2])):
+        if (
+            not member.names
+            and not held_until(member.label)
+            and (lent := self.holders.lent_throughout(member.founder, *place[:2]))
+        ):
             return [lent]
         return [later, labelled] if (later := self._continuing(labelled)) else [labelled]
 
@@ -91,8 +95,14 @@ class People:
                 if self._labelled(each) == labelled
                 for name in each.member.names
             } - {None, labelled}
+            found = (self._followed_to(labelled) - {labelled}) or found
             self._continued[labelled] = found.pop() if len(found) == 1 else None
         return self._continued[labelled]
+
+    def _followed_to(self, who: Identity) -> set[Identity | None]:
+        """Who they were when a member list last saw them. It has followed them while their aliases were known."""
+        trails = ([self.holders.called(*each) for each in trail] for trail in self._mentions.trails(who.name))
+        return {trail[-1] for trail in trails if who in trail}
 
     def named(self, name: str) -> dict[Identity, float]:
         """Everyone who has had the name, each with one such time.
@@ -134,13 +144,11 @@ class People:
         return {holder} if not found or (holder in found and is_known) else found
 
     def mentions_of(self, who: Identity) -> set[Mention]:
-        return {each for each in self._mentions.under(self.holders.names_of(who)) if who in self.behind(each)} | {
-            each
-            for labelled, later in list(self._continued.items())
-            if later == who
-            for each in self._mentions.under([labelled.name])
-            if who in self.behind(each)
-        }
+        def under(names: Iterable[str]) -> set[Mention]:
+            return {each for each in self._mentions.under(names) if who in self.behind(each)}
+
+        theirs = under(self._mentions.linked(self.holders.names_of(who)))
+        return theirs | under([labelled.name for labelled, later in self._continued.items() if later == who])
 
     def doubt(self, who: Identity, typed: str) -> str | None:
         """Why it cannot be told whether the messages under their name are theirs, or an older member is they."""

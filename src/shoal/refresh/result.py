@@ -10,6 +10,8 @@ from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
 from shoal.identity.clocks import Clocks, from_errors
 from shoal.identity.doubts import Doubts
+from shoal.identity.names import founding_name, held_until
+from shoal.records.record import fold
 from shoal.refresh.delivery import RelayDelivery
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
@@ -234,6 +236,8 @@ class Result(msgspec.Struct, kw_only=True):
     group's id to its past. `held_since` has the members whose name has been freed, and the last such time before it was
     theirs, or 0. A query's groups got their ids from the versions up to `ids_from`.
 
+    The other names include the folded `nicks`, and `names_among_nicks` has those of them that were names as well.
+
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
     inside some rooms has `rooms`: the messages in each that was asked for. Only a long query or a `long` result has
     `inputs`, which is a hash of all that it read.
@@ -258,6 +262,7 @@ class Result(msgspec.Struct, kw_only=True):
     rejected: list[Rejected] = []
     other_names: dict[str, list[str]] = {}
     nicks: dict[str, list[str]] = {}
+    names_among_nicks: dict[str, list[str]] | UnsetType = UNSET
     held_since: dict[str, float] = {}
     tracking: dict[str, Track] = {}
     ids_from: int | UnsetType = UNSET
@@ -269,6 +274,19 @@ class Result(msgspec.Struct, kw_only=True):
     failure: str | None = None
     erased: Erasures | UnsetType = UNSET
     long: LongRun | UnsetType = UNSET
+
+    def spoken_names(self, member: str) -> list[str]:
+        """The member's other names, without those that were only nicks.
+
+        A result of release 0.5.0 does not say which were both. But a member who had left their first name before the
+        range must have spoken under another.
+        """
+        others, first = self.other_names.get(member, []), founding_name(member)
+        if len(others) == 1 and (held_until(member) or self.start) < self.start:
+            return [name for name in others if name != first]
+        both = (self.names_among_nicks or {}).get(member, ())
+        only_nicks = set(map(fold, self.nicks.get(member, ()))).difference(both)
+        return [name for name in others if name != first and name not in only_nicks]
 
     @property
     def since(self) -> int:

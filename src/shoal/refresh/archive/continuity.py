@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from shoal.detector.findings import Group
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
-from shoal.records.record import fold
 from shoal.refresh.result import Result
 
 MOST_NAMES_NOTED = 3
@@ -28,8 +27,7 @@ NO_NOTE = NameNote()
 
 def notes_on(result: Result) -> dict[str, NameNote]:
     def spoken_under(member: str) -> tuple[str, ...]:
-        shown = {founding_name(member), *map(fold, result.nicks.get(member, ()))}
-        return tuple(name for name in result.other_names.get(member, ()) if name not in shown)[:MOST_NAMES_NOTED]
+        return tuple(result.spoken_names(member)[:MOST_NAMES_NOTED])
 
     members = {*result.held_since, *result.other_names}
     notes = {name: NameNote(result.held_since.get(name, 0.0), spoken_under(name)) for name in members}

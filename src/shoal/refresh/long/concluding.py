@@ -15,7 +15,6 @@ from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, names_hash
 from shoal.identity.spells import Spells
 from shoal.records.question import Question
-from shoal.records.record import fold
 from shoal.records.table import Table
 from shoal.refresh.long.hour import CountedHour
 from shoal.refresh.long.people import RangePeople
@@ -56,8 +55,7 @@ def long_result(
 
 def _names_of(person: str, people: RangePeople) -> MemberNames:
     own = people.totals[person]
-    others = {*own.spoke_as, *map(fold, own.latest_nicks)} - {person}
-    return person, sorted(others), own.latest_nicks, people.held_since.get(person)
+    return person, sorted({*own.spoke_as} - {person}), own.latest_nicks, people.held_since.get(person)
 
 
 def _relays(hours: Mapping[Scope, CountedHour], scope: Scope, settings: Settings) -> Relays:

@@ -126,6 +126,7 @@ def concluded(
     reported = {name for group in findings.groups for name in group.members}
     named = sorted(each for some, _ in endings for each in some if each[0] in reported)
     coverage = census.coverage(question, settings, nearby, people)
+    both = {person: some for person, names, nicks, _ in named if (some := sorted({*names} & {*map(fold, nicks)}))}
     return Result(
         version=None,
         release=__version__,
@@ -138,7 +139,12 @@ def concluded(
         fit=findings.fit,
         groups=findings.groups,
         rejected=findings.rejected,
-        other_names={person: names for person, names, *_ in named if names},
+        other_names={
+            person: others
+            for person, names, nicks, _ in named
+            if (others := sorted({*names, *map(fold, nicks)} - {person}))
+        },
+        names_among_nicks=both or msgspec.UNSET,
         nicks={person: nicks for person, _, nicks, _ in named if nicks},
         held_since={person: since for person, *_, since in named if since is not None},
         coverage=coverage,
@@ -154,12 +160,11 @@ def names_of(members: set[str], people: Counted, latest: LatestNicks) -> list[Me
     return [
         (
             person,
-            sorted({*people.other_names.get(person, ()), *map(fold, shown)} - {person}),
-            shown,
+            sorted({*people.other_names.get(person, ())} - {person}),
+            nicks.get(person, []),
             people.held_since.get(person),
         )
         for person in ((people.other_names.keys() | people.held_since.keys()) & members) | nicks.keys()
-        for shown in [nicks.get(person, [])]
     ]
 
 
