@@ -9,6 +9,6 @@ first name in that range, although their label said that they had freed it.
 a former holder is never given to their name's next holder, and a version and its cases now make one mention, so the names in a case's messages count for the version too.
 
 Random histories in which names are nicks went wrong for 4 of 12 seeds before. Afterwards nobody was harmed and no message was left in 10 seeds, also with the new field ignored.
-In five of them a name stayed in an alias on disk, as it does without nicks. The person's alias had lapsed, so they were erased in two parts, and the name passed for a shared one. That is still open.
+Five of them showed [another bug](erasure-left-names-in-lapsed-aliases.md).
 
 **Test.** The first in `tests/erasure/test_kept_members.py`, and `tests/erasure/test_histories.py`.

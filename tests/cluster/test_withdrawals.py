@@ -199,3 +199,23 @@ def test_a_restore_says_so_if_it_cannot_know_what_was_withdrawn_over_http(tmp_pa
     assert "0 erasures" in said and "it is not known what was revoked or erased over HTTP after 2026-01-01" in said
     with local.running(tmp_path / "blind", None, {}) as cluster:
         assert b"bot0x3" in Rig(cluster).request("GET", "/v1/results/1")
+
+
+def test_a_token_stays_revoked_although_the_cluster_has_forgotten_it_and_whatever_case_was_typed(tmp_path):
+    with rig(1, clock=START) as old:
+        where, tokens = ("--cluster", old.directory), old.local.tokens
+        shoal("token", "add", "ana", "--role", "analyst", *where)
+        shoal("token", "revoke", "ana", *where)
+        ana = shoal_json("token", "add", "Ana", "--role", "analyst", *where)["token"]
+        shoal("backup", "--out", tmp_path / "backup", *where)
+        old.request("DELETE", "/v1/tokens/metrics")
+        for number in range(MOST_REVOKED_TOKENS):
+            assert (
+                old.call("PUT", "/v1/tokens/spare", {"role": "relay", "sha256": sha256_of(str(number))}).status == 200
+            )
+            assert old.call("DELETE", "/v1/tokens/spare").status == 200
+        shoal("token", "revoke", "ana", *where)
+        wait_for(lambda: call(old.url("n0"), "GET", "/v1/status", token=ana).status == 401, "the revocation")
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        used = tokens["metrics"], ana, tokens["analyst"]
+        assert [call(new.url("n0"), "GET", "/v1/status", token=each).status for each in used] == [401, 401, 200]

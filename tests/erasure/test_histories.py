@@ -103,24 +103,10 @@ def erase(cluster, name, at=None):
     return answer.json() if answer.status == 200 else None
 
 
-@pytest.mark.parametrize(("seed", "like_irc"), [(2, False), (7, False), (19, False), (5, True)])
+@pytest.mark.parametrize(("seed", "like_irc"), [(2, False), (7, False), (19, False), (5, True), (6, True)])
 def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed, like_irc):
-    assert files_left_by_three_erasures(seed, like_irc) == []
-
-
-class NameOnDisk(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NameOnDisk, reason="a name passes for shared once its alias has lapsed")
-def test_a_person_who_is_erased_in_parts_leaves_no_name_in_an_alias():
-    if files := files_left_by_three_erasures(6, like_irc=True):
-        raise NameOnDisk(files)
-
-
-def files_left_by_three_erasures(seed, like_irc):
     """Once aliases have lapsed, the cluster may say that it is in doubt. A time for each name then settles it."""
-    (people, periods), rng, files = history(seed, like_irc), random.Random(seed), []
+    (people, periods), rng = history(seed, like_irc), random.Random(seed)
     with rig(3, clock=START, lanes=3, retain_s=RETAIN_S) as cluster:
         play(cluster, people, periods, rng)
         for person in rng.sample(people, 3):
@@ -141,5 +127,4 @@ def files_left_by_three_erasures(seed, like_irc):
                     assert erase(cluster, person.names[period], START + period * PERIOD_S + 450)
                     now = seen(cluster)
             assert now == wanted
-            files += files_with(cluster.directory, person.mark + "id", person.mark + "n")
-    return files
+            assert files_with(cluster.directory, person.mark + "id", person.mark + "n") == []

@@ -187,7 +187,9 @@ def test_an_audit_event_loses_the_name_however_it_was_escaped_and_keeps_its_shap
 def test_no_part_of_a_name_stays_in_a_body_that_was_cut_short(name):
     for pad in range(70):
         body = json.dumps({"reason": "x" * pad + f"\n{name} leads\t{name}, " * 99})
-        event = Event(at=1, name="admin", action="ruling", call="", detail=start_of(body), status=200, node="", address="")
+        event = Event(
+            at=1, name="admin", action="ruling", call="", detail=start_of(body), status=200, node="", address=""
+        )
         detail = event.without(erased_as(name)).detail.removeprefix('{"reason": "' + "x" * pad)
         assert set(re.split(r"\\[nt]|[ ,.]", detail)) == {"", "[erased]", "leads"}
 

@@ -1,5 +1,8 @@
 """Versions expire although some numbers among them have no pointer."""
 
+from msgspec.structs import replace
+
+from shoal.refresh.archive.head import VersionNumbers
 from tests.support.cluster import call, rig, shoal, up, wait_for
 from tests.support.scripted import START, bots, chatter, sighting
 from tests.support.shift import read
@@ -65,3 +68,8 @@ def test_long_results_expire_after_a_restore_from_a_time_when_none_was_left(tmp_
         for hour in range(8, 14):
             hour_passes(*new, hour)
         wait_for(lambda: first not in long_ends(*new), "it to expire")
+
+
+def test_a_second_restore_still_skips_the_numbers_among_which_the_oldest_lies():
+    once = replace(VersionNumbers(version=3, oldest=4).skipping_to(100), version=101)
+    assert replace(once.skipping_to(200), version=201).versions == [101, 201]

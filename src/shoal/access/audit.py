@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.ledger.rewriting import rewrite_entries
+from shoal.runtime.duties import supervised
 from shoal.runtime.tasks import Signal, keep_trying, spawn
 from shoal.windows.erasures import Erased
 
@@ -130,7 +131,7 @@ class Audit:
     @contextlib.asynccontextmanager
     async def writing(self) -> AsyncIterator["Audit"]:
         """A node that stops first writes what it has left."""
-        writer = spawn(self._keep_writing())
+        writer = spawn(supervised("write the audit log", self._keep_writing))
         try:
             yield self
             self.count_repeats()

@@ -56,6 +56,9 @@ class Token(msgspec.Struct, frozen=True, omit_defaults=True):
     at: int | None = None
     exposed: bool = False
 
+    def is_named(self, name: str) -> bool:
+        return self.name.lower() == name.lower()
+
 
 def first_tokens(secrets: Mapping[Role, str], exposed: bool = False) -> list[Token]:
     """Each is named after its role."""
@@ -86,17 +89,17 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
         for each in self.tokens:
             if (each.name, each.role, each.sha256) == (token.name, token.role, token.sha256):
                 return self
-            if each.name.lower() == token.name.lower() or each.sha256 == token.sha256:
+            if each.is_named(token.name) or each.sha256 == token.sha256:
                 raise BadChange(f"there is already a token named {each.name}; revoke it first, or choose another name")
         if len(self.tokens) >= MOST_TOKENS:
             raise BadChange(f"a cluster takes {MOST_TOKENS:,} tokens; revoke some first")
         return replace(self, tokens=(*self.tokens, token))
 
     def without_token(self, name: str) -> "AccessTable":
-        kept = tuple(each for each in self.tokens if each.name != name)
+        kept = tuple(each for each in self.tokens if not each.is_named(name))
         if not any(each.role == "admin" for each in kept):
             raise BadChange(f"{name} is the only admin token; add another first")
-        revoked = (*self.revoked_tokens, *(each for each in self.tokens if each.name == name))
+        revoked = (*self.revoked_tokens, *(each for each in self.tokens if each.is_named(name)))
         return replace(self, tokens=kept, revoked_tokens=revoked[-MOST_REVOKED_TOKENS:])
 
     def barring_from_nodes(self, serials: Iterable[str]) -> "AccessTable":

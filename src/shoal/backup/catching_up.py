@@ -26,7 +26,8 @@ def caught_up(backup: Backup, known: Withdrawals) -> CaughtUp:
     Tokens that were added since stay out, because their revocation may be on no record.
     """
     table = msgspec.json.decode(backup.snapshot.entries[TABLE], type=AccessTable)
-    revoked = [each for each in table.tokens if each.sha256 in known.revoked]
+    revoked = list(filter(known.has_revoked, table.tokens))
+    gone = known.revoked.union(each.sha256 for each in revoked)
     names = {each.sha256: each.name for each in (*table.tokens, *table.revoked_tokens)}
     table = replace(
         table.barring_from_nodes(known.certificates),
@@ -35,7 +36,7 @@ def caught_up(backup: Backup, known: Withdrawals) -> CaughtUp:
         members={},
         retired_members=(),
     )
-    secrets = {role: secret for role, secret in backup.secrets.items() if sha256_of(secret) not in known.revoked}
+    secrets = {role: secret for role, secret in backup.secrets.items() if sha256_of(secret) not in gone}
     if has_new_admin := "admin" not in secrets:
         secrets["admin"] = new_secret()
         name = names[sha256_of(backup.secrets["admin"])]

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import sqlite3
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -39,7 +40,8 @@ PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluste
 
 
 async def _of_cluster(cluster: Cluster) -> Withdrawals:
-    return Withdrawals.in_ledger((await cluster.get("/v1/backup", Snapshot, {"only": "withdrawals"})).entries)
+    asked_at, snapshot = time.time(), await cluster.get("/v1/backup", Snapshot, {"only": "withdrawals"})
+    return Withdrawals.in_ledger(snapshot.entries, asked_at)
 
 
 @contextlib.contextmanager
@@ -143,9 +145,10 @@ def _found_in(folder: Path) -> list[Surviving]:
     try:
         found += _kept_in(folder) + _kept_in(folder / OBJECTS)
         if (folder / FILE_NAME).exists():
-            found.append(Withdrawals.in_ledger(BackupFolder(folder).read().snapshot.entries))
+            later = BackupFolder(folder).read()
+            found.append(Withdrawals.in_ledger(later.snapshot.entries, later.taken_at))
         elif (file := LocalFolder(folder).ledger_file).exists():
-            ledgers.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS)))
+            ledgers.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS), time.time()))
         elif (folder / manifest.FILE_NAME).exists():
             tokens = manifest.read_manifest(folder).tokens
             found.append(_with_issued(Withdrawals(tokens={sha256_of(tokens[role]): role for role in tokens}), folder))

@@ -7,14 +7,22 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.access import leavers
-from shoal.access.table import TABLE, AccessTable
+from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token
 from shoal.windows.erasures import ERASURES, Erasure
+
+
+class WorkingTokens(msgspec.Struct, frozen=True):
+    """The hashes of all the `tokens` that still worked `at` some time of the wall clock."""
+
+    at: float = 0.0
+    tokens: frozenset[str] = frozenset()
 
 
 class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`tokens` has the name of each token that is known, and `revoked` those that no longer work, by their hashes.
 
     `certificates` are all that are known to have been issued, since a restore gives every host a new one.
+    A cluster lists only its last revoked tokens. Once it may have forgotten some, the `working` ones are noted too.
     """
 
     format: Literal[1] = 1
@@ -22,10 +30,12 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     revoked: frozenset[str] = frozenset()
     certificates: frozenset[str] = frozenset()
     erasures: tuple[Erasure, ...] = ()
+    working: WorkingTokens = WorkingTokens()
 
     @classmethod
-    def in_ledger(cls, entries: Mapping[str, bytes]) -> "Withdrawals":
+    def in_ledger(cls, entries: Mapping[str, bytes], read_at: float = 0.0) -> "Withdrawals":
         table = msgspec.json.decode(entries[TABLE], type=AccessTable)
+        working = WorkingTokens(read_at, frozenset(each.sha256 for each in table.tokens))
         uses = (
             msgspec.json.decode(entries[key], type=leavers.Use) for key in entries if key.startswith(leavers.PREFIX)
         )
@@ -35,6 +45,7 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
             revoked=frozenset(each.sha256 for each in table.revoked_tokens),
             certificates=frozenset([*table.revoked_certificates, *table.members.values(), *(u.serial for u in uses)]),
             erasures=tuple(replace(each, sightings={}) for each in erasures),  # no backup has those notes
+            working=working if len(table.revoked_tokens) >= MOST_REVOKED_TOKENS else WorkingTokens(),
         )
 
     def is_of_cluster(self, other: "Withdrawals") -> bool:
@@ -50,6 +61,7 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
             revoked=frozenset[str]().union(*(each.revoked for each in every)),
             certificates=frozenset[str]().union(*(each.certificates for each in every)),
             erasures=tuple(sorted(erasures.values(), key=lambda each: (each.number, each.until))),
+            working=max((each.working for each in every), key=lambda working: working.at),
         )
 
     def beyond(self, known: "Withdrawals") -> "Withdrawals | None":
@@ -61,10 +73,16 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
             certificates=self.certificates - known.certificates,
             erasures=tuple(each for each in self.erasures if _identity(each) not in had),
         )
-        return new if new.revoked or new.certificates or new.erasures else None
+        is_later = new.working.at > known.working.at and new.working.tokens != known.working.tokens
+        return new if new.revoked or new.certificates or new.erasures or is_later else None
 
     def revoking(self, name: str) -> "Withdrawals":
-        return replace(self, revoked=self.revoked.union(each for each in self.tokens if self.tokens[each] == name))
+        named = (sha256 for sha256, its in self.tokens.items() if its.lower() == name.lower())
+        return replace(self, revoked=self.revoked.union(named))
+
+    def has_revoked(self, token: Token) -> bool:
+        is_gone = (token.at or 0) + 1 <= self.working.at and token.sha256 not in self.working.tokens
+        return is_gone or token.sha256 in self.revoked
 
 
 def _identity(erasure: Erasure) -> tuple[float, int, int]:

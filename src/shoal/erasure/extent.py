@@ -23,14 +23,19 @@ def extent_of(
     now: float,
     older: Set[str] = frozenset(),
     disputed: Set[str] = frozenset(),
+    earlier: Set[Identity] = frozenset(),
 ) -> Erasure:
     """It reaches past `now` if they have a later record. It lists no sightings.
 
     `also` are more words to mask. Results know them by the `older` names too, and others by the `disputed` ones.
+    The `earlier` people are they too, from before an alias lapsed.
     """
-    names, said, aliases = holders.names_of(who) | older, holders.said_by(who), holders.givings_to(who)
-    own = {name for name in names - disputed if set(holders.of(name)) <= {who}}
-    held = {name: [_finite(*each[:2]) for each in holders.spells(name) if each.who == who] for name in names}
+    parts = {who, *earlier}
+    names = set(older).union(*map(holders.names_of, parts))
+    said = [each for part in parts for each in holders.said_by(part)]
+    aliases = [each for part in parts for each in holders.givings_to(part)]
+    own = {name for name in names - disputed if set(holders.of(name)) <= parts}
+    held = {name: [_finite(*each[:2]) for each in holders.spells(name) if each.who in parts] for name in names}
     copies, by_time = _copies_of(set(aliases), own, holders), sorted(holders.aliases, key=lambda each: each.ts)
     last_named = {name: each.ts for each in by_time for name in (each.user, each.same_as)}
     times = [max(each.ts, each.saved_at) for each in said] + [each.ts for each in copies]
@@ -43,7 +48,7 @@ def extent_of(
         until=max(now, math.nextafter(max(times, default=0), math.inf)),
         messages=len({each.id for each in said}),
         own=frozenset(map(stable_hash, own)),
-        left={stable_hash(name): last_named[name] + SAME_EVENT_S for name in own if _has_left(who, name, holders)},
+        left={stable_hash(name): last_named[name] + SAME_EVENT_S for name in own if _has_left(parts, name, holders)},
         gaps={stable_hash(name): gaps for name in own if (gaps := _gaps(held[name]))},
         shared={stable_hash(name): held[name] for name in names - own},
         aliases=frozenset((stable_hash(each.user), each.ts, stable_hash(each.same_as)) for each in of_shared),
@@ -82,10 +87,10 @@ def _gaps(held: list[Stretch]) -> list[Stretch]:
     return [(end, start) for end, (start, _) in zip((-FAR, *ends), held, strict=False) if end < start]
 
 
-def _has_left(who: Identity, name: str, holders: WhoSpoke) -> bool:
+def _has_left(parts: Set[Identity], name: str, holders: WhoSpoke) -> bool:
     """Whether the name is now free for somebody else, whose records may yet come."""
     since, _, last = holders.spells(name)[-1]
-    return last != who and -math.inf < since == last.since
+    return last not in parts and -math.inf < since == last.since
 
 
 def _finite(start: float, end: float) -> Stretch:

@@ -182,6 +182,13 @@ class Finder:
                 return erasure
         return None
 
+    async def has_spoken_since(self, asked: Request, erasure: Erasure) -> bool:
+        """Whether the name was still theirs when they were erased, and messages have come for its holder since."""
+        if asked.at is None or not erasure.held(stable_hash(asked.name), math.nextafter(erasure.until, 0)):
+            return False
+        who = (await (survey := self.new_survey()).including({asked.name})).at(asked.name, asked.at)
+        return bool((await survey.all_of(who)).said_by(who))
+
     async def what_is_left(self, found: Subject) -> str | None:
         """Looks again. A range that ends after the erasure may have what they have said since."""
         erasure = found.erasure

@@ -117,11 +117,16 @@ def _is_new_rename(alias: Alias, erasure: Erasure) -> bool:
 
 
 def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[int]:
-    """The further names that they may give an erased person."""
+    """The further names that they may give an erased person.
+
+    A rename that may be a copy is listed by its name and time. That refuses nothing, but has leftovers sought again.
+    """
     new, until = set[int](), max((each.until for each in erased.each), default=-math.inf)
     for alias in sorted(aliases, key=lambda each: each.ts):
         same_as = stable_hash(alias.same_as)
         is_linked = same_as in listed or same_as in new or any(_is_new_rename(alias, each) for each in erased.each)
         if is_linked and alias.ts < until:
             new.add(stable_hash(alias.user))
+        elif alias.user != alias.same_as and any(each.is_news(alias) for each in erased.each):
+            new.add(stable_hash(f"T{alias.ts} {alias.user}"))  # no name has a capital
     return new - listed

@@ -12,7 +12,6 @@ from shoal.casework.survey import Survey
 from shoal.erasure.late_names import read_late_names
 from shoal.identity.holders import Identity
 from shoal.ledger.interface import Ledger
-from shoal.records.record import stable_hash
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import LATE_RENAMES_LEVEL
 
@@ -61,7 +60,7 @@ class LeftoverSearch:
         holders = await survey.including({each.stand_in for each in erasures}, with_messages=False)
         for erasure in erasures:
             who = Identity(erasure.stand_in, -math.inf, math.inf)
-            if not late.isdisjoint(map(stable_hash, holders.names_of(who))):
+            if holders.givings_to(who):
                 old = [each for each in (await survey.all_of(who)).said_by(who) if each.ts < erasure.until]
                 if old:
                     found.append(Leftover(who.name, len({each.id for each in old}), max(each.ts for each in old)))

@@ -186,11 +186,12 @@ class People:
         """`listed` has the allowlist's names that may mean accounts, each with the time at which it was listed."""
         theirs = self.mentions_of(who)
         older = {name for each in theirs for name in (each.member.founder, *each.member.names)}
-        names = self.holders.names_of(who) | older
+        parts = self._parts_of(who, theirs)
+        names = older.union(*map(self.holders.names_of, parts))
         others = self._mentions.under(names) - theirs
         disputed = {name for each in others for name in (each.member.founder, *each.member.names)}
         also = {typed, *(word for each in theirs for word in each.member.words)}
-        erasure = extent_of(who, self.holders, also, number, now, older, disputed)
+        erasure = extent_of(who, self.holders, also, number, now, older, disputed, parts)
         words = also | names | {each.nick for each in self.holders.said_by(who) if each.nick}
         theirs_from = self._theirs_from(who, theirs)
         earlier = {word for word in words - {typed} if listed.get(word, FAR) < theirs_from.get(word, -FAR)}
@@ -203,6 +204,11 @@ class People:
             unlisted=frozenset(stable_hash(word) for word in words if not self._is_anothers(word, who)),
             still_listed=frozenset(map(stable_hash, earlier)),
         )
+
+    def _parts_of(self, who: Identity, theirs: set[Mention]) -> set[Identity]:
+        """With whoever they were before an alias lapsed, unless a stranger may be speaking under that name now."""
+        earlier = {part for later, *rest in map(self.behind, theirs) if later == who for part in rest}
+        return {who, *(each for each in earlier if each.until < FAR or not self.holders.said_by(each))}
 
     def _theirs_from(self, who: Identity, theirs: set[Mention]) -> dict[str, float]:
         """By when each word was known to be theirs. What the allowlist had before that was not listed for them."""

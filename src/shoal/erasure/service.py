@@ -1,10 +1,9 @@
 """One node's part in erasing, wired together."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -21,6 +20,7 @@ from shoal.erasure.steps import POLL_S, Steps
 from shoal.erasure.suspects import Suspects
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
+from shoal.runtime.duties import Duties
 from shoal.runtime.network import Handlers, RetryLater
 from shoal.runtime.tasks import Once, keep_trying, or_none, spawn
 from shoal.windows.erasures import STEPS, Erased, Erasure, due_step, number_at
@@ -91,8 +91,14 @@ class Eraser:
         )
         self.handlers: Handlers = rewriter.handlers | self.follower.handlers | keyring.handlers
 
-    def duties(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._take_steps(), self.follower.run(), self._look_for_leftovers(), self.keyring.run()]
+    def duties(self) -> Duties:
+        return {
+            "take an erasure's steps": self._take_steps,
+            "follow erasures": self.follower.keep_memory_clear,
+            "erase its disk": self.follower.keep_disk_clear,
+            "look for what an erasure has missed": self._look_for_leftovers,
+            "keep the ledger's key": self.keyring.run,
+        }
 
     async def _take_steps(self) -> None:
         self.follower.due_step = step = await due_step(self._keeper.ledger)
@@ -123,7 +129,9 @@ class Eraser:
                     raise found
                 away = await self._until_ended((erasure := found.erasure).number)
         except TimeoutError:
-            raise RetryLater("the erasure is still under way; ask again to wait for it") from None
+            raise RetryLater(
+                "the erasure is still under way; ask again to wait for it, and see `shoal status`"
+            ) from None
         if left := await self._finder.what_is_left(found):
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
         counts = erasure.messages, len(erasure.names), len(erasure.shared)
@@ -154,7 +162,8 @@ class Eraser:
         ended = (await self._calendar.refresh()).erasure_step // STEPS
         while True:
             page = await self._calendar.refresh()
-            if erasure := self._finder.earlier_erasure(asked, ended):
+            erasure = self._finder.earlier_erasure(asked, ended)
+            if erasure and (erasure.number > ended or not await self._finder.has_spoken_since(asked, erasure)):
                 return Subject(erasure, {asked.name})
             last = number_at(page.erasure_step)
             await self._until_ended(last)

@@ -17,6 +17,7 @@ from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.series import Replaced
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route
+from shoal.runtime.duties import Streak, streak_of
 from shoal.runtime.network import Call, Messenger
 from shoal.runtime.tasks import PASSING, first_answer, together
 from shoal.windows.calendar import Calendar
@@ -33,10 +34,11 @@ log = logging.getLogger(__name__)
 
 
 class HasFollowed(Call[list[str]]):
-    """Those of the route's nodes that have followed this step."""
+    """Those of the route's nodes that have followed this step, or have at least done so `in_memory`."""
 
     route: Route
     step: int
+    in_memory: bool = False
 
 
 class Steps:
@@ -62,6 +64,10 @@ class Steps:
 
     async def run(self, due_step: int) -> None:
         """A restore leaves the entries of the erasures up to `due_step`, which are begun in turn."""
+        with streak_of("finish an erasure") as streak:
+            await self._run(due_step, streak)
+
+    async def _run(self, due_step: int, streak: Streak) -> None:
         while True:
             seen = self._calendar.changed.count
             try:
@@ -70,18 +76,27 @@ class Steps:
                         await self._take_step()
                     else:
                         await (self._begin_next() if self._calendar.page.erasure_step < due_step else self._tidy())
+                streak.end()
                 await self._calendar.changed.after(seen)
             except (*PASSING, Replaced) as error:
-                log.warning("An erasure cannot go on yet: %s", str(error) or "a lead has just begun")
+                streak.reason = str(error) or "a lead has just begun"
+                streak.count += self._calendar.page.is_erasing  # so that status says what it waits for
+                log.warning("An erasure cannot go on yet: %s", streak.reason)
                 await asyncio.sleep(RETRY_S)
 
     async def until_followed(self, step: int) -> list[str]:
-        """Returns the nodes that are away and have not, once all others have."""
+        """Returns the nodes that are away or cannot write, and so have not, once all others have."""
+
+        async def behind(in_memory: bool) -> set[str]:
+            call = HasFollowed(Route.from_node(self._name, self._calendar), step, in_memory)
+            return self._calendar.urls.keys() - await self._network.call(self._name, call)
+
         while True:
-            call = HasFollowed(Route.from_node(self._name, self._calendar), step)
-            behind = self._calendar.urls.keys() - await self._network.call(self._name, call)
-            if behind <= set(self._calendar.page.away):
-                return sorted(behind)
+            on_disk, page = await behind(in_memory=False), self._calendar.page
+            if on_disk <= {*page.away} or (
+                on_disk <= {*page.unusable} and await behind(in_memory=True) <= {*page.away}
+            ):
+                return sorted(on_disk)
             await asyncio.sleep(POLL_S)
 
     async def _take_step(self) -> None:

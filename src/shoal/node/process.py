@@ -230,8 +230,8 @@ async def _live(
         "time refreshes": partial(metrics.time_refreshes, parts),
         "send events": webhooks.keep_sending,
     }
-    duties = own_duties, *(part.duties() for part in (self_check, casework, access, keeper, refresher))
-    running = together([*(supervised(*duty) for some in duties for duty in some.items()), *eraser.duties()])
+    duties = own_duties, *(part.duties() for part in (self_check, eraser, casework, access, keeper, refresher))
+    running = together(supervised(*duty) for some in duties for duty in some.items())
     await first_done(supervised("leave when drained", keeper.tenure.until_retired), running)
     if (
         keeper.tenure.is_superseded

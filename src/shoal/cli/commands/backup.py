@@ -29,7 +29,7 @@ def run(arguments: argparse.Namespace) -> int:
         backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))
         written, held = folder.finish(backup), "with" if backup.has_messages else "without"
     records.remember_backup(arguments.cluster, folder.path)
-    records.keep(Withdrawals.in_ledger(backup.snapshot.entries), arguments.cluster)
+    records.keep(Withdrawals.in_ledger(backup.snapshot.entries, backup.taken_at), arguments.cluster)
     note(
         f"Backed up the cluster as of {moment(backup.snapshot.now)}, {held} messages: {size(written)} in {folder.path}."
     )

@@ -64,7 +64,7 @@ async def revoke_token(request: web.Request) -> web.Response:
     name = request.match_info["token"]
 
     def revoke(table: AccessTable) -> AccessTable:
-        if all(token.name != name for token in (*table.tokens, *table.revoked_tokens)):
+        if not any(token.is_named(name) for token in (*table.tokens, *table.revoked_tokens)):
             raise Refusal(404, f"there is no token named {name}")
         return table.without_token(name)
 

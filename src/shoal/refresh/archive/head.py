@@ -76,7 +76,7 @@ class VersionNumbers(msgspec.Struct, frozen=True, kw_only=True):
 
     def skipping_to(self, last: int) -> Self:
         """The next version is numbered above `last`."""
-        earlier = (each for each in self.skipped if self.oldest < each[0] <= self.version)
+        earlier = (each for each in self.skipped if self.oldest <= each[1] and each[0] <= self.version)
         oldest = self.oldest if self.version else last + 1
         return replace(self, oldest=oldest, skipped=(*earlier, (self.version + 1, last)))
 
