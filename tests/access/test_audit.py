@@ -7,12 +7,15 @@ import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import msgspec
+
 from shoal.access import audit_parts
 from shoal.access.audit import Audit, Event
-from shoal.access.audit_parts import PART_EVENTS, AuditLog
+from shoal.access.audit_parts import PART_EVENTS, AuditLog, Part
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.config import read_node_config
 from shoal.windows.erasures import Erased
+from shoal.windows.store.interface import LOST
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.etcd import closing
 from tests.support.scripted import END, START, bots, chatter, sighting
@@ -104,6 +107,16 @@ async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path
         assert [each.at for each in await log.read(0, 4000, None, 3)] == [3997, 3998, 3999]
         assert [(each.at, each.times) for each in await log.read(0, 9000, "bo", 9)] == [(7000, 1), (7002, 2)]
         assert sum(len(entry.value) for entry in (await ledger.scan("audit/", "audit0")).values()) < 30_000
+
+
+async def test_a_part_that_a_restore_has_lost_is_named_and_hides_no_other(tmp_path):
+    async with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger:
+        part = Part(lane=0, holders=("n0",), number=0, digest=LOST, events=1200, first=1, last=5)
+        await ledger.swap(part.key, 0, msgspec.json.encode(part))
+        async with Audit(ledger).writing() as audit:
+            audit.note(event(9), may_repeat=False)
+        events = await AuditLog("n0", None, ledger, Objects()).read(0, 99, "ana", 10)
+        assert [(each.call, each.times) for each in events] == [("LOST", 1200), ("GET /", 1)]
 
 
 def test_a_read_or_an_export_goes_out_only_once_it_is_logged():

@@ -1,5 +1,10 @@
 """What comes for a person after they have been erased."""
 
+import http.client
+import urllib.request
+
+import pytest
+
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
 
@@ -30,3 +35,20 @@ def test_status_tells_of_a_line_that_overtook_a_second_rename_between_the_same_n
         wait_for(lambda: "erasure_incomplete" in [each["cause"] for each in cluster.status()["troubles"]], "status")
         shoal("erase", "(erased 1)", "--cluster", cluster.directory)
         assert [each["id"] for each in cluster.messages(START, END)] == ["his"]
+
+
+def test_a_listing_that_began_before_gives_nothing_of_theirs_afterwards():
+    with rig(1, lanes=1, clock=START) as cluster:
+        for first in range(0, 4000, 500):  # far more than the sockets hold
+            cluster.save(sighting(each, START + 1, f"user{each}", "long " * 2000) for each in range(first, first + 500))
+        cluster.save([{"ts": START, "user": "desk", "same_as": "ann"}, sighting("hers", END - 1, "desk", "secret")])
+        cluster.close_through(END)
+        cluster.latest()
+        address, token = f"{cluster.url('n0')}/v1/messages?from={START}&to={END}", cluster.local.tokens["admin"]
+        with urllib.request.urlopen(
+            urllib.request.Request(address, None, {"Authorization": f"Bearer {token}"})
+        ) as lines:
+            shoal("erase", "ann", "--cluster", cluster.directory)
+            with pytest.raises((ConnectionError, http.client.IncompleteRead)):
+                while piece := lines.read(1 << 20):
+                    assert b"secret" not in piece

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.erasure.test_finding import publish, rename, rule
+from tests.erasure.test_finding import much_later, publish, rename, rule
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import START, bot_names, bots, chatter, sighting
 from tests.support.shift import read
@@ -61,3 +61,14 @@ def test_a_rename_that_only_the_member_list_remembers_leads_to_the_case(typed):
 
         assert authors_in_case(cluster) == [name for name in bot_names(0) if name != "bot0x9"]
         wait_for(lambda: not files_with(cluster.directory, "bot0x9", "zebulon"), "both names to leave every file")
+
+
+def test_a_time_from_an_old_result_and_a_name_with_spaces_around_it_both_find_what_they_say_now():
+    with rig(1, clock=START, retain_s=1800) as cluster:
+        where = "--cluster", cluster.directory
+        period(cluster, 0, {})
+        speakers = much_later(cluster, START + 7200, "bot0x3", " Ann ")
+        assert speakers() == {"bot0x3", "ann"}
+        shoal("erase", "bot0x3", "--at", START + 450, *where)
+        shoal("erase", " Ann ", *where)
+        assert speakers() == set()

@@ -37,8 +37,8 @@ def run_two_periods(cluster):
     return saved
 
 
-def read(cluster, path, node="n0", **parameters):
-    answer = cluster.call("GET", f"{path}?{urlencode(parameters, doseq=True)}", node=node, role="analyst")
+def read(cluster, path, node="n0", role="analyst", **parameters):
+    answer = cluster.call("GET", f"{path}?{urlencode(parameters, doseq=True)}", node=node, role=role)
     assert answer.status == 200, answer.body
     return answer.json()
 

@@ -11,12 +11,13 @@ import zstandard
 from shoal.access.audit import LOOSE, Batch, Event
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.tasks import keep_trying
+from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.catalog import FoundEntries
-from shoal.windows.store.interface import Copy
+from shoal.windows.store.interface import LOST, Copy
 from shoal.windows.store.objects import Objects
 
 PARTS = "audit/part/"
@@ -48,6 +49,22 @@ class Part(Stored, frozen=True, kw_only=True):
     def copies(self) -> list[Copy]:
         return [Copy("audit", self.lane, self.number, self.digest)]
 
+    @property
+    def as_lost(self) -> Event:
+        """What readers get in place of its events, if a restored backup lacked them."""
+        since = f"a restored backup lacked these events, the first from {moment(self.first)}"
+        return Event(
+            at=self.last,
+            name="",
+            action="change",
+            call="LOST",
+            detail=since,
+            status=None,
+            node="",
+            address="",
+            times=self.events,
+        )
+
 
 class AuditLog:
     """Also implements `Catalog`."""
@@ -69,11 +86,14 @@ class AuditLog:
         for part in sorted(await self._parts(), key=lambda part: -part.last):
             needed_from = found[0].at if len(found) == limit else -math.inf
             if part.last >= max(start, needed_from) and part.first < end:
-                blob = await self._objects.fetch(part.digest, part.holders, part.lane)
-                events = msgspec.json.decode(zstandard.decompress(blob), type=Batch).events
-                found = _in_order(matching(events).union(found))[-limit:]
+                events = {part.as_lost} if part.digest == LOST else matching(await self._events_of(part))
+                found = _in_order(events.union(found))[-limit:]
                 await asyncio.sleep(0)
         return found
+
+    async def _events_of(self, part: Part) -> list[Event]:
+        blob = await self._objects.fetch(part.digest, part.holders, part.lane)
+        return msgspec.json.decode(zstandard.decompress(blob), type=Batch).events
 
     async def keep_packing(self) -> None:
         while True:

@@ -96,14 +96,19 @@ class Finder:
     async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
         search = _Search(self.new_survey(), MentionReader(self._archive, self._casework.cases), self._ledger)
+        request = asked.hashed
+        if (bare := asked.name.strip()) not in ("", asked.name) and not (await search.about({asked.name})).named(
+            asked.name
+        ):
+            asked = asked._replace(name=bare)  # as it was saved; only releases up to 0.4.0 kept the spaces
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
-        if asked.at is None and (doubt := await asyncio.to_thread(people.doubt, who, asked.name)):
-            raise InDoubt(f"nothing was erased: {doubt}")
         noted = await freeings_of(self._ledger, [who.name])
-        if asked.at is None and (doubt := await asyncio.to_thread(people.doubt_of_forgotten, who, noted)):
+        doubt = await asyncio.to_thread(lambda: people.doubt(who, asked.name) or people.doubt_of_forgotten(who, noted))
+        if asked.at is None and doubt:
             raise InDoubt(f"nothing was erased: {doubt}")
-        if asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who):
+        is_old = asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who)
+        if is_old and (doubt or not await asyncio.to_thread(people.is_followed_since, who, asked.at or 0)):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
             people = await search.all_of(who := who._replace(until=aliases_since))
         allowlist = await self._casework.decisions.allowlist()
@@ -112,7 +117,7 @@ class Finder:
         newest = sorted(said, key=lambda each: each.ts)[-MOST_SIGHTED:]
         times = np.array([each.saved_at for each in newest], np.float64)
         sightings = self._casework.sightings.keys_of(stable_hashes(each.name for each in newest), times)
-        erasure = replace(erasure, sightings=sightings, asked=asked.hashed)
+        erasure = replace(erasure, sightings=sightings, asked=request)
         counter = VersionCounter(self._archive, self._casework.excerpts, erasure, names, said)
         erasure = replace(erasure, counted=await counter.by_version(search.survey.since))
         unlisted = erasure.unlisted.intersection(map(stable_hash, allowlist.users)).difference(

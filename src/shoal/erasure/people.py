@@ -182,6 +182,11 @@ class People:
             "to erase only the older"
         )
 
+    def is_followed_since(self, who: Identity, ts: float) -> bool:
+        """Whether a result from that time has them, so that any later freeing of their name was noted."""
+        is_noted = ts >= self._mentions.unnoted_until
+        return is_noted and any(each.place.start <= ts < each.place.end for each in self.mentions_of(who))
+
     def erasure_of(self, who: Identity, typed: str, number: int, now: float, listed: Mapping[str, float]) -> Erasure:
         """`listed` has the allowlist's names that may mean accounts, each with the time at which it was listed."""
         theirs = self.mentions_of(who)

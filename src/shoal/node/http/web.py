@@ -29,13 +29,14 @@ from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.errors import described
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 Hold = Callable[[int], Awaitable[None]]
 
-ROLE = web.RequestKey("role", str)
+ROLE, _ERASURES_ENDED = web.RequestKey("role", str), web.RequestKey("erasures_ended", int)
 SEARCHING_ROLES: tuple[Role, ...] = "investigator", "admin"
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
@@ -96,6 +97,7 @@ def allow(*roles: Role) -> Callable[[Handler], Handler]:
             token, gate = await _token_of(request), parts_of(request).access.gate
             parts_of(request).eraser.follower.require_caught_up()
             request[CALLER], request[ROLE] = token.name, token.role
+            request[_ERASURES_ENDED] = parts_of(request).casework.cases.erasures_ended
             if acts_as(token.role).isdisjoint(roles):
                 raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")
             try:
@@ -174,7 +176,10 @@ def unsent_bytes(transport: asyncio.Transport | None) -> int:
 
 
 async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
-    """Returns once the reader has taken nearly all of it. Raises TimeoutError if the reader stalls."""
+    """Returns once the reader has taken nearly all of it. Raises TimeoutError if the reader stalls.
+
+    A listing ends with RetryLater once an erasure has, since it may have read the person's messages before that.
+    """
     loop, look_every_s = asyncio.get_running_loop(), READER_STALL_S / 12
     looking: asyncio.TimerHandle
 
@@ -185,6 +190,9 @@ async def write(request: web.Request, response: web.StreamResponse, data: bytes)
         looking = loop.call_later(look_every_s, look, unsent)
 
     for start in range(0, len(data), WRITE_BYTES):
+        ended = request.get(_ERASURES_ENDED) if request.method == "GET" else None
+        if ended is not None and ended != parts_of(request).casework.cases.erasures_ended:
+            raise RetryLater("somebody has been erased since it began")
         async with asyncio.timeout(READER_STALL_S) as patience:
             looking = loop.call_later(look_every_s, look, None)
             try:
