@@ -6,4 +6,4 @@
 
 **Fix.** Each piece of a streamed read first checks that no erasure has ended since the call began. If one has, the body is broken off, and the client asks again.
 
-**Test.** The last in `tests/erasure/test_afterwards.py`.
+**Test.** The third in `tests/erasure/test_afterwards.py`.

@@ -2,11 +2,15 @@
 
 import http.client
 import urllib.request
+from functools import reduce
+from operator import xor
 
 import pytest
 
-from tests.support.cluster import rig, shoal, shoal_json, wait_for
-from tests.support.scripted import END, START, sighting
+from shoal import Client
+from tests.support.cluster import PATIENCE_S, rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, chatter, sighting
+from tests.support.shift import read
 
 
 def test_the_same_request_takes_what_they_have_said_since_and_is_otherwise_a_repeat():
@@ -52,3 +56,32 @@ def test_a_listing_that_began_before_gives_nothing_of_theirs_afterwards():
             with pytest.raises((ConnectionError, http.client.IncompleteRead)):
                 while piece := lines.read(1 << 20):
                     assert b"secret" not in piece
+
+
+def test_an_earlier_long_result_still_describes_its_windows_and_says_what_they_lost():
+    def sums(parts):
+        parts = [each for each in parts if each["records"]]
+        return sum(each["records"] for each in parts), reduce(xor, (int(each["digest"], 16) for each in parts))
+
+    with rig(1, clock=START) as cluster:
+        client, versions = Client(cluster.directory), []
+        for start, hers in ((START, 2), (START + 3600, 30)):
+            cluster.close_through(start)
+            cluster.save(
+                [
+                    *chatter(50, start, start + 900),
+                    *(sighting(f"{start}-{n}", start + 1 + 1000 * n % 3500, "ann") for n in range(hers)),
+                ]
+            )
+            cluster.close_through(end := start + 3600)
+            wait_for(lambda end=end: client.result(long=True, wait_s=PATIENCE_S).end == end, "a long result")
+            versions.append(client.result(long=True).version)
+        for name in ("ann", "user7"):
+            client.erase(name)
+        first = read(cluster, f"/v1/results/{versions[0]}")
+        windows = [
+            each for each in cluster.query(START, START + 3600)["coverage"]["windows"] if each["start"] < START + 3600
+        ]
+        assert sums(first["coverage"]["short"]["runs"]) == sums(windows)
+        assert first["erased"]["records"] == 2 + 5
+        assert shoal_json("verify", "--version", versions[0], "--cluster", cluster.directory)["ok"]

@@ -4,12 +4,14 @@ import asyncio
 import sys
 from collections.abc import Set
 
+import numpy as np
+
 from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, Excerpts, ReadNames
 from shoal.casework.speakers import WhoSpoke
 from shoal.casework.timing import TrueTiming
 from shoal.identity.events import contested
 from shoal.identity.holders import Identity
-from shoal.records.record import Alias, Stamp
+from shoal.records.record import Alias, Stamp, stable_hash
 from shoal.records.reported import plain
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.archive.entries import Head
@@ -71,6 +73,12 @@ class Survey:
                 names |= found
             if (speakers := await self.including(names)).names_of(who) <= names:
                 return speakers
+
+    async def spelt(self, hashes: Set[int]) -> set[str]:
+        """The names with these hashes that any alias has."""
+        near = await self._excerpts.chains.beside(self._scope, np.fromiter(hashes, np.uint64))
+        aliases = (await self.including(near, with_messages=False)).aliases
+        return {name for each in aliases for name in (each.user, each.same_as) if stable_hash(name) in hashes}
 
     async def _ahead(self, names: Set[str], both_ways: bool, most: int) -> tuple[set[str], bool]:
         return await self._excerpts.chains.ahead(self._scope, {}, names, both_ways, most)

@@ -68,6 +68,29 @@ def extent_of(
     )
 
 
+def joined(first: Erasure, more: Erasure) -> Erasure:
+    """The first, with the further names that the other knows the same person by. It is still known for the first."""
+    if not (new := set(more.names).difference(first.names)):
+        return first
+    as_founder = [(math.nextafter(since, math.inf), until, True) for since, until in more.tenures]
+    members = more.members | {more.founder: [*more.members.get(more.founder, ()), *as_founder]}
+    return replace(
+        first,
+        own=first.own | (more.own & new),
+        shared=first.shared | {name: more.shared[name] for name in new & more.shared.keys()},
+        left=first.left | {name: more.left[name] for name in new & more.left.keys()},
+        gaps=first.gaps | {name: more.gaps[name] for name in new & more.gaps.keys()},
+        aliases=first.aliases | more.aliases,
+        members=first.members | {label: [*runs, *first.members.get(label, ())] for label, runs in members.items()},
+        shown=first.shown | more.shown,
+        words=first.words | more.words,
+        lengths=first.lengths | more.lengths,
+        unlisted=first.unlisted | (more.unlisted - more.still_listed),
+        also=first.also | more.also,
+        but=first.but | more.but,
+    )
+
+
 def _copies_of(theirs: Set[Alias], own: Set[str], holders: WhoSpoke) -> set[Alias]:
     """The mistimed copies of these, with the freeings that are their other halves. Left alone, they would apply."""
     alike = defaultdict[tuple[str, str], list[Alias]](list)

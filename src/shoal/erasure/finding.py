@@ -1,6 +1,7 @@
 """Works out whom a name means, and all that is theirs. It changes nothing."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from shoal.casework.service import Casework
 from shoal.casework.survey import Survey
 from shoal.erasure.counting import VersionCounter
+from shoal.erasure.extent import joined
 from shoal.erasure.mentions import MentionReader
 from shoal.erasure.people import People
 from shoal.identity.holders import Identity
@@ -19,6 +21,7 @@ from shoal.ledger.interface import Ledger
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.refresh.archive.freed import freeings_of
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.work.tables import TooLarge
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
 
@@ -124,6 +127,17 @@ class Finder:
             erasure.names, erasure.still_listed
         )
         return Subject(erasure, names, spared, len(unlisted), len(erasure.still_listed))
+
+    async def find_again(self, erasure: Erasure) -> Erasure:
+        """For one that a restore has brought along. The backup may link names that the old cluster had forgotten."""
+        survey, reader = self.new_survey(), MentionReader(self._archive, self._casework.cases)
+        names = await survey.spelt(hashes := set(erasure.names)) | await reader.spelt(hashes)
+        people = await _Search(survey, reader, self._ledger).about(names)
+        held = (Request(name, ts) for name in sorted(names) for ts in people.last_held(name, erasure))
+        for asked in held:
+            with contextlib.suppress(InDoubt, TooLarge):
+                return joined(erasure, (await self.find(asked, erasure.number, erasure.until)).erasure)
+        return erasure
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""

@@ -92,6 +92,10 @@ class Mentions:
         self._places[member].append(place)
         self._by_founder.clear()
 
+    @property
+    def words(self) -> Iterable[str]:
+        return self._by_word.keys()
+
     def trails(self, founder: str) -> list[Trail]:
         """Of those whom a member list has followed past the end of an alias, to this name or from it."""
         return self._followed.get(founder, [])
@@ -149,13 +153,20 @@ class MentionReader:
 
     def __init__(self, archive: Archive, cases: CaseStore) -> None:
         self._archive, self._cases, self.mentions = archive, cases, Mentions()
-        self._words, self._versions, self._has_cases = set[str](), set[int](), False
+        self._words, self._versions, self._has_cases = set[int](), set[int](), False
 
     async def including(self, words: Set[str]) -> Mentions:
         """Raises RetryLater, with the reason, if one cannot be read: it could be the one that matters."""
+        return await self._with_hashes(set(map(stable_hash, words)))
+
+    async def spelt(self, hashes: Set[int]) -> set[str]:
+        """The words with these hashes that any member has."""
+        return {word for word in (await self._with_hashes(hashes)).words if stable_hash(word) in hashes}
+
+    async def _with_hashes(self, words: Set[int]) -> Mentions:
         archive, reads = self._archive, list[Callable[[], Awaitable[None]]]()
         if new := words - self._words:
-            naming = await archive.groups.versions_naming(await archive.fresh_head(), map(stable_hash, new))
+            naming = await archive.groups.versions_naming(await archive.fresh_head(), new)
             pointers = await archive.pointers_of([each for each in naming if each not in self._versions])
             reads += (partial(self._read_version, each) for each in pointers if each.digest != LOST)
         if not self._has_cases:

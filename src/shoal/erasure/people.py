@@ -116,6 +116,16 @@ class People:
                 in_results[self.behind(mention)[0]] = _time_in(mention, name)
         return in_results | in_windows
 
+    def last_held(self, name: str, erasure: Erasure) -> list[float]:
+        """A time of the name's holder whom a later erasure meant, unless they had given it up and it may be another."""
+        hashed, named = stable_hash(name), self.named(name)
+        if hashed in erasure.shared:
+            return [ts for ts in named.values() if erasure.held(hashed, ts) and ts >= erasure.since]
+        ts = named.get(
+            self.holders.at(name, max([*named.values(), *(link.ts for link, _ in self.holders.links(name))], default=0))
+        )
+        return [ts] if ts is not None and erasure.held(hashed, ts) else []
+
     def showing(self, nick: str) -> dict[Identity, Stretch]:
         """Everyone who has shown the nick, with the first and the last time."""
         times = self.holders.showing(nick)

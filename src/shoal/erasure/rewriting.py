@@ -41,6 +41,7 @@ from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 
+BEFORE_LEVEL = 6  # a node of release 0.5.0 refuses a call that says what a window was before
 NICENESS = 15
 GIVE_WAY_S = 0.25
 
@@ -120,7 +121,7 @@ class Rewriter:
         for manifest in (each for each in manifests if each.erasure == erasure.number):
             found += (seal for seal in await seals.unfold(manifest) if seal.erasure)
         return [
-            (seal.lane, seal.slot * page.settings.window_s, Resealed(seal.digest, seal.records, sorted(seal.holders)))
+            (seal.lane, seal.slot * page.settings.window_s, _as_resealed(seal, page.level))
             for seal in found
             if seal.erasure == erasure.number and seal.slot >= page.lost_before  # a restore has emptied earlier ones
         ]
@@ -240,6 +241,11 @@ def _of_windows(blobs: dict[Copy, bytes], erased: Erased) -> dict[Copy, contents
     return {copy: each for copy, each in thinned.items() if each}
 
 
+def _as_resealed(seal: Seal, level: int) -> Resealed:
+    before = seal.before_erasure if level >= BEFORE_LEVEL else None
+    return Resealed(seal.digest, seal.records, sorted(seal.holders), before or None)
+
+
 def _resealed(seal: Seal, left: Mapping[str, _Left], erased: Erased) -> Seal:
     """An object that is left empty is no longer listed. The main one keeps a digest, as an empty window's does."""
 
@@ -266,4 +272,5 @@ def _resealed(seal: Seal, left: Mapping[str, _Left], erased: Erased) -> Seal:
         parts=parts,
         alias_bytes=seal.alias_bytes if aliases else 0,
         erasure=erased.each[0].number,
+        before_erasure=seal.before_erasure if seal.erasure == erased.each[0].number else (seal.digest, seal.records),
     )

@@ -81,7 +81,7 @@ class Eraser:
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
         self._beginning = Once[Request, Subject | CannotErase]()
-        self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger)
+        self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger, self._find_again)
         self.follower = ErasureFollower(
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
@@ -175,6 +175,10 @@ class Eraser:
                 return CannotErase(f"nothing was erased: {len(found.names):,} names are too many for one erasure")
             if await self._calendar.begin_erasure(found.erasure):
                 return found
+
+    async def _find_again(self, erasure: Erasure) -> Erasure:
+        wider = await self._finder.find_again(erasure)
+        return wider if len(wider.encoded) <= MOST_ENTRY_BYTES else erasure
 
     async def _until_ended(self, number: int) -> list[str]:
         last_step = STEPS * number

@@ -52,10 +52,11 @@ class Steps:
         network: Messenger,
         archive: Archive,
         rewrite_ledger: Callable[[Erased], Awaitable[object]],
+        find_again: Callable[[Erasure], Awaitable[Erasure]],
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._settled_step, self._purged_level = 0, 0
+        self._find_again, self._settled_step, self._purged_level = find_again, 0, 0
 
     @property
     def is_ours(self) -> bool:
@@ -132,7 +133,7 @@ class Steps:
 
     async def _begin_next(self) -> None:
         if entry := await self._ledger.get(erasure_key(number_at(self._calendar.page.erasure_step) + 1)):
-            await self._calendar.begin_erasure(msgspec.json.decode(entry.value, type=Erasure))
+            await self._calendar.begin_erasure(await self._find_again(msgspec.json.decode(entry.value, type=Erasure)))
 
     async def _tidy(self) -> None:
         if await self.is_unpurged():

@@ -76,6 +76,16 @@ class AliasChains:
 
         return set[str]().union(*await few_at_a_time(in_lane, range(self._calendar.settings.lanes), LANES_AT_ONCE))
 
+    async def beside(self, scope: Scope, hashes: Hashes) -> set[str]:
+        """The names of the aliases that have one of these hashes at either end."""
+
+        async def in_lane(lane: int) -> set[str]:
+            call = ReadAliasPairs(_LaneAliases(lane, scope, []), MOST_PAIRS // LANES_AT_ONCE)
+            pairs = _hashes(await self._ask(lane, call)).reshape(-1, 2)
+            return await self._spelt(call.of, distinct(pairs[np.isin(pairs, hashes).any(axis=1), 0]))
+
+        return set[str]().union(*await few_at_a_time(in_lane, range(self._calendar.settings.lanes), LANES_AT_ONCE))
+
     async def ahead(
         self, scope: Scope, unread: Mapping[int, list[int]], names: Set[str], both_ways: bool, most: int
     ) -> tuple[set[str], bool]:

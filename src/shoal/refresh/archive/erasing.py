@@ -1,8 +1,9 @@
 """A version without the people who have been erased. Nothing is analysed again, so no other group changes. No I/O."""
 
+from bisect import bisect_right
 from collections.abc import Mapping
 from types import MappingProxyType
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -10,18 +11,19 @@ from msgspec.structs import replace
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.tracking import Known
-from shoal.refresh.result import CoveredWindow, Erasures, Result, Track
+from shoal.refresh.result import CoveredWindow, Erasures, Result, ShortCoverage, Track
 from shoal.windows.erasures import Counts, Erased
 
 R = TypeVar("R", bound=Result)
 
 
-class Resealed(NamedTuple):
-    """What a window's seal says, now that records have been taken out of it."""
+class Resealed(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What a window's seal says, now that records have been taken out of it, and its digest and records `before`."""
 
     digest: str
     records: int
     holders: list[str]
+    before: tuple[str, int] | None = None
 
 
 ResealedWindows = Mapping[tuple[int, int], Resealed]  # by lane and start
@@ -68,10 +70,17 @@ def result_without(
     smaller = {new.id for new, old in zip(groups, result.groups, strict=True) if new != old}
     emptied = {group.id for group in groups if not group.members}
     taken = replace(before, records=before.records + records, groups=sorted({*before.groups, *smaller}))
+    short = result.coverage.short
     if (long := result.long) and (news := [each for each in erased.each if each.number > long.erasure]):
         long = replace(long, erasure=news[-1].number)
-        if smaller or any(result.since <= start < result.read_through for _, start in resealed):
+        if short and (thinned := _thinned(short, result.coverage.windows, resealed)):
+            short, records = (
+                thinned,
+                records + sum(a.records - b.records for a, b in zip(short.runs, thinned.runs, strict=True)),
+            )
+        else:
             records = max(sum(each.messages for each in news), 1)  # at most, since its runs do not say whose went
+        if records or smaller:
             taken = replace(taken, records=before.records + records, messages=None, users=None)
     elif records:  # only once, however often this is done
         taken = _with_counts(taken, [each.counted.get(result.version or 0) for each in erased.each])
@@ -90,11 +99,24 @@ def result_without(
             for id, track in result.tracking.items()
             if id not in emptied
         },
-        coverage=replace(result.coverage, windows=windows),
+        coverage=replace(result.coverage, windows=windows, short=short),
         capped=replace(result.capped, loudest=[each for each in result.capped.loudest if stays(each.user)]),
         long=long,
         erased=taken if records or smaller else result.erased,
     )
+
+
+def _thinned(short: ShortCoverage, listed: list[CoveredWindow], resealed: ResealedWindows) -> ShortCoverage | None:
+    """With the runs' sums as the windows are now. None if it is not known what some window was before."""
+    runs, apart = list(short.runs), {(each.lane, each.start) for each in listed}
+    for (lane, start), now in resealed.items():
+        place = bisect_right(runs, start, key=lambda run: run.start) - 1
+        if place >= 0 and start < (run := runs[place]).end and (lane, start) not in apart:
+            if now.before is None:
+                return None
+            digest = int(run.digest, 16) ^ int(now.before[0], 16) ^ (int(now.digest, 16) if now.records else 0)
+            runs[place] = replace(run, records=run.records - now.before[1] + now.records, digest=f"{digest:032x}")
+    return replace(short, runs=runs)
 
 
 def _with_counts(taken: Erasures, more: list[Counts | None]) -> Erasures:

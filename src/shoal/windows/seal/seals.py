@@ -99,6 +99,7 @@ class Seal(Stored, frozen=True, kw_only=True):
     parts: tuple[LatePart, ...] = ()
     alias_bytes: int = 0  # what its aliases take in a reader's memory
     erasure: int = 0  # the number of the last one that took records out of it
+    before_erasure: tuple[str, int] | msgspec.UnsetType = msgspec.UNSET  # its digest and records until that one
 
     def __post_init__(self) -> None:
         if self.records and self.is_lost:  # releases up to 0.5.0 stored such a seal without aliases
