@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+import zstandard
 
 from shoal.identity.name_table import NameTable
 from shoal.identity.twins import TwinLinks, far_spans
@@ -25,6 +26,7 @@ from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, quarters_of, stretches_of
 from shoal.runtime.mapped import Mapped, MemoryFile
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.tasks import few_at_a_time
 from shoal.search.clocks import Unmeasured
 from shoal.search.counting import RangeNames, TallyAsked, tally_of
@@ -46,6 +48,8 @@ _UnderKeys = Callable[[WantedKeys, Iterable[Opened]], T]
 
 STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour of a full lane
 USUAL_RECORD_BYTES = 256
+STEP_BYTES = min(memory_limit() // 32, 256 << 20)  # of records that are read or counted at once
+USUAL_COMPRESSION = 4
 KEYS_FOR_A_RECORD = 100  # of an extract, which are checked in the time that one record takes
 MOST_LOOKED_UP = 2048  # keys in one run's segments. With more, too many of its objects would match by chance
 
@@ -220,7 +224,7 @@ class LaneSearch:
         asked, whole = self._plan.asked, MatchTally()
         for stretch in self._stretches():
             sought = stretch.stretches(self._settings)
-            if own := [each for each in hits if any(map(each.source.overlaps, sought))]:
+            for own in _in_parts([each for each in hits if any(map(each.source.overlaps, sought))]):
                 on_read(parts := await self._with_copies(own, sought, file := MemoryFile()))
                 work = partial(_added, whole, parts, asked, stretch, self._names)
                 whole = await self._steps.run_in_turn(work, len(whole.speakers) + file.nbytes // USUAL_RECORD_BYTES)
@@ -241,7 +245,8 @@ class LaneSearch:
         sources = [each.source for each in hits]
         if self._plan.sought.phrases:
             sources = _within(await self._holding([each.keys for each in hits], hits), sought)
-        await self._read_under(keys, sources, partial(_written, file), lambda _, part: parts.append(part))
+        nbytes = sum(each.found.nbytes for each in hits)
+        await self._read_under(keys, sources, partial(_written, file), lambda _, part: parts.append(part), nbytes)
         return parts
 
     async def _holding(self, matches: list[KeysAt], known: list[SourceHits]) -> list[Source]:
@@ -273,13 +278,18 @@ class LaneSearch:
         return by_run, spans
 
     async def _read_under(
-        self, keys: Numbers, sources: list[Source], scan: _UnderKeys[T], keep: Callable[[list[Source], T], None]
+        self,
+        keys: Numbers,
+        sources: list[Source],
+        scan: _UnderKeys[T],
+        keep: Callable[[list[Source], T], None],
+        nbytes: int = 0,
     ) -> None:
-        """From the objects' extracts, as far as those have all the records under the keys."""
+        """From the objects' extracts, as far as those have all the records under the keys, which take `nbytes`."""
         unread = set(sources)
         if extracts := {each: self._extracts[each] for each in unread & self._extracts.keys()}:
             work, records = partial(_in_extracts, keys, extracts, scan), _records(list(extracts)) // KEYS_FOR_A_RECORD
-            done, found = await self._steps.run_in_turn(work, len(keys) + records)
+            done, found = await self._steps.run_in_turn(work, max(len(keys), nbytes // USUAL_RECORD_BYTES) + records)
             keep(done, found)
             unread.difference_update(done)
         await self._read(list(unread), lambda _: partial(_in_objects, keys, scan), keep)
@@ -293,15 +303,25 @@ class LaneSearch:
         """Each object once, a step's worth at a time. The window of one that no node can give is missing."""
 
         async def read(some: list[Source]) -> None:
-            found, (first,) = dict(self._in_open), some[0].objects
-            sealed = [digest for each in some if (digest := each.objects[0].digest) not in found]
+            unread, (first,) = {each.objects[0].digest: each for each in some}, some[0].objects
+            found = {unread.pop(digest): self._in_open[digest] for digest in unread.keys() & self._in_open.keys()}
             async with self._steps.turn(_records(some)):
-                async for more in self._reader.objects.fetch_many(sealed, first.holders, self._lane):
-                    found |= more
-                self._windows.missing.update(each.slot for each in some if each.objects[0].digest not in found)
-                some = [each for each in some if each.objects[0].digest in found]
-                objects = [found[each.objects[0].digest] for each in some]
-                keep(some, await self._steps.run(partial(scan_for(some), objects), _records(some)))
+                async for more in self._reader.objects.fetch_many(list(unread), first.holders, self._lane):
+                    found.update((unread.pop(digest), blob) for digest, blob in more.items())
+                    if sum(map(_unpacked_bytes, found.values())) >= STEP_BYTES:
+                        await scan(found)
+                await scan(found)
+            self._windows.missing.update(each.slot for each in unread.values())
+
+        async def scan(found: dict[Source, bytes]) -> None:
+            """Takes them out as it goes. A few records may be very long, so their bytes count too."""
+            while found:
+                step, nbytes = dict[Source, bytes](), 0
+                while found and nbytes < STEP_BYTES:
+                    source, blob = found.popitem()
+                    step[source], nbytes = blob, nbytes + _unpacked_bytes(blob)
+                records = max(_records(some := list(step)), nbytes // USUAL_RECORD_BYTES)
+                keep(some, await self._steps.run(partial(scan_for(some), list(step.values())), records))
 
         await few_at_a_time(read, _in_steps(sources), self._steps.cores)
 
@@ -321,6 +341,22 @@ def _all_of(matches: Iterable[KeysAt]) -> Numbers:
 def _under(keys: Numbers, hits: list[SourceHits]) -> list[SourceHits]:
     wanted = WantedKeys(keys)
     return [some for each in hits if len((some := each.under(wanted)).found.keys)]
+
+
+def _in_parts(hits: list[SourceHits]) -> Iterator[list[SourceHits]]:
+    """All the hits under a key are in one part."""
+    parts = sum(each.found.nbytes for each in hits) // STEP_BYTES + 1
+    if parts == 1:
+        yield from filter(None, [hits])
+        return
+    keys = np.concatenate([each.found.keys for each in hits])
+    for part in range(parts):
+        if len(some := keys[keys % np.uint64(parts) == part]):
+            yield _under(some, hits)
+
+
+def _unpacked_bytes(stored: bytes) -> int:
+    return max(zstandard.frame_content_size(stored), USUAL_COMPRESSION * len(stored))
 
 
 def _records(sources: list[Source]) -> int:

@@ -15,6 +15,8 @@ from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.service import Refresher
 from shoal.refresh.work.cores import own_cores
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.children import open_file_limit
+from shoal.runtime.errors import described
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, few_at_a_time, together
@@ -22,7 +24,7 @@ from shoal.search.clocks import Unmeasured
 from shoal.search.coverage import Covered, LaneWindows, RunSum
 from shoal.search.lane_search import KeysAt, LaneSearch, SearchPlan
 from shoal.search.shared_keys import has_aliased, share_of, shared_among
-from shoal.search.steps import SearchSteps
+from shoal.search.steps import SearchSteps, StepFailed
 from shoal.search.tally import MatchTally
 from shoal.windows.keeper import Keeper
 from shoal.windows.segments.terms import Numbers
@@ -31,6 +33,7 @@ from shoal.windows.settings import Window
 T = TypeVar("T")
 
 MOST_HITS = memory_limit() // 160  # of all a node's searches. Each takes 24 bytes, and more for a moment
+LANES_AT_ONCE = max(min(memory_limit() >> 28, open_file_limit() // 64), 2)  # each holds objects, records and files
 MOST_BUSIEST = 2_000  # people and rooms in one answer
 SHARE_KEYS = 1 << 20
 MOST_SOUGHT = 1 << 18  # keys that every lane is sent, which take 2 MB
@@ -43,6 +46,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
     """So many keys match in each of the lanes that were searched, unless one `has_too_many`.
 
     A search for words lists those keys as `matches`, if they `are_few`. Some lane `may_share` a person with another.
+    `trouble` says why a node could not search a lane, if that was its own fault.
     """
 
     keys: dict[int, int]
@@ -53,6 +57,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
     has_too_many: bool = False
     may_share: bool = False
     matches: list[KeysAt] = []
+    trouble: str = ""
 
     @property
     def are_few(self) -> bool:
@@ -68,6 +73,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
             any(part.has_aliased for part in parts),
             any(part.has_too_many for part in parts),
             any(part.may_share for part in parts),
+            trouble=max((part.trouble for part in parts), default=""),
         )
         whole.matches = KeysAt.merged(each for part in parts for each in part.matches) if whole.are_few else []
         return whole
@@ -133,7 +139,7 @@ class Searchers:
         self._kept = dict[int, dict[int, _UnderWay]]()
         self._sums = dict[int, dict[str, RunSum]]()
         self._cores = own_cores(keeper.name, keeper.calendar.urls)
-        self._room = asyncio.Semaphore(self._cores)
+        self._room, self._at_work = asyncio.Semaphore(self._cores), asyncio.Semaphore(LANES_AT_ONCE)
         self.handlers: Handlers = {
             SearchLanes: self._search_lanes,
             FindCopies: self._find_copies,
@@ -151,7 +157,7 @@ class Searchers:
         self._kept.clear()
 
     async def search(self, plan: SearchPlan) -> LanesSearched:
-        """A lane that one of its crew fails to search goes to the next. If none can, all its windows are missing."""
+        """A lane that one of its crew fails at goes to the next. If none can read it, its windows are missing."""
         page, me, parts = self._calendar.page, self._keeper.name, list[LanesSearched]()
         untried = {
             lane: list(dict.fromkeys([*filter(self._is_up, page.best_first(crew)), me]))
@@ -167,6 +173,8 @@ class Searchers:
         whole = await asyncio.to_thread(LanesSearched.merged, parts, plan) if parts[1:] else parts[0]
         if whole.has_too_many:
             raise TooLarge("too many messages match for a node's memory; add a term, or ask for a shorter range")
+        if untried and whole.trouble:
+            raise RetryLater(whole.trouble)
         slots = page.settings.slots(plan.scope.start, plan.scope.read_through)
         whole.covered.missing += (Window(lane, at) for lane in untried for at in page.settings.slots_with(lane, slots))
         return whole
@@ -238,14 +246,16 @@ class Searchers:
             )
             windows = LaneWindows(self._keeper, lane, scope, self._sums.setdefault(lane, {}))
             own = self._keep(plan, lane, LaneSearch(plan, lane, windows, refresher.reader, refresher.segments, steps))
-            named = await own.search.find(partial(self._take_room, plan, own))
-            tally, covered = await own.search.tally(), await windows.covered(plan.runs)
+            async with self._at_work:
+                named = await own.search.find(partial(self._take_room, plan, own))
+                tally, covered = await own.search.tally(), await windows.covered(plan.runs)
         except TooLarge:
             return replace(LanesSearched.merged([], plan), keys={lane: 0}, has_too_many=True)
-        except PASSING as error:
+        except (*PASSING, OSError, MemoryError) as error:
             log.info("Lane %d could not be searched here: %s", lane, error)
             self._kept.get(plan.id, {}).pop(lane, None)
-            return None
+            is_own = isinstance(error, StepFailed | OSError | MemoryError)
+            return replace(LanesSearched.merged([], plan), trouble=str(error) or described(error)) if is_own else None
         own.named = named
         found = LanesSearched({lane: len(named)}, tally, covered, own.search.unmeasured, has_aliased(named))
         if plan.sought.phrases:  # without any, every copy of a match is a match
@@ -264,11 +274,12 @@ class Searchers:
         if held.get(plan.id, 0) > MOST_HITS:
             raise TooLarge
         if sum(held.values()) > MOST_HITS and plan.id != next(iter(held)):  # so that the oldest always ends
-            raise RetryLater("other searches fill this node's memory")
+            raise StepFailed("other searches fill this node's memory")
 
     async def _from_own(self, search: int, give: Callable[[LaneSearch, Numbers], Awaitable[T]]) -> list[tuple[int, T]]:
         ended = [(lane, it.search, it.named) for lane, it in self._kept.get(search, {}).items() if it.named is not None]
-        return [(lane, await give(search, named)) for lane, search, named in ended]
+        async with self._at_work:
+            return [(lane, await give(search, named)) for lane, search, named in ended]
 
     async def _find_copies(self, call: FindCopies) -> list[tuple[int, tuple[bytes, list[Window]]]]:
         own = self._from_own(call.search, lambda search, _: search.find_copies(call.matches))

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import ClassVar, TypeVar
 
 from shoal.refresh.work.precedence import LONGEST_WAIT_S, NICENESS
+from shoal.runtime.children import open_file_limit
 from shoal.runtime.mapped import MemoryFile
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
@@ -19,6 +20,11 @@ T = TypeVar("T")
 MOST_THREAD_RECORDS = 2_000  # for fewer, a child's task would cost more than the work
 GIVE_WAY_S = 0.05
 MOST_EXTRACT_BYTES = min(memory_limit() // 32, 256 << 20)  # of all searches. A common word's day takes 110 MB
+MOST_EXTRACT_FILES = open_file_limit() // 32
+
+
+class StepFailed(RetryLater):
+    """This node's own trouble. It does not show that any window is missing."""
 
 
 class SearchSteps:
@@ -35,8 +41,9 @@ class SearchSteps:
         """For a large step, while there is room. It lasts as long as the search."""
         if records <= MOST_THREAD_RECORDS or sum(each.nbytes for each in self._files) >= MOST_EXTRACT_BYTES:
             return None
-        self._file = self._file or MemoryFile()
-        self._files.add(self._file)
+        if self._file is None and len(self._files) < MOST_EXTRACT_FILES:
+            self._files.add(file := MemoryFile())
+            self._file = file
         return self._file
 
     @contextlib.asynccontextmanager
@@ -56,8 +63,8 @@ class SearchSteps:
             return await asyncio.to_thread(work)
         try:
             return await self._pool.run(work, NICENESS["query"])
-        except TaskFailed as error:
-            raise RetryLater(f"some windows could not be searched: {error}") from error
+        except (TaskFailed, RetryLater) as error:
+            raise StepFailed(f"some windows could not be searched: {error}") from error
 
     async def run_in_turn(self, work: Callable[[], T], records: int) -> T:
         async with self.turn(records):

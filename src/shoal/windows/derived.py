@@ -96,6 +96,7 @@ class DerivedFiles:
         self.kinds: dict[str, DerivedKind] = {}  # filled before `run`, which removes the files of any other kind
         self._folder, self._calendar, self.has_room = folder, calendar, has_room
         self._held, self._sound = self._list(), dict[DerivedName, object]()
+        self._open = weakref.WeakValueDictionary[object, OpenedFile]()  # all readers of a file share one opening
         self._changing, self._building = asyncio.Lock(), Once[DerivedName, Sequence[bytes]]()
 
     def held(self, kind: str, lane: int | None = None) -> list[DerivedName]:
@@ -143,7 +144,7 @@ class DerivedFiles:
             for name in held:
                 with contextlib.suppress(OSError):
                     if (file := OpenedFile(folder / str(name))).state == self._sound.get(name) or file.is_sound():
-                        files[name] = file
+                        files[name] = self._open.setdefault((name, file.state), file)
             return files
 
         if self._folder is None or not (held := self._held.intersection(names)):
