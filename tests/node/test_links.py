@@ -35,12 +35,6 @@ class Wait(Act):
     is_patient = True
 
 
-class Hurry(Wait):
-    @property
-    def is_hasty(self):
-        return True
-
-
 class OpenGate(Gate):
     async def require(self, lease_s):
         pass
@@ -56,7 +50,7 @@ class Peer:
         self.flowing.set()
         self.dispatcher = Dispatcher()
         self.links = links.Links(self.urls.get, self.dispatcher, Dialler(name, "secret", None, OpenGate(None)))
-        self.dispatcher.open({Echo: self.echo, Act: self.act, Wait: self.act, Hurry: self.act} | self.links.handlers)
+        self.dispatcher.open({Echo: self.echo, Act: self.act, Wait: self.act} | self.links.handlers)
         self.dispatcher.accept_note = self.notes.put_nowait
 
     async def echo(self, call):
@@ -300,26 +294,6 @@ async def test_a_patient_call_outlasts_a_silent_link_and_others_do_not(connect, 
     peer.flowing.set()
     assert await answers_again(network) and not patient.done() and not peer.cancelled.is_set()
     patient.cancel()
-
-
-@pytest.mark.parametrize("is_heard", [False, True])
-async def test_a_hasty_call_is_given_up_before_the_link_unless_others_hear_its_node(connect, peer, third, is_heard):
-    if not is_heard:
-        third.urls["b"] = peer.url
-    network = connect(third=third)
-    assert await network.call("third", Echo(b"a")) == await third.links.call("b", Echo(b"a"))
-    hasty = asyncio.create_task(network.call("b", Hurry("wait")))
-    await peer.waiting.wait()
-    peer.flowing.clear()
-    while not (hasty.done() or network.is_down("b")):
-        await asyncio.sleep(0.01)
-    assert (hasty.done(), network.is_down("b")) == (not is_heard, is_heard)
-    peer.flowing.set()
-    assert await answers_again(network)
-    if not is_heard:
-        assert isinstance(hasty.exception(), RetryLater)
-        await peer.cancelled.wait()
-    hasty.cancel()
 
 
 @pytest.mark.parametrize(("is_heard", "ticks"), [(False, DOWN_AFTER_TICKS), (True, MOST_PATIENT_TICKS)])

@@ -60,3 +60,9 @@ def test_a_reissue_stands_still_for_a_refresh_only_on_a_node_that_sheds_work():
     assert list(filter(precedence.must_give_way, kinds)) == ["query"]
     precedence.is_shedding = True
     assert list(filter(precedence.must_give_way, kinds)) == ["reissue", "query"]
+
+
+def test_a_node_that_sheds_work_does_not_end_the_others_early_pass():
+    precedence = Precedence(lambda _: None)
+    precedence.is_shedding = True
+    assert precedence.has_room_for(plan("early"))

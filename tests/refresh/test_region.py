@@ -120,10 +120,3 @@ def test_a_lost_seat_is_shared_out_only_if_it_is_small_or_fits_on_no_mate(record
     plan = plan_for("a", JOB, keeper, {"n4", "n5"})
     assert (not plan.split, bool(planner_of(keeper).lanes_of_a_mate())) == (is_whole, is_ready)
     assert not is_whole or max(map(plan.hosts.count, plan.hosts)) == 2
-
-
-@pytest.mark.parametrize(("records", "is_hasty"), [(20_000, True), (HEAVY, False)])
-def test_a_silent_seat_is_given_up_in_haste_only_if_it_is_cheap_to_replace(records, is_hasty):
-    keeper = keeper_of("n0", zones=1, records=records)
-    assert plan_for("a", JOB, keeper, ()).is_hasty == is_hasty
-    assert not plan_for("a", replace(JOB, kind="reissue"), keeper, ()).is_hasty

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from shoal.refresh.service import Results
 from shoal.refresh.work import last_windows
 from shoal.refresh.work.tables import Tables
-from shoal.runtime.tasks import spawn
+from shoal.runtime.tasks import spawn, together
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sources import sources_in
 from shoal.windows.settings import Window
@@ -52,11 +52,13 @@ def previewing_node(seen):
             if draft.digest in self.world.promises.history.blobs or not draft.own_records:
                 return
             [source] = sources_in(draft, range(window.slot, window.slot + 1), self.calendar.settings)
-            tables = [each.table for each in (await self.results.tables.load(source)).tables()]
+            loaded, stored = await together([self.results.tables.load(source), self.results.tables.as_stored(source)])
+            tables = [each.table for each in loaded.tables()]
             seal = await confirm()
             read = sorted(table.record(row) for table in tables for row in range(len(table)))
             assert read == unpack(self.world.promises.history.blobs[seal.digest]).messages
             assert replace(draft, digest=seal.digest, holders=seal.holders, owner=seal.owner) == seal
+            assert stored.objects[0].digest == seal.digest  # which a seat fetches if it is to share the lane out
             seen["confirmed"] += 1
 
     return PreviewingNode

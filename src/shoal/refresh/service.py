@@ -111,9 +111,7 @@ class Refresher(Results):
         self.watermarks = WatermarkBoard(name, calendar, network)
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around)
-        attempts: Attempts = Attempts(
-            name, calendar, network, planner, releases, self.churn, lambda: keeper.load.is_shedding
-        )
+        attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])

@@ -24,11 +24,6 @@ class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
     is_patient: ClassVar[bool] = False
     is_direct: ClassVar[bool] = False
 
-    @property
-    def is_hasty(self) -> bool:
-        """Whether to give it up once no node has heard its target for a second, which is too soon to call that down."""
-        return False
-
 
 Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
 

@@ -27,7 +27,6 @@ PING_AFTER_TICKS = 2
 PING_NOTES_AFTER_TICKS = 4  # a silent host is found sooner, by the call that brought it the plan
 ASK_OTHERS_EVERY_TICKS = 4
 DOWN_AFTER_TICKS = 8
-HASTE = 2  # a hasty call is given up, and its peer asked for, this many times as soon
 MOST_PATIENT_TICKS = 32  # TCP's fifth try comes 6.2 s after a loss
 
 Detour = Callable[[str, list[bytes]], Awaitable[bool]]
@@ -50,7 +49,7 @@ class Link:
         self._heard_of_at = 0  # the quiet tick since which a third node has heard the peer
         self._dialler, self._detour, self._numbers = dialler, detour, itertools.count(1)
         self._waiting: dict[int, asyncio.Future[bytes]] = {}
-        self._patient, self._hasty = set[int](), set[int]()
+        self._patient = set[int]()
         self._notes: list[_Note] = []  # those that may not have arrived
         self._pinged: int | None = None  # how many of them the answer to the ping will vouch for
         self._sounded = self._connected = self._stalled = False
@@ -59,7 +58,7 @@ class Link:
         self._counted = Segments()
         self._task = spawn(self._connect())
 
-    async def call(self, payload: bytes, is_patient: bool, is_hasty: bool = False) -> bytes:
+    async def call(self, payload: bytes, is_patient: bool) -> bytes:
         self.unused_ticks = 0
         if self.down and not (is_patient and self._stalled):
             raise RetryLater(f"{self.name} {self.down}")
@@ -67,14 +66,11 @@ class Link:
         reply = self._waiting[number] = asyncio.get_running_loop().create_future()
         if is_patient:
             self._patient.add(number)
-        if is_hasty:
-            self._hasty.add(number)
         channel.send(Kind.CALL, number, payload)
         try:
             return cast(bytes, await reply)
         finally:
             self._patient.discard(number)
-            self._hasty.discard(number)
             if self._waiting.pop(number, None):
                 channel.send(Kind.CANCEL, number)
 
@@ -104,7 +100,7 @@ class Link:
         else:
             self._quiet_ticks += 1
         self._note_ticks = self._note_ticks + 1 if self._notes else 0
-        ticks = self._quiet_ticks * (HASTE if self._hasty else 1)
+        ticks = self._quiet_ticks
         is_due = ticks >= PING_AFTER_TICKS or self._note_ticks >= PING_NOTES_AFTER_TICKS
         if is_due and self._pinged is None:
             self._pinged = len(self._notes) if self._channel.is_drained else 0  # a ping passes a large note
@@ -112,8 +108,6 @@ class Link:
             self._channel.send(Kind.PING, 0)
         if self._quiet_ticks >= DOWN_AFTER_TICKS:
             self._judge_silence()
-        if ticks >= DOWN_AFTER_TICKS and not self._heard_of_at:
-            self._give_up(self._hasty)
         if ticks and not ticks % ASK_OTHERS_EVERY_TICKS and (self._notes or self._patient):
             spawn(self._ask_others(self._quiet_ticks, self._channel, self._arrivals))
 

@@ -66,7 +66,7 @@ class Links:
         if not (link or request.is_direct) and (corners := self._corners_for(node, self._links)):
             payload = await self._through(corners, (PatientCallFor if request.is_patient else CallFor)(node, payload))
         else:
-            payload = await (link or self._link(node)).call(payload, request.is_patient, request.is_hasty)
+            payload = await (link or self._link(node)).call(payload, request.is_patient)
         self._dispatcher.count(request.traffic, len(payload))
         try:
             return cast(Reply, _reply_reader(type(request))(payload))

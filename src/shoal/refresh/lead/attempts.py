@@ -10,7 +10,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -54,10 +54,9 @@ class Attempts:
         planner: Planner,
         releases: Releases,
         churn: Churn,
-        is_shedding: Callable[[], bool] = bool,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self._planner, self._releases, self._churn, self._is_shedding = planner, releases, churn, is_shedding
+        self._planner, self._releases, self._churn = planner, releases, churn
         self._ids = (f"{self._name}-{time.time_ns()}-{number}" for number in itertools.count())
 
     async def run(self, job: Job) -> Result | None:
@@ -82,8 +81,7 @@ class Attempts:
             elif len((unsteady - {name}) & fit) <= MOST_UNSTEADY * len(fit):
                 fit -= unsteady - {name}
             plan = self._planned(job, {node: present[node] for node in fit})
-            is_hasty = plan.is_hasty and number == 1 and not self._is_shedding()
-            plan = replace(plan, replaces=tuple(tried), is_hasty=is_hasty)
+            plan = replace(plan, replaces=tuple(tried))
             tried.append(plan.attempt)
             outcome, release = await self._attempt(plan, unsteady, is_first=number == 1), plan.release
             if outcome.too_large:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.prepared_parts import PreparedPart, has_same_records, joined, prepare_part
 from shoal.refresh.work.region import Planner
-from shoal.refresh.work.tables import Tables
+from shoal.refresh.work.tables import Provisional, Tables
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
@@ -119,8 +119,8 @@ class LastWindows:
             if part.draft:
                 break
             call = Preview(window, call.number + 1, part.series)
-        loading = self._tables.loading_with(window, part.series, partial(self._load, followed))
-        with loading, self._keeper.objects.borrowing(part.objects):
+        provisional = Provisional(part.series, partial(self._prepared, followed), partial(self._as_stored, followed))
+        with self._tables.loading_with(window, provisional), self._keeper.objects.borrowing(part.objects):
             followed.draft.set_result(part.draft)
             followed.stored.set_result(await or_none(network.call(owner, AsStored(part.series))))
             await first_done(
@@ -144,9 +144,7 @@ class LastWindows:
         parts = [await asyncio.shield(each) for each in followed.parts]
         return joined(list(filter(None, parts))) if all(parts) else None
 
-    async def _load(self, followed: _Previewed, source: Source, cores: int) -> Prepared:
-        if (prepared := await self._prepared(followed)) and prepared.suits(cores):
-            return prepared
+    async def _as_stored(self, followed: _Previewed, source: Source) -> Source:
         if not (stored := await asyncio.shield(followed.stored)):
             raise RetryLater("the window's owner has not stored it")
-        return await self._tables.load(replace(source, objects=(StoredObject(stored.digest, stored.holders),)), cores)
+        return replace(source, objects=(StoredObject(stored.digest, stored.holders),))

@@ -82,8 +82,7 @@ class Plan(msgspec.Struct, frozen=True):
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
 
     All the hosts run the `release`. A seat that has been at work for `patience_s` gives up. The attempts that
-    it `replaces` have ended, which a seat behind a frozen one may not have heard. One that `is_hasty` gives up a
-    silent node sooner.
+    it `replaces` have ended, which a seat behind a frozen one may not have heard.
 
     A `rehearsal` is an early pass that one node makes alone, over just these lanes of a mate for which it may stand in.
     """
@@ -99,7 +98,6 @@ class Plan(msgspec.Struct, frozen=True):
     release: str = ""
     patience_s: float = math.inf
     replaces: tuple[str, ...] = ()
-    is_hasty: bool = False
     rehearsal: tuple[int, ...] = ()
 
     @property

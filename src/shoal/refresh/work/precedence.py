@@ -52,8 +52,9 @@ class Precedence:
         return min((each.since for each in queries if each.end - each.start > LONGEST_WHOLE_S), default=FOREVER)
 
     def has_room_for(self, new: Plan) -> bool:
+        """A node that sheds work starts no early pass. It joins another's, which would otherwise end for every node."""
         if new.job.kind == "early":
-            return not (self.is_refreshing or self.is_shedding)
+            return not self.is_refreshing
         others = (plan.attempt for plan in self._seated if plan.job.kind == "query")
         return new.job.kind != "query" or len({new.attempt, *others}) <= MOST_QUERIES
 

@@ -56,8 +56,7 @@ class Planner:
         if job.kind == "long":  # each seat keeps its lanes and all their users, so that its summaries still hold
             return replace(Plan.made(attempt, job, self._calendar.placement(), root or self._name, absent), split={})
         slots = self._calendar.settings.slots(job.question.start, job.question.end)
-        plan = self._seated(attempt, job, absent, root or self._name, most_whole := self._most_whole_lanes(slots))
-        plan = replace(plan, is_hasty=job.kind == "refresh" and not most_whole)  # a large seat is slow to replace
+        plan = self._seated(attempt, job, absent, root or self._name, self._most_whole_lanes(slots))
         records_a_seat = (
             self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts) if plan.split else plan.hosts)
         )

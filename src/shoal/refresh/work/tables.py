@@ -45,6 +45,14 @@ class _Kept(NamedTuple):
     nbytes: int
 
 
+class Provisional(NamedTuple):
+    """A window that was read before it was stored. Its `digest` names no object."""
+
+    digest: str
+    prepared: Callable[[], Awaitable[Prepared | None]]
+    as_stored: Callable[[Source], Awaitable[Source]]
+
+
 class Tables:
     """Keeps the last two horizons: a refresh's range, and what it looks back at. Children make them and map them.
 
@@ -70,23 +78,29 @@ class Tables:
         self._cores_asked = 1
         self.between_refreshes: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self.room_for_spares: Callable[[], float] = lambda: math.inf
-        self._previewed: dict[Window, tuple[str, Callable[[Source, int], Awaitable[Prepared]]]] = {}
+        self._previewed: dict[Window, Provisional] = {}
 
     def room(self, niceness: int) -> asyncio.Semaphore:
         """For one window on each core. A refresh's windows do not queue behind a query's."""
         return self._room[niceness]
 
     @contextlib.contextmanager
-    def loading_with(
-        self, window: Window, digest: str, load: Callable[[Source, int], Awaitable[Prepared]]
-    ) -> Iterator[None]:
-        """Meanwhile `load` serves the source with this provisional digest, and the window's lasting table can wait."""
-        self._previewed[window] = digest, load
+    def loading_with(self, window: Window, provisional: Provisional) -> Iterator[None]:
+        """Meanwhile the window's lasting table can wait."""
+        self._previewed[window] = provisional
         try:
             yield
         finally:
             del self._previewed[window]
             self._sealer.sealed.fire()
+
+    def _provisional(self, source: Source) -> Provisional | None:
+        found = self._previewed.get(Window(source.lane, source.slot))
+        return found if found and found.digest == source.objects[0].digest else None
+
+    async def as_stored(self, source: Source) -> Source:
+        """One that can be fetched."""
+        return await provisional.as_stored(source) if (provisional := self._provisional(source)) else source
 
     def if_ready(self, source: Source) -> Prepared | None:
         prepared = self._kept(source)
@@ -102,9 +116,10 @@ class Tables:
 
     async def _prepared(self, source: Source, cores: int, niceness: int, only: Only, with_words: bool) -> Prepared:
         self._cores_asked = both if (both := math.lcm(self._cores_asked, cores)) <= MOST_CORES else cores
-        digest, load = self._previewed.get(Window(source.lane, source.slot), ("", None))
-        if load and source.objects[0].digest == digest:
-            return await load(source, cores)
+        if provisional := self._provisional(source):
+            if (prepared := await provisional.prepared()) and prepared.suits(cores):
+                return prepared
+            source = await provisional.as_stored(source)
         if (ready := self._kept(source)) and ready.suits(cores) and ready.has_words >= with_words:
             return ready
         if only != ALL:

@@ -92,10 +92,6 @@ class TakeSeat(Call[Outcome]):
     plan: Plan
     seats: list[int]
 
-    @property
-    def is_hasty(self) -> bool:
-        return self.plan.is_hasty
-
 
 class Worker:
     def __init__(
@@ -304,6 +300,7 @@ class Worker:
         ) -> Prepared | Dealt:
             if not seating.is_dealt(source):
                 return await load(source, plan.cores, niceness)
+            source = await self._tables.as_stored(source)
             async with self._tables.room(niceness):
                 stored = await source.fetch(self._objects)
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
