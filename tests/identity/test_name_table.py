@@ -1,12 +1,13 @@
 """A name table gives exactly the answers that resolving every saved alias gives."""
 
 import random
+import tracemalloc
 
 import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.identity import aliases, chains
+from shoal.identity import aliases, chains, checkpoint
 from shoal.identity.checkpoint import Checkpoint, Sections, sections_of
 from shoal.identity.clocks import KnownClocks, WrongClock
 from shoal.identity.name_table import Bounds, NameHistory, NameTable
@@ -56,7 +57,9 @@ def table_of(saved, stop, draw, clocks):
     for run in range(stop // RUN + 1):
         own = [each for each in saved if each[0] // RUN == run]
         if draw.random() < 0.85:
-            sections = sections_of(own, run * RUN_S, (run + 1) * RUN_S, draw.choice([clocks, drawn_clocks(draw)]))
+            sections = sections_of(
+                own, run * RUN_S, (run + 1) * RUN_S, draw.choice([clocks, drawn_clocks(draw)]), 1 + run % 3
+            )
             checkpoints.append(Checkpoint(str(run), Sections(sections).read, stop))
         else:
             raw += [alias for slot, alias in own if slot < stop]
@@ -123,3 +126,17 @@ def test_a_range_reads_events_only_from_checkpoints_that_have_a_name_that_spoke_
     assert [row[0] for row in rows([found])] == ["user3", "user3", "user4"]
     assert {run for run, numbers in read.items() if len(numbers) > 2} == {7}
     assert max(read[7]) < len(sections_of([], 0, RUN_S, ())) - 1
+
+
+def test_a_checkpoint_is_made_in_the_memory_that_the_quota_charges_for_its_aliases(monkeypatch):
+    monkeypatch.setattr(checkpoint, "PARTED_AT_ONCE", 1000)
+    saved = ((number // 1000, Alias(f"guest{number}", number / 100, f"user{number}")) for number in range(30_000))
+    tracemalloc.start()
+    try:
+        sections = sections_of(saved, -1000, 1000, (), pieces=20)
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    made = Checkpoint("", Sections(sections).read)
+    assert plain(made.reports(stable_hashes(["guest7"]))) == [Alias("guest7", 0.07, "user7")]
+    assert made.header.events == 30_000 and peak < 280 * 30_000

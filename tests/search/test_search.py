@@ -10,6 +10,7 @@ import shoal as library
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 from shoal.windows.segments.planning import SEGMENT
+from tests.node.test_bounds import node_with
 from tests.search.test_equals_scan import Chat, ask, check, check_search, wait_for_review
 from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.crews import posting, publish
@@ -227,3 +228,26 @@ def test_it_measures_a_clock_that_no_refresh_has_seen():
         cluster.close_through(START + 300)
         listed, asked = cluster.messages(START, START + 300), ({"q": "scam"}, {"q": "look"}, {"user": "ann"})
         assert [check_search(cluster, "n0", listed, each | {"limit": 50}) for each in asked] == [0, 20, 1]
+
+
+def test_long_texts_are_counted_in_parts_and_come_in_shorter_pages(tmp_path, monkeypatch):
+    small = "import shoal.search.lane_search as search; search.STEP_BYTES = 1 << 20"
+    with node_with(small, tmp_path, monkeypatch, lanes=2) as (cluster, _):
+        logs = [sighting(n, START + 7 * n, f"u{n % 40}", f"traceback {n} " + "line " * 20_000) for n in range(120)]
+        for copies in logs, [each | {"relay": "r9", "ts": each["ts"] + 1} for each in logs]:
+            assert not cluster.save(copies)["rejected"]
+        cluster.close_through(END)
+        pages = [cluster.when_sealed("GET", path := "/v1/search?q=traceback&limit=1000").json()]
+        while pages[-1]["next"]:
+            pages.append(cluster.when_sealed("GET", f"{path}&before={pages[-1]['next']}").json())
+        assert [page["total"] for page in pages] == [120, 120]
+        assert [each["text"] for page in pages for each in page["messages"]] == [each["text"] for each in logs[::-1]]
+
+
+def test_a_search_that_fails_for_a_nodes_own_trouble_reports_no_missing_window(tmp_path, monkeypatch):
+    full = "import shoal.search.lane_search as s\ndef f(): raise OSError(24, 'Too many open files')\ns.MemoryFile = f"
+    with node_with(full, tmp_path, monkeypatch) as (cluster, _):
+        cluster.save([sighting(1, START, "ann", "an okapi")])
+        cluster.close_through(END)
+        answer = cluster.call("GET", "/v1/search?q=okapi&allow_missing=true")
+        assert answer.status == 503 and "Too many open files" in answer.json()["error"]

@@ -7,7 +7,7 @@ events if any name is among them, and a page of reports only to work an episode 
 import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
-from itertools import compress
+from itertools import compress, islice
 from typing import NamedTuple
 
 import msgspec
@@ -24,6 +24,7 @@ from shoal.records.record import Alias, mixed, stable_hashes
 from shoal.records.reported import ReportedAlias, packed_relays, reported
 
 REPORTS_A_PAGE = 128
+PARTED_AT_ONCE = 1 << 15
 
 _HEADER, _NAMES, _TARGETS, _GIVERS = range(4)
 _EPISODES = range(_GIVERS + 1, _GIVERS + 5)
@@ -84,42 +85,79 @@ class CheckpointHeader(msgspec.Struct, array_like=True):
     last_slot: int
 
 
-def sections_of(saved: Sequence[tuple[int, Alias]], start: int, end: int, clocks: Clocks) -> list[bytes]:
-    """A checkpoint of the aliases that these slots have saved, which lie from the time `start` to `end`."""
-    known, slot_of = KnownClocks(clocks), {alias: slot for slot, alias in sorted(saved, key=lambda each: -each[0])}
-    found, facts = list[NameEvent](), list[tuple[float, float, int, bool]]()
-    for episode in episodes(slot_of, known):
-        found += (own := events_of(episode.standing(known)))
-        slot, is_unnamed = max(map(slot_of.__getitem__, episode.reports)), not all(map(packed_relays, episode.reports))
-        facts += [(episode.since, episode.until, slot, is_unnamed)] * len(own)
-    order = np.argsort((events := NameEvents.of(found)).name, kind="stable")
-    events, columns = events.take(order), np.array(facts, [("", each) for each in _EPISODE_TYPES])[order]
-    of_events = Episodes(*(columns[name] for name in columns.dtype.names or ()))
+SavedAliases = Sequence[tuple[int, Alias]]
+
+
+def sections_of(
+    saved: Iterable[tuple[int, Alias]], start: int, end: int, clocks: Clocks, pieces: int = 1
+) -> list[bytes]:
+    """A checkpoint of the aliases that these slots have saved, which lie from the time `start` to `end`.
+
+    Working an alias out takes ten times the memory of keeping it, so the names are worked out in so many `pieces`.
+    """
+    parcels, count = _parted(saved, pieces)
+    pages, known = [b""] * pieces * (1 + count // pieces // REPORTS_A_PAGE), KnownClocks(clocks)
+    found, facts, last_slot = list[NameEvents](), list[NDArray[np.void]](), 0
+    for piece in range(pieces):
+        own = [each for parcel in parcels.pop(0) for each in _decode_page(zstandard.decompress(parcel))]
+        pages[piece::pieces] = _paged(own, len(pages), pieces)
+        last_slot = max([last_slot, *(slot for slot, _ in own)])
+        some_events, some_facts = _worked_out(own, known)
+        found.append(some_events)
+        facts.append(some_facts)
+    events, columns = NameEvents.joined(found), np.concatenate(facts)
+    del found, facts, own
+    order = np.argsort(events.name, kind="stable")
+    events = events.take(order)
+    of_events = Episodes(*(columns[name][order] for name in columns.dtype.names or ()))
+    del columns
     spans = Spans(events.name, of_events.since, of_events.until)
     outliers = spans.take((spans.since <= start) | (spans.until >= end))
     header = CheckpointHeader(
-        len(found),
+        len(order),
         since := float(spans.since.min(initial=math.inf)),
         until := float(spans.until.max(initial=-math.inf)),
         _bearing_on(clocks, since, until),
         sorted(set(zip(*(each.tolist() for each in outliers), strict=True))),
         distinct(events.name[events.is_contested]).tolist(),
         bool(of_events.is_unnamed.any()),
-        max(slot_of.values(), default=0),
+        last_slot,
     )
     by_target = np.argsort(events.to, kind="stable")
     by_target = by_target[(events.to != events.name)[by_target]]
-    pages = [list[tuple[int, ReportedAlias]]() for _ in range(1 + len(saved) // REPORTS_A_PAGE)]
-    names = stable_hashes([alias.user for _, alias in saved])
-    for page, (slot, alias) in zip(_pages_of(names, len(pages)), saved, strict=True):
-        pages[page].append((slot, reported(alias)))
     arrays = events.name, events.to[by_target], events.name[by_target], *of_events, *events[1:-1]
-    return [
-        msgspec.msgpack.encode((header, len(pages))),
-        *(each.tobytes() for each in arrays),
-        events.notes,
-        *(zstandard.compress(msgspec.msgpack.encode(page), 1) for page in pages),
-    ]
+    return [msgspec.msgpack.encode((header, len(pages))), *(each.tobytes() for each in arrays), events.notes, *pages]
+
+
+def _parted(saved: Iterable[tuple[int, Alias]], pieces: int) -> tuple[list[list[bytes]], int]:
+    """The packed aliases of each piece's names, and how many there are in all."""
+    rest, parcels, count = iter(saved), [list[bytes]() for _ in range(pieces)], 0
+    while some := list(islice(rest, PARTED_AT_ONCE)):
+        count += len(some)
+        for own, parcel in zip(parcels, _paged(some, pieces), strict=True):
+            own.append(parcel)
+    return parcels, count
+
+
+def _paged(saved: SavedAliases, pages: int, step: int = 1) -> list[bytes]:
+    """The pages that they belong on. One piece's are a `step` apart."""
+    found = [list[tuple[int, ReportedAlias]]() for _ in range(pages // step)]
+    for page, (slot, alias) in zip(
+        _pages_of(stable_hashes([each.user for _, each in saved]), pages), saved, strict=True
+    ):
+        found[page // step].append((slot, reported(alias)))
+    return [zstandard.compress(msgspec.msgpack.encode(page), 1) for page in found]
+
+
+def _worked_out(saved: SavedAliases, known: KnownClocks) -> tuple[NameEvents, NDArray[np.void]]:
+    """With a row of `Episodes` for each event."""
+    slot_of = {alias: slot for slot, alias in sorted(saved, key=lambda each: -each[0])}
+    found, facts = list[NameEvent](), list[tuple[float, float, int, bool]]()
+    for episode in episodes(slot_of, known):
+        found += (own := events_of(episode.standing(known)))
+        slot, is_unnamed = max(map(slot_of.__getitem__, episode.reports)), not all(map(packed_relays, episode.reports))
+        facts += [(episode.since, episode.until, slot, is_unnamed)] * len(own)
+    return NameEvents.of(found), np.array(facts, [("", each) for each in _EPISODE_TYPES])
 
 
 def _pages_of(names: Hashes, pages: int) -> list[int]:

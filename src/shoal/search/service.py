@@ -109,7 +109,7 @@ class MessageSearch:
             coverage=found.coverage,
             total=found.total,
             messages=found.older,
-            next=page.entries[asked.older - 1].place.cursor if has_more else None,
+            next=page.entries[: asked.older][-1].place.cursor if has_more else None,
             first=found.newer[0] if found.newer else None,
             timeline=found.timeline,
             people=busiest(found.people, SHOWN_BUSIEST),

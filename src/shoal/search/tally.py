@@ -1,8 +1,10 @@
 """What a lane tells of its matches: counts, and the few messages that may be on the page. Tallies add up. No I/O."""
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import accumulate
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
@@ -12,6 +14,9 @@ from msgspec.structs import replace
 from shoal.records.record import Message, stable_hash
 
 K = TypeVar("K", int, str)
+
+FULL_PAGE_CHARACTERS = 1 << 20  # a page may end early once it has so much text
+CHARACTERS_AN_ENTRY = 4096
 
 
 class PagePlace(NamedTuple):
@@ -65,6 +70,8 @@ class PageSide(msgspec.Struct, array_like=True):
     @classmethod
     def merged(cls, parts: Sequence["PageSide"], most: int, *, is_back: bool) -> "PageSide":
         entries = sorted((each for part in parts for each in part.entries), key=attrgetter("place"), reverse=is_back)
+        room = max(most * CHARACTERS_AN_ENTRY, 2 * FULL_PAGE_CHARACTERS)
+        most = min(most, bisect_left(list(accumulate(len(each.message.text) for each in entries)), room) + 1)
         edges = [part.edge for part in parts if part.edge] + ([entries[most - 1].place] if len(entries) > most else [])
         if not edges:
             return cls(entries)
@@ -75,7 +82,8 @@ class PageSide(msgspec.Struct, array_like=True):
         return PageSide([each for each in self.entries if each.key not in keys], self.edge)
 
     def lacks(self, wanted: int) -> bool:
-        return self.edge is not None and len(self.entries) < wanted
+        is_full = sum(len(each.message.text) for each in self.entries) >= FULL_PAGE_CHARACTERS
+        return self.edge is not None and len(self.entries) < wanted and not is_full
 
 
 class MatchTally(msgspec.Struct, array_like=True):

@@ -5,6 +5,7 @@ found, and is made again.
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial, reduce
 from itertools import groupby, pairwise
@@ -14,6 +15,8 @@ from shoal import __version__
 from shoal.identity.checkpoint import Checkpoint, Sections, sections_of
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import Clocks
+from shoal.runtime.memory import memory_limit
+from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.tasks import Once, in_thread_if_large, keep_trying, or_none
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.derived import DerivedFiles, DerivedKind, DerivedName, key_of
@@ -27,7 +30,12 @@ KIND = "names1"
 CHECKPOINTS_LEVEL = 5  # a node that went back to 0.4.0 would neither erase the files nor let them expire
 LONG_RUN, SHORT_RUN = 576, 24  # slots: a day and an hour by default, as in manifests
 LEAST_FOR_A_CHILD = 64 << 10  # bytes of alias objects
+MOST_OF_A_LONG_RUN = memory_limit() // 8  # alias bytes, as the quota counts them. With more, its short runs stay
+PIECE_BYTES = 8 << 20  # of those, which take five times as much while they are worked out
+MADE_AT_ONCE = max(memory_limit() >> 30, 1)
 LONGEST_PAUSE_S = 60.0
+
+log = logging.getLogger(__name__)
 
 
 def runs_over(slots: range, size: int, page: Page) -> Iterator[range]:
@@ -57,18 +65,20 @@ class Checkpoints:
         self.clocks: Callable[[], Clocks] = tuple
         self.in_child: Callable[[Callable[[], list[bytes]]], Awaitable[list[bytes]]] = asyncio.to_thread
         self.between_refreshes: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
-        self._making = Once[DerivedName, list[bytes] | None]()
+        self._making, self._room = Once[DerivedName, list[bytes] | None](), asyncio.Semaphore(MADE_AT_ONCE)
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.alias_floor, self._is_current)
 
     async def name_of(self, lane: int, run: range) -> DerivedName | None:
-        """None unless all the run's windows are sealed and retained."""
+        """None unless all the run's windows are sealed and retained, and for a long run that has too many aliases."""
         page = self._calendar.page
         if page.level < CHECKPOINTS_LEVEL or run.start < page.alias_floor or run[-1] > page.closed:
             return None
         manifests, seals, unsealed = await self._seals.history(lane, run)
         if len(seals) > SHORT_RUN:  # weeks may be waiting to be folded, as after an upgrade
             await asyncio.sleep(0)
-        fingerprints = [each.alias_fingerprint for each in seals]
+        fingerprints, nbytes = [each.alias_fingerprint for each in seals], sum(each.alias_bytes for each in seals)
+        if len(run) == LONG_RUN and nbytes + sum(each.alias_bytes for each in manifests) > MOST_OF_A_LONG_RUN:
+            return None
         for manifest in (each for each in manifests if each.alias_fingerprint):
             if run.start <= manifest.first and manifest.stop <= run.stop:
                 fingerprints.append(manifest.alias_fingerprint)
@@ -87,11 +97,11 @@ class Checkpoints:
         return is_old or self._derived.holds(name) or _is_empty(name)
 
     async def opened(self, names: Sequence[DerivedName], stop: int) -> tuple[list[Checkpoint], list[range]]:
-        """They leave out the slots from `stop` on. Then the runs that have none, since an object cannot be read."""
+        """They leave out the slots from `stop` on. Then the runs that have none, since it cannot be made now."""
         files = await self._derived.opened(names := [each for each in names if not _is_empty(each)])
         found, failed = list[Checkpoint](), list[range]()
         for name in names:
-            if name not in files and (sections := await self._making.run(name, partial(self._make, name))):
+            if name not in files and (sections := await self._made_for_a_reader(name)):
                 files |= await self._derived.opened([name])
                 found += [] if name in files else [self._reading(name, Sections(sections).read, stop)]
             elif name not in files:
@@ -100,6 +110,13 @@ class Checkpoints:
 
     def _reading(self, name: DerivedName, read: Callable[[Sequence[int]], Sequence[bytes]], stop: int) -> Checkpoint:
         return Checkpoint(str(name), read, stop, len(self._calendar.settings.lanes_between(name.first, name.last)) > 1)
+
+    async def _made_for_a_reader(self, name: DerivedName) -> list[bytes] | None:
+        try:
+            return await self._making.run(name, partial(self._make, name))
+        except TaskFailed as error:
+            log.warning("The checkpoint %s could not be made, so its aliases are read without it: %s", name, error)
+            return None
 
     async def _make(self, name: DerivedName) -> list[bytes] | None:
         run, window_s, stored = _run_of(name), self._calendar.settings.window_s, dict[str, bytes]()
@@ -116,8 +133,13 @@ class Checkpoints:
         if len(stored) < len(slots):
             return None
         by_slot, nbytes = {slots[digest]: blob for digest, blob in stored.items()}, sum(map(len, stored.values()))
-        work = partial(_sections, by_slot, run.start * window_s, run.stop * window_s, self.clocks())
-        sections = await (self.in_child(work) if nbytes >= LEAST_FOR_A_CHILD else in_thread_if_large(8 * nbytes, work))
+        pieces = sum(each.alias_bytes for each in seals) // PIECE_BYTES + 1
+        work = partial(_sections, by_slot, run.start * window_s, run.stop * window_s, self.clocks(), pieces)
+        if nbytes < LEAST_FOR_A_CHILD and pieces == 1:
+            sections = await in_thread_if_large(8 * nbytes, work)
+        else:
+            async with self._room:
+                sections = await self.in_child(work)
         key = _key(each.alias_fingerprint for each in seals)  # an erasure may have come between
         await self._derived.write(name._replace(key=key), sections)
         return sections
@@ -175,6 +197,6 @@ def _is_empty(name: DerivedName) -> bool:
     return name.key == "0"
 
 
-def _sections(stored: dict[int, bytes], start: int, end: int, clocks: Clocks) -> list[bytes]:
-    saved = [(slot, alias) for slot, blob in sorted(stored.items()) for alias in unpack(blob).aliases]
-    return sections_of(saved, start, end, clocks)
+def _sections(stored: dict[int, bytes], start: int, end: int, clocks: Clocks, pieces: int) -> list[bytes]:
+    saved = ((slot, alias) for slot, blob in sorted(stored.items()) for alias in unpack(blob).aliases)
+    return sections_of(saved, start, end, clocks, pieces)
