@@ -49,7 +49,7 @@ def test_the_twins_of_a_busy_user_are_found_though_a_table_leaves_their_texts_un
 def test_a_steady_error_and_a_backlog_need_one_link_each():
     steady = [(slot, slot - gap) for slot in range(100, 676) for gap in (24, 25)]
     backlog = [(700, slot) for slot in range(650, 690)]
-    links = joined(links_for(Counter(steady + backlog), 150, 10_000), 150)
+    links = joined(links_for(Counter(steady + backlog), 150, {}, 1, lambda _: 6), 150)
     assert links == (TwinLink(15_000, 101_400, 3600, 3750), TwinLink(105_000, 105_150, 1650, 7500))
     assert list(links[0].across(90_000, 90_900)) == [(86_250, 87_300), (93_600, 94_650)]
     assert list(links[1].across(99_000, 99_900)) == [(105_000, 105_150)]
@@ -63,7 +63,7 @@ def test_a_link_that_goes_on_gains_only_its_new_times_unless_its_gaps_have_widen
 
 
 def test_twins_that_find_no_room_are_reported():
-    few = joined(links_for(Counter({(100, 10): 9, (101, 50): 1}), 150, most_slots=1), 150)
+    few = joined(links_for(Counter({(100, 10): 9, (101, 50): 1}), 150, {10: 500}, 500, lambda _: 6), 150)
     assert (few[0], are_capped(few, 15_000, 15_150), are_capped(few, 15_150, 15_300)) == (
         TwinLink(15_000, 15_150, 13_500, 13_500),
         False,
@@ -75,6 +75,12 @@ def test_twins_that_find_no_room_are_reported():
         True,
         False,
     )
+
+
+def test_the_cap_goes_by_the_records_that_each_range_has_to_read():
+    backlogs = Counter((later, slot) for later in (600, 900) for slot in range(144))
+    links = links_for(backlogs, 150, dict.fromkeys(range(144), 10_000), 2_000_000, lambda _: 6)
+    assert not are_capped(joined(links, 150), 0, 150_000)
 
 
 def test_a_range_that_ends_inside_a_slot_seeks_copies_in_the_rest_of_its_last():
@@ -138,16 +144,16 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
 
 
-@pytest.fixture(scope="module", params=["MOST_FAR_RECORDS = 0", "SEARCHED_SLOTS = 1"])
-def beyond_a_cap(request, tmp_path_factory):
-    """What a query, a search and the newest version say of a backlog whose twins are too many, or too far back."""
+@pytest.fixture(scope="module")
+def beyond_a_cap(tmp_path_factory):
+    """What a query, a search and the newest version say of a backlog whose twins are too many."""
     (folder := tmp_path_factory.mktemp("capped")).joinpath("sitecustomize.py").write_text(
-        f"import shoal.refresh.twin_search as s; s.{request.param}"
+        "import shoal.refresh.twin_search as s; s.MOST_FAR_RECORDS = 0"
     )
-    talk, later, are_found = chatter(4, NOON, NOON + 900), NOON + 3600, "FAR" in request.param
+    talk, later = chatter(4, NOON, NOON + 900), NOON + 3600
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
-        with rig(1, clock=float(NOON), lanes=2, long_every_s=0) as cluster:
+        with rig(1, clock=float(NOON), lanes=2) as cluster:
             cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
             cluster.close_through(later)
             wait_for_review(cluster, later)  # or that might find the twins before the range has its first version
@@ -155,13 +161,13 @@ def beyond_a_cap(request, tmp_path_factory):
             cluster.close_through(later + 150)
             query, search = cluster.query(later, later + 150), cluster.when_sealed("GET", "/v1/search").json()
             cluster.close_through(later + 900)
-            version = cluster.latest(lambda it: it["from"] == later and it["coverage"]["clocks_capped"] == are_found)
-    return are_found, query, search, version
+            version = cluster.latest(lambda it: it["from"] == later and it["coverage"]["clocks_capped"])
+    return query, search, version
 
 
 def test_an_answer_beyond_a_cap_on_far_copies_says_so(beyond_a_cap):
-    are_found, query, search, version = beyond_a_cap
-    assert [each["coverage"]["clocks_capped"] for each in (query, search, version)] == [are_found] * 3
+    query, search, version = beyond_a_cap
+    assert [each["coverage"]["clocks_capped"] for each in (query, search, version)] == [True] * 3
     assert query["coverage"]["unmeasured"] == version["coverage"]["unmeasured"] == ["held"]
 
 

@@ -15,11 +15,12 @@ async def test_a_search_that_nobody_has_asked_for_lately_gives_way_to_a_new_one(
         await asyncio.Future()
 
     async def sources(*_):
-        return [SimpleNamespace(slot=slot, key=slot) for slot in range(3)]
+        return [SimpleNamespace(slot=slot, key=slot) for slot in range(3)], []
 
     monkeypatch.setattr(twin_search, "_LaneSearch", lambda *_: SimpleNamespace(run=run))
+    monkeypatch.setattr(twin_search, "least_apart_s", lambda _: 900)
     monkeypatch.setattr(twin_search, "PATIENCE_S", 0.01)
-    monkeypatch.setattr(search := TwinSearch("n0", SimpleNamespace(page=None), *[None] * 4), "_sources", sources)
+    monkeypatch.setattr(search := TwinSearch("n0", SimpleNamespace(page=None), *[None] * 5), "_sources", sources)
 
     async def ask(slot, unwanted_after_s):
         monkeypatch.setattr(twin_search, "UNWANTED_AFTER_S", unwanted_after_s)

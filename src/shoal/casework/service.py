@@ -306,7 +306,7 @@ class Casework:
     async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         """An analyst comes back to a query for each group, so it is analysed again only if its records change."""
         queries, head = self._refresher.queries, await self._refresher.archive.fresh_head()
-        key = await queries.scope(start, end), rooms, head.version, self._calendar.page.erasure_step
+        key = await queries.scope(start, end, allow_missing), rooms, head.version, self._calendar.page.erasure_step
         result = await queries.answer(start, end, rooms, allow_missing, self._answers.get(key))
         if not result.coverage.unread:
             self._answers[key] = result

@@ -5,7 +5,7 @@ What the rows there are copies of is left to the other rules.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
@@ -191,15 +191,33 @@ class TwinLink(msgspec.Struct, frozen=True, order=True, array_like=True):
 TwinLinks = tuple[TwinLink, ...]
 
 
-def links_for(twins: Counter[tuple[int, int]], window_s: int, most_slots: int) -> list[TwinLink]:
-    """Those with the most twins come first, as far as they have a range read `most_slots` more."""
-    links, slots = list[TwinLink](), set[int]()
+def links_for(
+    twins: Counter[tuple[int, int]],
+    window_s: int,
+    records: Mapping[int, int],
+    most_records: int,
+    horizon_at: Callable[[int], int],
+) -> list[TwinLink]:
+    """Those with the most twins come first, until a horizon's slots have `most_records` to read beyond their look-back.
+
+    Each slot has so many `records` in its largest lane, and `horizon_at` gives its horizon in slots.
+    """
+    links, read, spent = list[TwinLink](), set[tuple[int, int]](), Counter[int]()
     for (later, earlier), _ in sorted(twins.items(), key=lambda each: (-each[1], each[0])):
-        if len(slots) < most_slots:
-            slots.add(earlier)
-        gap = (later - earlier) * window_s if earlier in slots else 0
+        reader, is_near = later - later % horizon_at(later), later - earlier < horizon_at(later)
+        if not is_near and (reader, earlier) not in read and spent[reader] < most_records:
+            read.add((reader, earlier))
+            spent[reader] += records.get(earlier, 0)
+        gap = (later - earlier) * window_s if is_near or (reader, earlier) in read else 0
         links.append(TwinLink(later * window_s, (later + 1) * window_s, gap, gap))
     return links
+
+
+def uncapped_in(links: Iterable[TwinLink], since: int, until: int) -> Iterator[TwinLink]:
+    """They no longer say that any twins from this time found no room."""
+    for link in links:
+        parts = replace(link, until=min(link.until, since)), replace(link, since=max(link.since, until))
+        yield from [link] if link.most else (each for each in parts if each.since < each.until)
 
 
 def joined(links: Iterable[TwinLink], window_s: int) -> TwinLinks:

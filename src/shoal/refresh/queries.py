@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.identity.clocks import Clocks
-from shoal.identity.twins import TwinLinks, are_capped
+from shoal.identity.twins import TwinLink, TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
@@ -19,12 +19,13 @@ from shoal.refresh.overload import Overload
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import with_short_coverage
-from shoal.refresh.twin_search import TwinSearch
+from shoal.refresh.twin_search import FoundLinks, TwinSearch
 from shoal.refresh.watermarks import WithDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look_elsewhere
 from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import together
 from shoal.runtime.terminal import counted, moment
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased
@@ -34,6 +35,7 @@ from shoal.windows.settings import Settings
 
 MISSING_RETRY_S = 5
 MOST_KEPT = 4
+MOST_TRIED = 8  # of the windows that may have a range's twins
 
 
 class NotSealed(Exception):
@@ -77,7 +79,10 @@ class Queries:
 
         A long query's answer is kept here, and serves until what it read has changed. Its coverage is then as it was.
         """
-        (scope, links), started = await self.scope_with_links(start, end), asyncio.get_running_loop().time()
+        (scope, links), started = (
+            await self.scope_with_links(start, end, allow_missing),
+            asyncio.get_running_loop().time(),
+        )
         question, unless, erased = Question(start, end, rooms), last.signature if last else None, self._calendar.erased
         key = question, is_short, self._calendar.page.erasure_step
         kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
@@ -129,11 +134,11 @@ class Queries:
     def forget(self) -> None:
         self._long.clear()
 
-    async def scope(self, start: int, end: int) -> Scope:
+    async def scope(self, start: int, end: int, allow_missing: bool = False) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
-        return (await self.scope_with_links(start, end))[0]
+        return (await self.scope_with_links(start, end, allow_missing))[0]
 
-    async def scope_with_links(self, start: int, end: int) -> tuple[Scope, TwinLinks]:
+    async def scope_with_links(self, start: int, end: int, allow_missing: bool) -> tuple[Scope, TwinLinks]:
         self._overload.admit_query()
         page = await self._calendar.refresh()
         settings = page.settings
@@ -153,13 +158,33 @@ class Queries:
         head = await self._archive.fresh_head()
         searched_to = head.reviewed if head.unsearched is None else head.unsearched
         unsearched = page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1)
-        links = (*head.links, *(await self._twins.links(list(unsearched), True, lambda: True)).links)
+        found = await self._twins.links(list(unsearched), True, lambda: True)
+        links = (*head.links, *found.links)
+        if await self._may_lack_twins(start, end, head, found, allow_missing):
+            links = (*links, TwinLink(start, end))
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
         twinned = await twinned_in(start, end, head.links, page, self._archive)
         scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to, twinned)
         return scope, tuple(link for link in links if any(link.across(start, end)) or are_capped((link,), start, end))
+
+    async def _may_lack_twins(self, start: int, end: int, head: Head, found: FoundLinks, allow_missing: bool) -> bool:
+        """Unless that is allowed, it refuses the range for as long as they may yet be found."""
+        page, searched_to = self._calendar.page, head.reviewed if head.unsearched is None else head.unsearched
+        doubts = (head.doubted_from, head.unread), (found.doubted_from(searched_to, page), found.unread)
+        own = page.settings.slots(start, end)  # which the range itself lists as missing
+        unread = {e for since, some in doubts if since is not None and since < end for e in some if e.slot < own.start}
+        if not (allow_missing or found.has_ended):
+            raise RetryLater("some lanes could not search for far copies")
+        tried = list({each.lane: each for each in sorted(unread)}.values())[:MOST_TRIED]
+        if not (allow_missing or all(await together(map(self._twins.is_lost, tried)))):
+            raise NotSealed(
+                f"{counted(len(unread), 'window')} that may hold earlier copies of the range's messages cannot be "
+                "searched yet; ask again later, or allow missing windows",
+                MISSING_RETRY_S,
+            )
+        return bool(unread) or not found.has_ended
 
     async def confirm(self, scope: Scope, missing: int) -> None:
         """After reading: nothing that was read was forgotten meanwhile, and no window that it needs is missing."""

@@ -62,7 +62,7 @@ class Results:
         self.reader.checkpoints.clocks = lambda: archive.head.clocks
         remains = Remains(calendar, network, seals, archive)
         twin_keys = TwinKeys(calendar, objects, seals, keeper.derived)
-        self.twins = TwinSearch(name, calendar, network, twin_keys, seals, keeper.sealer)
+        self.twins = TwinSearch(name, calendar, network, twin_keys, seals, keeper.sealer, objects)
         self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)

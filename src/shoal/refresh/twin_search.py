@@ -1,6 +1,7 @@
 """Has each lane search the keys of its older messages for twins of its new ones (identity/twins.py).
 
 No call waits long for that. A lane that has not finished says so, goes on, and is asked again.
+A search says what it lacked, so that the lead can repeat it (lead/twin_review.py).
 """
 
 import asyncio
@@ -17,18 +18,21 @@ from shoal.arrays import Array
 from shoal.identity.twins import Keys, Stray, TwinLink, borne_out, few_of, homes_of, links_for, twins_between
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.twin_keys import KEY_BYTES, ObjectKeys, TwinKeys
-from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none, spawn, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.sealer import Sealer
-from shoal.windows.seal.seals import Seals
+from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
+from shoal.windows.store.lost import without_lost
+from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 
 PATIENCE_S = 2.0
-SEARCHED_SLOTS = 1024  # the newest that took any record, which is 42 hours by default
+SEARCHED_SLOTS = 1024  # the newest that took any record, which is 42 hours by default. Only a deep search goes further
+LONGEST_APART_S = 900  # twins further apart are linked under any horizon, since that may yet be shortened
 MOST_FAR_RECORDS = 2_000_000  # of one lane, that a range may read beyond its horizon
 LANES_STRAYS, STRAYS_OBJECTS = 64, 32  # the strays of so many of the newest objects are sought again
 KEYS_AT_ONCE = 1 << 19
@@ -40,7 +44,8 @@ _OBJECT_KEYS = 50  # as long to search as one more object is
 class _Found(msgspec.Struct, array_like=True):
     """A lane's twins, as the later slot, the earlier one and their number. Its largest object has so many `records`.
 
-    A search that is `gapped` has ended without some objects, which could not be read.
+    A search that is `gapped` has ended without the `unread` windows. `sizes` has the records in its twins' slots.
+    Release 0.5.0 gives neither, and its search is not `thorough`.
     """
 
     lane: int
@@ -49,12 +54,16 @@ class _Found(msgspec.Struct, array_like=True):
     records: int = 0
     strays: list[Stray] = []
     homes: list[tuple[Stray, int]] = []
+    unread: list[Window] = []
+    sizes: dict[int, int] = {}
+    is_thorough: bool = False
 
 
 class FindTwins(Call[list[_Found]]):
     """For each lane, the twins of what its windows in these slots hold, or else the homes of these strays.
 
-    A lane is searched by the first of its crew that is neither away nor `passed_over`.
+    A lane is searched by the first of its crew that is neither away nor `passed_over`, or at last by the node that
+    asks. That one has seen the slot `closed`.
     """
 
     route: Route
@@ -62,39 +71,89 @@ class FindTwins(Call[list[_Found]]):
     must_seal: bool
     strays: list[Stray]
     passed_over: list[str]
+    closed: int | None = None
+    is_deep: bool = False
 
 
 class FoundLinks(NamedTuple):
-    """It `is_whole` if every lane has ended its search."""
+    """It `has_ended` if every lane has answered, and `is_thorough` if they left out only the `unread` windows."""
 
     links: list[TwinLink]
-    is_whole: bool
+    has_ended: bool = True
+    unread: frozenset[Window] = frozenset()
+    is_thorough: bool = True
+
+    def doubted_from(self, since: int, page: Page) -> int | None:
+        """From when messages may have earlier twins that it lacks, if it was for the windows from that time on."""
+        starts = (each.slot * page.settings.window_s + least_apart_s(page) for each in self.unread)
+        return max(since, min(starts)) if self.unread else None
+
+
+def least_apart_s(page: Page) -> int:
+    """Copies that are closer than this are within the horizon of every retained range."""
+    settings = page.settings
+    earlier = (each.horizon_s for each in settings.earlier_timings if settings.slot(each.until) > page.floor)
+    return min(LONGEST_APART_S, settings.horizon_s, *earlier)
 
 
 class TwinSearch:
     def __init__(
-        self, name: str, calendar: Calendar, network: Messenger, keys: TwinKeys, seals: Seals, sealer: Sealer
+        self,
+        name: str,
+        calendar: Calendar,
+        network: Messenger,
+        keys: TwinKeys,
+        seals: Seals,
+        sealer: Sealer,
+        objects: Objects,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
-        self.keys, self._seals, self._sealer = keys, seals, sealer
+        self.keys, self._seals, self._sealer, self._objects = keys, seals, sealer, objects
         self.handlers: Handlers = {FindTwins: self._find}
-        self._searches = dict[int, dict[Hashable, asyncio.Task[_Found]]]()
+        self._searches = dict[tuple[int, bool], dict[Hashable, asyncio.Task[_Found]]]()
         self._asked_at = dict[asyncio.Task[_Found], float]()  # of those that are under way
 
-    async def links(self, slots: Sequence[int], must_seal: bool, may_wait: Callable[[], bool]) -> FoundLinks:
+    async def links(
+        self, slots: Sequence[int], must_seal: bool, may_wait: Callable[[], bool], is_deep: bool = False
+    ) -> FoundLinks:
         """Those that the windows of these slots add. A reader `must_seal` them, and the lead passes over the others."""
-        if not slots or self._calendar.settings.single_use:
-            return FoundLinks([], is_whole=True)
+        page, settings = self._calendar.page, self._calendar.settings
+        if not slots or settings.single_use:
+            return FoundLinks([])
         route = Route.from_node(self._name, self._calendar)
-        call = FindTwins(route, sorted(set(slots))[-SEARCHED_SLOTS:], must_seal, [], [])
-        found, is_whole = await self._from_every_lane(call, may_wait)
+        call = FindTwins(route, sorted(set(slots)), must_seal, [], [], page.closed, is_deep)
+        found, has_ended = await self._from_every_lane(call, may_wait)
         strays = few_of(stray for each in found for stray in each.strays)
         homes, are_all = await self._from_every_lane(replace(call, strays=strays), may_wait) if strays else ([], True)
-        twins = borne_out(home for each in homes for home in each.homes)
-        for each in found:
+        twins, sizes = borne_out(home for each in homes for home in each.homes), Counter[int]()
+        for each in (answers := [*found, *homes]):
             twins.update({(later, earlier): count for later, earlier, count in each.twins})
-        most_slots = MOST_FAR_RECORDS // max([1, *(each.records for each in found)])
-        return FoundLinks(links_for(twins, self._calendar.settings.window_s, most_slots), is_whole and are_all)
+            sizes |= Counter(each.sizes if each.is_thorough else {slot: each.records for _, slot, _ in each.twins})
+
+        def horizon_at(slot: int) -> int:
+            return settings.at((slot + 1) * settings.window_s).horizon_s // settings.window_s
+
+        is_shallow = not is_deep and len(_newest_slots(page, page.closed)) == SEARCHED_SLOTS
+        return FoundLinks(
+            links_for(twins, settings.window_s, sizes, MOST_FAR_RECORDS, horizon_at),
+            has_ended and are_all,
+            frozenset(window for each in answers for window in each.unread),
+            not is_shallow and all(each.is_thorough for each in answers),
+        )
+
+    async def is_lost(self, window: Window) -> bool:
+        """Whether its holders all answer, and yet lack some of its messages. Waiting for it would not help."""
+        if (seal := await or_none(self._seals.get(window))) is None:
+            holders, sources = self._calendar.placement().crews[window.lane], None
+        else:
+            holders, sources = seal.holders, self._sources_in(seal, self._calendar.page)
+        if any(name in self._calendar.page.away or self._network.is_down(name) for name in holders):
+            return False
+        try:
+            await together(each.locate(self._objects) for each in sources or ())
+        except RetryLater:
+            return True
+        return sources is None
 
     async def _from_every_lane(self, call: FindTwins, may_wait: Callable[[], bool]) -> tuple[list[_Found], bool]:
         """Also whether all have answered. It adds the nodes that give no answer to those that the call passes over."""
@@ -109,7 +168,8 @@ class TwinSearch:
             call.passed_over += sorted(silent)
 
     def _searcher(self, crew: Sequence[str], call: FindTwins) -> str:
-        return min(crew, key=lambda name: (name in call.passed_over, name in self._calendar.page.away))
+        willing = (name for name in crew if name not in call.passed_over)
+        return min(willing, key=self._calendar.page.away.__contains__, default=call.route.names[call.route.root])
 
     async def _find(self, call: FindTwins) -> list[_Found]:
         def onward(route: Route) -> FindTwins:
@@ -123,16 +183,22 @@ class TwinSearch:
 
     async def _of_lane(self, lane: int, call: FindTwins) -> list[_Found]:
         """None if the search has failed. One that has ended is kept, so that the next reader need not wait."""
-        if (sources := await or_none(self._sources(lane, self._calendar.page, call))) is None:
+        if (sought := await or_none(self._sources(lane, call))) is None:
             return []
-        asked, searches = set(call.slots), self._searches.setdefault(lane, {})
-        new = [each for each in sources if each.slot in asked]
-        if (question := (*(each.key for each in new), *call.strays)) not in searches:
+        asked, searches, (sources, unlisted) = (
+            set(call.slots),
+            self._searches.setdefault((lane, call.is_deep), {}),
+            sought,
+        )
+        new, page = [each for each in sources if each.slot in asked], self._calendar.page
+        if (question := (least_apart_s(page), *unlisted, *(each.key for each in new), *call.strays)) not in searches:
             self._stop_unwanted()
-            searches[question] = spawn(_LaneSearch(self.keys, self._calendar.page).run(lane, new, sources, call.strays))
+            searches[question] = spawn(_LaneSearch(self.keys, page, unlisted).run(lane, new, sources, call.strays))
             for older in list(searches)[:-SEARCHES_KEPT]:
                 del searches[older]
-        self._asked_at[search := searches[question]] = asyncio.get_running_loop().time()
+        search = searches[question]
+        if not call.is_deep:  # which is asked for again after each refresh, however long that takes
+            self._asked_at[search] = asyncio.get_running_loop().time()
         await asyncio.wait([search], timeout=PATIENCE_S)
         if not search.done():
             return [_Found(lane, "at work")]
@@ -150,21 +216,28 @@ class TwinSearch:
             for question in [each for each in searches if searches[each] in stopped]:
                 del searches[question]
 
-    async def _sources(self, lane: int, page: Page, call: FindTwins) -> list[Source]:
-        """Newest first. Before the cluster grew, the lane's names were in other lanes."""
-        settings, last = page.settings, max(page.closed, *call.slots)
-        slots, cut = _newest_slots(page, last), settings.lanes_in(last)
+    async def _sources(self, lane: int, call: FindTwins) -> tuple[list[Source], list[Window]]:
+        """Newest first, and the windows whose seals cannot be read. Before the cluster grew, names had other lanes."""
+        closed = max(call.slots) if call.closed is None else call.closed
+        await self._calendar.require(lambda page: page.closed >= closed, "this node's calendar is behind")
+        page = self._calendar.page
+        settings, cut = page.settings, page.settings.lanes_in(page.closed)
         if lane >= cut.number:
-            return []
-        await self.keys.forget_before(min(slots, default=last))
-        windows = [
-            Window(old, slot) for slot in reversed(slots) for old in cut.overlapping(lane, settings.lanes_in(slot))
-        ]
+            return [], []
+        await self.keys.forget_before(page.floor)
+        older = page.opened_in(page.floor, page.closed + 1) if call.is_deep else _newest_slots(page, page.closed)
+        slots = sorted({*older, *(slot for slot in call.slots if slot >= page.floor)}, reverse=True)
+        windows = [Window(old, slot) for slot in slots for old in cut.overlapping(lane, settings.lanes_in(slot))]
         await self._seals.catch_up_on(windows)
         unsealed = (each for each in windows if not self._seals.is_sealed(each) and each.slot in call.slots)
         await together(or_none(self._sealer.settled(each)) for each in unsealed if call.must_seal)
-        seals = await self._seals.all_at_hand(windows)
-        return [source for seal in seals for source in sources_in(seal, range(page.floor, last + 1), settings)]
+        sealed = list(filter(self._seals.is_sealed, windows))
+        seals = await self._seals.all_at_hand(sealed)
+        unlisted = sorted(set(sealed).difference(seal.window for seal in seals))
+        return [source for seal in seals for source in self._sources_in(seal, page)], unlisted
+
+    def _sources_in(self, seal: Seal, page: Page) -> list[Source]:
+        return sources_in(without_lost(seal), range(page.floor, seal.slot + 1), page.settings)
 
     def forget_all_but(self, digests: Set[str]) -> None:
         """An erasure has rewritten the other objects."""
@@ -185,15 +258,15 @@ def _newest_slots(page: Page, last: int) -> list[int]:
 class _LaneSearch:
     """It has only some of the lane's keys in memory at a time."""
 
-    def __init__(self, keys: TwinKeys, page: Page) -> None:
-        self._keys, self._least_slots = keys, page.timing.horizon_s // page.settings.window_s
-        self._state: Literal["done", "gapped"] = "done"
+    def __init__(self, keys: TwinKeys, page: Page, unread: Iterable[Window]) -> None:
+        self._keys, self._least_slots = keys, max(least_apart_s(page) // page.settings.window_s, 1)
+        self._unread = set(unread)
 
     async def run(self, lane: int, new: list[Source], sources: list[Source], strays: list[Stray]) -> _Found:
         if strays:
             far = self._far_from(np.array([each.slot for each in strays]), sources)
             homes = {home async for some in self._through(far, partial(homes_of, strays)) for home in some}
-            return _Found(lane, self._state, homes=list(homes))
+            return replace(self._found(lane, {min(e.slot, slot) for e, slot in homes}, sources), homes=list(homes))
         twins = Counter[tuple[int, int]]()
         async for fresh in self._batches(new):
             keys = await in_thread_if_large(_size(fresh), partial(Keys.joined, [each.keys for each in fresh]))
@@ -202,7 +275,16 @@ class _LaneSearch:
         async for some in self._batches(dict.fromkeys((*new, *sources[:STRAYS_OBJECTS]))):
             strays = few_of([*strays, *(stray for each in some for stray in each.strays)], LANES_STRAYS)
         records = max((each.records for each in new), default=0)
-        return _Found(lane, self._state, [(*slots, count) for slots, count in twins.items()], records, strays)
+        ended = self._found(lane, {earlier for _, earlier in twins}, sources)
+        return replace(ended, twins=[(*slots, count) for slots, count in twins.items()], records=records, strays=strays)
+
+    def _found(self, lane: int, linked: Set[int], sources: list[Source]) -> _Found:
+        sizes = Counter[int]()
+        for source in sources if linked else ():
+            slots = range(source.first, source.last + 1)
+            sizes.update({slot: source.records // len(slots) for slot in slots if slot in linked})
+        unread = sorted(self._unread)
+        return _Found(lane, "gapped" if unread else "done", unread=unread, sizes=sizes, is_thorough=True)
 
     def _far_from(self, slots: Array, sources: list[Source]) -> list[Source]:
         """Those that may hold twins of messages in these slots."""
@@ -219,7 +301,7 @@ class _LaneSearch:
         batch, keys = list[ObjectKeys](), 0
         for source in sources:
             if (indexed := await self._keys.of(source)) is None:
-                self._state = "gapped"
+                self._unread.add(Window(source.lane, source.slot))
                 continue
             batch.append(indexed)
             if (keys := keys + len(indexed.keys.key)) >= KEYS_AT_ONCE:

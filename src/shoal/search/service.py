@@ -193,7 +193,9 @@ class MessageSearch:
         """With the ranges that wait for a reissue, which may yet find wrong clocks in them."""
         archive, calendar = self._refresher.archive, self._calendar
         before = archive.head  # the scope's own is no older than this, and no newer than the next
-        scope, links = await self._refresher.queries.scope_with_links(math.floor(start), math.ceil(end))
+        scope, links = await self._refresher.queries.scope_with_links(
+            math.floor(start), math.ceil(end), asked.allow_missing
+        )
         around = scope.since, look_ahead(scope.end, scope.read_through, calendar.settings)
         waiting = [span for head in (before, archive.head) for span in waiting_spans(head, *around, calendar.settings)]
         pages, bin_s = (2 * asked.older + SPARE, 2 * asked.newer + SPARE), _bin_for(end - start, MOST_BINS)

@@ -110,7 +110,7 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
 
 async def _list_messages(request: web.Request, asked: Export, memory: ListingMemory) -> web.StreamResponse:
     parts = parts_of(request)
-    scope = await parts.refresher.queries.scope(*asked.seconds)
+    scope = await parts.refresher.queries.scope(*asked.seconds, asked.allow_missing)
     lanes = await export.survey(
         parts.keeper.calendar, parts.keeper.objects, parts.refresher.reader, parts.refresher.old_aliases, scope
     )

@@ -9,14 +9,17 @@ from typing import NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Clocks, blaming, is_named
-from shoal.identity.twins import TwinLinks
+from shoal.identity.clocks import FOREVER, Clocks, blaming, is_named
+from shoal.identity.twins import TwinLink, TwinLinks
 from shoal.windows.settings import Window
 
 # With these, the head fits in one write to the ledger, whatever has failed.
 MOST_UNSEALED = 20_000
 MOST_QUEUED = 4_096
 MOST_FAILED = 128
+MOST_UNREAD = 256
+
+DEEP_EVERY_S = 900  # a deep search for twins reads the keys of all that is retained, however few slots it is for
 
 FIRST_LONG = 100_000_000_001
 """Long results are numbered from here, far above any period's version. So a number alone says which result it is."""
@@ -148,6 +151,9 @@ class ClockFindings(ReviewProgress, frozen=True, kw_only=True):
     `remeasured` names a range each time that it has changed the table since the last review.
 
     `links` say where the copies are that lie over a horizon apart. From `unsearched` on, some lane has yet to look.
+    Searches have lacked the `unread` windows, which may have twins of any message from `doubted_from` on.
+    A deep search is `owed` for the windows between those times. The others' twins are linked if they are
+    `searched_apart_s` apart, which release 0.5.0 leaves at 0.
     """
 
     clocks: Clocks = ()
@@ -155,6 +161,24 @@ class ClockFindings(ReviewProgress, frozen=True, kw_only=True):
     remeasured: tuple[int, ...] = ()
     links: TwinLinks = ()
     unsearched: int | None = None
+    unread: tuple[Window, ...] = ()
+    doubted_from: int | None = None
+    owed: tuple[int, int] | None = None
+    searched_apart_s: int = 0
+
+    @property
+    def links_and_doubts(self) -> TwinLinks:
+        """With one that says `clocks_capped` for the ranges whose twins may be in an unread window."""
+        return self.links if self.doubted_from is None else (*self.links, TwinLink(self.doubted_from, FOREVER))
+
+    @property
+    def owed_now(self) -> tuple[int, int] | None:
+        since, until = self.owed or (0, 0)
+        return (since, until) if since < (until := min(until, self.reviewed // DEEP_EVERY_S * DEEP_EVERY_S)) else None
+
+    def owing(self, since: int, until: int) -> Self:
+        times = since, until, *(self.owed or ())
+        return replace(self, owed=(min(times), max(times))) if since < until else self
 
     def far_clocks(self, horizon_s: int) -> list[FarClock]:
         """Each such relay's latest error, if that was seen in the last two horizons."""

@@ -99,7 +99,7 @@ class Lead:
         is_closing = -page.settings.window_s < self._until_lead_in_s(head) <= 0  # after an outage, many close at once
         if not due and (head.claimed_for > head.done or is_closing):  # clocks may differ
             due = schedule.due_next(head.done, page)
-        return due or (head.done if tidying else None)
+        return due or (head.done if tidying or self._review.twins.has_work(head) else None)
 
     def _until_lead_in_s(self, head: Head) -> float:
         is_reissuing = bool(head.stale or head.gapped) or head.reviewed < head.done
@@ -203,8 +203,14 @@ class Lead:
                 meanwhile = None if self._gives_way else self._refresh_until
                 head = await self._let_go(await self._reissue(head, head.stale[0], meanwhile))
                 must_reissue = False
+            elif (after := await self._with_twins(head)) != head:
+                head = await self._archive.advance(head, after)
             else:
                 head = await self._await_recovery(head)
+
+    async def _with_twins(self, head: Head) -> Head:
+        twins = self._review.twins
+        return await twins.caught_up(head) if twins.has_work(head) and not self._is_shedding() else head
 
     async def _refresh(self, head: Head, end: int) -> Head:
         with self._churn.before_stopping():

@@ -88,7 +88,7 @@ class Ranges:
         """
         if self._calendar.page.is_interim(end):
             return await self._archive.advance(head, head.without(end))
-        last = await self._review.newest(end)
+        last = await self._review.to_reissue(end)
         measures_from = await self._measures_from(head, end)
         job = job_for(head, self._calendar.page, end, head.done, "reissue", measures_from)
         job = replace(job, unless=last.signature if last else None)
@@ -137,7 +137,9 @@ class Ranges:
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
             kept_from = self._calendar.page.floor * self._calendar.settings.window_s
-            result.coverage.clocks_capped |= are_capped(self._archive.head.links, result.start, result.end, kept_from)
+            result.coverage.clocks_capped |= are_capped(
+                self._archive.head.links_and_doubts, result.start, result.end, kept_from
+            )
         return result
 
     async def _publish_if_better(

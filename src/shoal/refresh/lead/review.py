@@ -1,6 +1,5 @@
 """Finds the ranges that late records or recovered windows give a first version, or may change."""
 
-import asyncio
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -8,13 +7,14 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from shoal.identity.clock_table import with_room
-from shoal.identity.twins import are_capped, gained, joined
+from shoal.identity.clock_table import is_capped, with_room
+from shoal.identity.twins import are_capped
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.head import MOST_QUEUED, MOST_UNSEALED, Failure
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.lead import retention, schedule
+from shoal.refresh.lead import retention
 from shoal.refresh.lead.remains import Remains
+from shoal.refresh.lead.twin_review import TwinReview
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.scope import look_back
 from shoal.runtime.tasks import or_none, together
@@ -26,7 +26,6 @@ from shoal.windows.store.objects import Objects
 
 WINDOWS_A_STEP = 20_000  # a few seconds' reading from a distant ledger
 GAPS_AT_ONCE = 8
-TWINS_WAIT_SHARE = 0.1  # of a period, for which reissues wait for a slow lane's search
 
 
 class Review:
@@ -40,7 +39,8 @@ class Review:
         archive: Archive,
         remains: Remains,
     ) -> None:
-        self._calendar, self._twins, self._objects = calendar, twins, objects
+        self._calendar, self._objects = calendar, objects
+        self.twins = TwinReview(calendar, twins, archive, self._is_readable)
         self._seals, self._liveness = seals, liveness
         self._archive, self._remains = archive, remains
 
@@ -61,7 +61,7 @@ class Review:
         seals = await self._seals.of_windows(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
-        head, linked = await self._with_links(head, page, seals)
+        head, linked = await self.twins.with_links(head, page, seals)
 
         def still_matters(end: int) -> bool:
             """Status tells of an interim range's gaps or failure while it is the newest."""
@@ -152,42 +152,17 @@ class Review:
         lasting = [end for end in published if settings.slot(end - 2 * settings.at(end).horizon_s) >= safe_from]
         return sorted({*filter(is_touched, published), *_owed(late, lasting, head.done, settings)}, reverse=True)
 
-    async def _with_links(self, head: Head, page: Page, seals: list[Seal]) -> tuple[Head, list[int]]:
-        """Also the published ranges that have far copies in these windows, or newly anywhere.
-
-        The oldest is first, since only the range that holds a slow clock's copies can measure it.
-        """
-        settings, seals = page.settings, [seal for seal in seals if seal.records]
-        slots = {seal.slot for seal in seals}
-        if head.unsearched is not None:
-            slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
-        give_up_at = (now := asyncio.get_running_loop().time)() + TWINS_WAIT_SHARE * page.timing.every_s
-
-        def may_wait() -> bool:
-            return now() < give_up_at and not schedule.due(head.done, self._calendar.page)
-
-        found = await self._twins.links(sorted(slots), False, may_wait)
-        unknown = [each for each in found.links if not any(link.covers(each) for link in head.links)]
-        retained = (each for each in head.links if settings.slot(each.until) > page.floor)
-        links = joined([*retained, *unknown], settings.window_s)
-        new = list(gained(head.links, links))
-        head = replace(head, links=links, unsearched=None if found.is_whole else min(slots) * settings.window_s)
-
-        runs = {run for seal in seals for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))} if links else ()
-        news = [(run.start * settings.window_s, run.stop * settings.window_s) for run in runs]
-        spans = {span for each in new for span in ((each.since, each.until), *each.across(each.since, each.until))}
-        spans.update(span for link in links for each in news for span in link.across(*each))
-        ends = await self._archive.newest_of_tiles(min(spans)[0], head.done) if spans else {}
-        starts = {end: settings.start_of(end) for end in ends}
-        return head, [end for end, start in starts.items() if any(a < end and start < b for a, b in spans)]
-
     async def newest(self, end: int) -> Pointer | None:
-        """It has no signature, and so is made again, if it has yet to say that some of its twins found no room."""
         version = (await self._archive.newest_versions(end, end)).get(end)
-        pointer = None if version is None else await self._archive.pointer(version)
-        if pointer and are_capped(self._archive.head.links, pointer.start, pointer.end):
-            result = await or_none(self._archive.result(pointer.version))
-            if result and not result.coverage.clocks_capped:
+        return None if version is None else await self._archive.pointer(version)
+
+    async def to_reissue(self, end: int) -> Pointer | None:
+        """The newest. It has no signature, and so is made again, if it is wrong about having read all its twins."""
+        pointer, page = await self.newest(end), self._calendar.page
+        if pointer and not pointer.failure and (result := await or_none(self._archive.result(pointer.version))):
+            links, span, coverage = self._archive.head.links_and_doubts, (pointer.start, pointer.end), result.coverage
+            may_be = are_capped(links, *span, page.floor * page.settings.window_s) or is_capped(coverage.clocks, *span)
+            if not may_be if coverage.clocks_capped else are_capped(links, *span):
                 return replace(pointer, signature="")
         return pointer
 

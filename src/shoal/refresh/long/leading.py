@@ -207,7 +207,9 @@ class LongLead:
         assert result.long and result.inputs
         head, coverage = await self._archive.fresh_head(), result.coverage
         coverage.outages = page.outages_in(result.start, result.end)
-        coverage.clocks_capped |= are_capped(began.links, result.start, result.end, page.floor * page.settings.window_s)
+        coverage.clocks_capped |= are_capped(
+            began.links_and_doubts, result.start, result.end, page.floor * page.settings.window_s
+        )
         result.version = version = long.number_after(long.version)
         result.long = replace(result.long, as_of=head.version, erasure=number_at(page.erasure_step))
         await self._recall.name_campaigns(head, result)

@@ -1,0 +1,118 @@
+"""A search for twins is repeated until it has lacked nothing."""
+
+import os
+
+import pytest
+
+from tests.identity.test_far_clocks import NOON, newest
+from tests.identity.test_twins import counts
+from tests.search.test_equals_scan import wait_for_review
+from tests.support.cluster import rig, shoal, wait_for
+from tests.support.scripted import chatter
+
+TALK = chatter(12, NOON, NOON + 900)
+OLD_CALENDAR = """
+import shoal.refresh.twin_search as s
+class Frozen:
+    def __init__(self, calendar):
+        self.live, self.placement = calendar, calendar.placement
+    settings = property(lambda self: self.live.settings)
+    page = property(lambda self: s.replace(page := self.live.page, closed=page.first, openings=type(page.openings)()))
+    async def require(self, holds, otherwise):
+        if not holds(self.page):
+            raise s.RetryLater(otherwise)
+async def find(self, call, usual=s.TwinSearch._find):
+    if call.route.names[call.route.root] != self._name:
+        (self := __import__("copy").copy(self))._calendar = Frozen(self._calendar)
+    return await usual(self, call)
+s.TwinSearch._find = find
+"""
+FINDS_NOTHING = """
+import os, shoal.refresh.twin_search as s
+async def of_lane(self, lane, call, usual=s.TwinSearch._of_lane):
+    return [s._Found(lane, "done")] if os.path.exists({mark!r}) else await usual(self, lane, call)
+s.TwinSearch._of_lane = of_lane
+"""
+
+
+@pytest.fixture
+def patched(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    return (tmp_path / "sitecustomize.py").write_text
+
+
+def say(cluster, until):
+    cluster.save(each | {"relay": relay} for each in TALK for relay in "ab")
+    cluster.close_through(until)
+    wait_for_review(cluster, until)
+
+
+def send_again(cluster, start, waits=True):
+    cluster.save(each | {"relay": "held", "ts": start + n / 100} for n, each in enumerate(TALK))
+    cluster.close_through(start + 900)
+    if waits:
+        wait_for_review(cluster, start + 900)
+
+
+def wait_until_each_counts_once(cluster):
+    wait_for(lambda: counts(cluster) == {NOON: len(TALK)}, "each message to count once")
+
+
+@pytest.mark.parametrize(
+    "code", [OLD_CALENDAR, "import shoal.refresh.twin_search as s; s.SEARCHED_SLOTS = 1"], ids=["calendar", "depth"]
+)
+def test_twins_are_found_though_other_nodes_have_an_old_calendar_or_they_lie_far_back(code, patched):
+    patched(code)
+    with rig(3, clock=float(NOON), lanes=3, long_every_s=0) as cluster:
+        say(cluster, NOON + 3600)
+        send_again(cluster, NOON + 3600)
+        wait_until_each_counts_once(cluster)
+
+
+def test_a_search_that_an_earlier_release_answered_is_made_again(patched, tmp_path):
+    (mark := tmp_path / "old").touch()
+    patched(FINDS_NOTHING.format(mark=str(mark)))
+    with rig(1, clock=float(NOON), lanes=2, long_every_s=0) as cluster:
+        say(cluster, NOON + 3600)
+        send_again(cluster, NOON + 3600)
+        assert counts(cluster) == {NOON: len(TALK), NOON + 3600: len(TALK)}
+        mark.unlink()
+        wait_until_each_counts_once(cluster)
+
+
+def test_a_search_that_lacked_a_window_is_made_again_and_answers_say_so_until_then(patched, tmp_path):
+    patched("import shoal.refresh.twin_keys as k; k.MOST_IN_MEMORY = 0")
+    with rig(1, clock=float(NOON), lanes=1, long_every_s=0) as cluster:
+        say(cluster, later := NOON + 2700)
+        cluster.kill("n0")
+        for path in cluster.directory.rglob("twins*-*"):
+            path.unlink()
+        for path in (objects := list(cluster.directory.rglob("messages-*"))):
+            path.rename(cluster.directory / f"aside-{path.name}")
+        cluster.local.start("n0")
+        send_again(cluster, later, waits=False)
+        cluster.latest(lambda result: result["from"] == later)
+        assert cluster.query(later, later + 900)["coverage"]["clocks_capped"]
+        wait_for(lambda: newest(cluster)[later]["coverage"]["clocks_capped"], "the version to say so")
+        cluster.kill("n0")
+        for path in objects:
+            (cluster.directory / f"aside-{path.name}").rename(path)
+        cluster.local.start("n0")
+        assert cluster.query(later, later + 900)["messages"] == 0
+        wait_until_each_counts_once(cluster)
+        assert not newest(cluster)[later]["coverage"]["clocks_capped"]
+
+
+@pytest.mark.parametrize(("before", "after", "apart"), [(900, 3600, 1800), (3600, 900, 1800), (900, 150, 900)])
+def test_far_copies_count_once_whichever_way_the_horizon_changes(before, after, apart):
+    with rig(1, clock=float(NOON), lanes=2, long_every_s=0, horizon_s=before) as cluster:
+        say(cluster, later := NOON + apart)
+        cluster.close_through(later + 150)
+        if after > before:
+            shoal("settings", "--cluster", cluster.directory, "--horizon", after)
+        send_again(cluster, later)
+        if after < before:
+            shoal("settings", "--cluster", cluster.directory, "--horizon", after)
+        cluster.close_through(later + 3600)
+        for end in later + 900, later + 3600:
+            wait_for(lambda end=end: not cluster.query(later, end)["messages"], "the copies to count nowhere")
