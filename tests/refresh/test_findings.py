@@ -30,13 +30,13 @@ async def reissued(head, meanwhile=None):
     settings, archive = Settings(lanes=1), AsyncMock()
     archive.advance.side_effect = lambda head, after, also=None: after
     archive.newest_of_tiles.return_value = dict.fromkeys(range(900, head.done + 1, 900))
-    page = Mock(settings=settings, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
+    page = Mock(settings=settings, level=6, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
     page.is_interim.return_value = False
     calendar = Mock(settings=settings, page=page, refresh=AsyncMock(return_value=page))
     recall = AsyncMock(name_for_publishing=AsyncMock(return_value=Memory()), join_ids_soon=Mock())
     publisher = Publisher("n0", calendar, None, None, archive, recall)
     publisher._store = AsyncMock(return_value=("n0", "n1"))
-    review = Mock(newest=AsyncMock(return_value=Mock(signature=examine().signature, failure=None)))
+    review = Mock(to_reissue=AsyncMock(return_value=Mock(signature=examine().signature, failure=None)))
     run_job = AsyncMock(side_effect=lambda job: examine(job.clocks, job.measures_from, job.unless))
     ranges = Ranges(calendar, None, archive, review, publisher, run_job, Mock(judged=lambda _: nullcontext()))
     return await ranges.reissue(head, 900, meanwhile)
