@@ -6,7 +6,7 @@ import pytest
 
 from shoal.casework.evidence import EvidenceTally, Said
 from shoal.casework.reporters import reporters_of
-from shoal.detector.findings import Group
+from shoal.detector.findings import Group, KeywordRate
 from shoal.records.keywords import keywords
 from shoal.records.record import Message, encode, stable_hash
 from shoal.records.sightings import sighted
@@ -35,7 +35,10 @@ def check(cluster, result, records, node="n0", **source):
     for record in records:
         sent_by.setdefault((record.get("id"), record["ts"], record.get("text")), set()).add(record["relay"])
     for group in result["groups"]:
-        evidence = read(cluster, "/v1/evidence", node, group=group["id"], **source or {"version": result["version"]})
+        role = "admin" if group["pattern"] == "conversation" else "analyst"
+        evidence = read(
+            cluster, "/v1/evidence", node, role, group=group["id"], **source or {"version": result["version"]}
+        )
         check_counts(evidence, group, {name: people[name] for name in group["members"]})
         for rate, counts in zip(group["rates"], evidence["keywords"], strict=True):
             others = (everyone[rate["keyword"]] - counts["messages"]) / (result["messages"] - evidence["messages"])
@@ -225,3 +228,18 @@ def test_the_samples_have_the_members_with_the_least_evidence_however_many_have_
         {table.names[user] for user in table.user[rows]} for rows in (tally.sampled(None), tally.weakest)
     )
     assert weakest == {"regular0", "regular1", "regular2"} < sampled and len(sampled) == 20
+
+
+@pytest.mark.parametrize("has_rates", [True, False], ids=["a period", "a long result"])
+def test_talk_in_everyday_keywords_makes_nobody_stronger_and_is_nobodys_most_telling_message(has_rates):
+    lure, talk = "grab it here this week https://coins.example/go", "is it here this week"
+    posts = {f"bot{n}": [lure] * 4 for n in range(20)} | {f"regular{n}": [lure] + [talk] * 40 for n in range(4)}
+    posts["moderator"] = ["avoid coins.example/go"] * 9 + [talk] * 40
+    said = [Message(user, str(n), START + 9.0 * n, "#a", text) for user in posts for n, text in enumerate(posts[user])]
+    table, usual = Table.of(list(map(encode, said))), {"coins.example/go": 0, "grab": 0.001}
+    usual |= dict.fromkeys(["it", "here", "this", "week"], 0.05)
+    rates = [KeywordRate(keyword, 0.5, rate) for keyword, rate in usual.items() if has_rates]
+    group = Group(members=sorted(posts), keywords=list(usual), rooms=[], score=1, rates=rates)
+    tally = EvidenceTally.of(table, group, START, END)
+    weakest = {message.user: message.text for message in map(table.message, tally.weakest.tolist())}
+    assert weakest == {user: texts[0] for user, texts in posts.items() if not user.startswith("bot")}

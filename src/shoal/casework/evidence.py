@@ -11,7 +11,10 @@ from numpy.typing import NDArray
 
 from shoal.arrays.runs import runs
 from shoal.casework.excerpts import is_of
+from shoal.detector.confirm.profile import RAREST
+from shoal.detector.everyday import is_everyday
 from shoal.detector.findings import Group
+from shoal.detector.index.packed import is_address, word_of
 from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.record import fold, mixed, stable_hashes
 from shoal.records.table import Table
@@ -22,6 +25,9 @@ MOST_BINS = 180
 MOST_SAMPLES = 20
 MOST_WEAKEST = 5
 FEWEST_IN_BURST = 3
+EVERYDAY_RATE = 0.01
+"""An everyday word counts as being in at least this share of other talk, whatever the range shows."""
+GRADES = 0.5, 0.9
 
 Rows = NDArray[np.intp]
 
@@ -243,14 +249,41 @@ class EvidenceTally:
         return [np.bincount(self.table.user, some, len(self.table.names)).astype(np.intp) for some in every]
 
     @cached_property
-    def _strengths(self) -> list[tuple[int, int, int]]:
-        """For each name. Keywords that differ come first, since anybody may say one common word many times."""
-        return list(zip(self._used.sum(axis=1).tolist(), *(each.tolist() for each in self._counts[1:]), strict=True))
+    def _weights(self) -> NDArray[np.float64]:
+        """How much each row has of what marks the group. The rarer a keyword is in other talk, the more it weighs."""
+        words, usual = word_of(_hashes(self.group)), {rate.keyword: rate.background for rate in self.group.rates}
+        least = np.where(is_everyday(words), EVERYDAY_RATE, RAREST)
+        rates = np.maximum([usual.get(keyword, 0.0) for keyword in self.group.keywords], least)
+        return np.asarray(self.holds @ (rates**-0.5 * (1 + is_address(words))).round())
+
+    @cached_property
+    def _grades(self) -> Rows:
+        """For each row, 2 if it has nearly as much as a usual member's best message, 1 if it has half, and else 0."""
+        best = np.zeros(len(self.table.names))
+        np.maximum.at(best, self.table.user, self._weights)
+        usual = np.median(best[best > 0]) if best.any() else 1
+        return np.searchsorted(usual * np.array(GRADES), self._weights, "right")
+
+    @cached_property
+    def _strengths(self) -> list[tuple[int, ...]]:
+        """For each name: its full posts, its partial ones too, and how many of those are in bursts.
+
+        Talk adds nothing, however much there is. Where a group has no keywords, all that counts is keeping its times.
+        """
+        user, names = self.table.user, len(self.table.names)
+        if not self.group.keywords:
+            columns = [self.spoke[:, self.is_burst].sum(axis=1) - self.spoke[:, ~self.is_burst].sum(axis=1)]
+        else:
+            posts = self._grades > 1, self._grades > 0, (self._grades > 0) & self.is_burst[self.bin]
+            columns = [np.bincount(user, self.stands_for * some, names).astype(np.intp) for some in posts]
+        return list(zip(*(each.tolist() for each in columns), strict=True))
 
     @cached_property
     def _strongest_first(self) -> list[int]:
-        by_name = sorted(range(len(self.table.names)), key=self.table.names.__getitem__)
-        return sorted(by_name, key=self._strengths.__getitem__, reverse=True)
+        """Of equals, whoever says more besides comes later."""
+        messages, names = self._counts[0].tolist(), self.table.names
+        quiet_first = sorted(range(len(names)), key=lambda each: (messages[each], names[each]))
+        return sorted(quiet_first, key=self._strengths.__getitem__, reverse=True)
 
     @cached_property
     def weakest(self) -> Rows:
@@ -263,9 +296,10 @@ class EvidenceTally:
 
     @cached_property
     def _telling(self) -> Rows:
-        """Every row: first those with several keywords, then those in bursts, and otherwise shuffled repeatably."""
+        """Every row: first by what it has of the group's marks, then those in bursts, and then shuffled repeatably."""
         shuffle = mixed(self.table.id + stable_hashes(self.table.names)[self.table.user])
-        return np.lexsort((shuffle, ~self.is_burst[self.bin], -np.minimum(self.holds.sum(axis=1), 3)))
+        weights = np.where(self._grades > 1, np.inf, self._weights)
+        return np.lexsort((shuffle, ~self.is_burst[self.bin], -weights))
 
     def one_each(self) -> Rows:
         """Each member's most telling row, the most telling first."""

@@ -4,7 +4,8 @@ Every hour is counted with the people of the whole range, so it also checks how 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -12,16 +13,18 @@ import numpy as np
 from shoal.central.recount import RecountScope, SavedLane, read_lane
 from shoal.collectives.team import Team
 from shoal.detector.findings import Findings
+from shoal.detector.long.describe import as_people
 from shoal.detector.long.search import long_pass
 from shoal.detector.long.summary import HourSummary, summarize
 from shoal.detector.long.words import WordUsers, word_table
 from shoal.identity.clocks import KnownClocks
 from shoal.identity.name_table import NameHistory, NameTable
+from shoal.identity.names import founding_name
 from shoal.identity.nearby import Nearby, WholeRange
 from shoal.identity.people import counted
 from shoal.identity.seat_rows import SeatRows
 from shoal.records.question import Question
-from shoal.records.record import Message
+from shoal.records.record import Message, decode_message, encode
 from shoal.records.table import Table
 from shoal.refresh.long.hour import hours_of
 from shoal.refresh.result import Result
@@ -42,9 +45,9 @@ def long_run(
         people = counted(tables, names, hour, settings.alias_life, team, nearby)
         messages += people.messages
         for person in people.table.names:
-            names_of[person].update((person, *people.other_names.get(person, ())))
+            names_of[person].update((founding_name(person), *people.other_names.get(person, ())))
         summaries.append(summarize(people.table, word_table([WordUsers.of(people.table)], team)))
-    found = long_pass(summaries, asked.start, asked.end, team, lambda wanted: _said(wanted, names_of, lanes))
+    found = long_pass(summaries, asked.start, asked.end, team, lambda wanted: _said(wanted, names_of, lanes, team))
     return (messages, len(names_of)), found.findings
 
 
@@ -72,10 +75,15 @@ def _near(table: Table, around: Nearby, window_s: int) -> Table:
 
 
 def _said(
-    wanted: list[tuple[str, int]], names_of: Mapping[str, set[str]], lanes: Sequence[SavedLane]
-) -> Iterator[Message]:
-    """From this seat's own lanes, which is enough to tell a group by."""
-    names = {name for person, _ in wanted for name in names_of[person]}
+    wanted: list[tuple[str, int]], names_of: Mapping[str, set[str]], lanes: Sequence[SavedLane], team: Team
+) -> list[Message]:
+    """A collective operation, since somebody who was renamed may have spoken in any seat's lane."""
+    own = [(team.seat, name, second) for person, second in wanted for name in names_of[person]]
+    asker = {(name, second): seat for seat, name, second in team.agree(own, lambda parts: list(chain(*parts)))}
+    replies = defaultdict[int, list[bytes]](list)
     for table in (lane.table for lane in lanes):
-        is_then = np.isin(table.ts.astype(np.int64), [second for _, second in wanted])
-        yield from map(table.message, np.flatnonzero(table.is_of(names) & is_then).tolist())
+        is_then = np.isin(table.ts.astype(np.int64), [second for _, second in asker])
+        for message in map(table.message, np.flatnonzero(table.is_of({name for name, _ in asker}) & is_then).tolist()):
+            if (key := (message.user, int(message.ts))) in asker:
+                replies[asker[key]].append(encode(message))
+    return as_people(map(decode_message, team.exchange(replies)), wanted, names_of.__getitem__)

@@ -8,7 +8,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.bystanders import without_bystanders
+from shoal.detector.confirm.bystanders import without_bystanders, without_quoters
 from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
@@ -66,6 +66,9 @@ class Campaigns:
         )
         toured = self._tours.match(signatures.take(by_stops))
         return MatchedMessages.joined([(by_words, worded), (by_ticks, timed), (by_stops, toured)])
+
+    def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages:
+        return without_quoters(self.index, matches, signatures, self._matcher, team)
 
     def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""

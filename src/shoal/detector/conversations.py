@@ -71,6 +71,10 @@ class _Conversations:
         ]
         return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
+    def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages:
+        """Whoever answers a conversation is part of it."""
+        return matches
+
     def _match(self, words: Array, weights: Array, base: float, least: float) -> tuple[Array, int]:
         index, users = self.index, len(self.index.activity)
         at, lengths = index.find(words)

@@ -1,22 +1,78 @@
 """Takes out of a group the people who have its words or moments without being part of it.
 
-A campaign may copy somebody's line, and people quote a campaign to answer it. Words cannot tell either from a member,
-so each is compared with the group as it was judged. That needs no further round.
+People quote a campaign to answer it, and they are taken out before it is judged. A campaign may also copy somebody's
+line, or name them. Those are compared with the group as it was judged, which needs no further round.
 """
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import runs
+from shoal.arrays.runs import firsts, runs
+from shoal.collectives.team import Team
 from shoal.detector.confirm.manner import is_quotation
-from shoal.detector.confirm.profile import ALIKE, MINORITY
+from shoal.detector.confirm.match import MatchedMessages, Matcher, id_of
+from shoal.detector.confirm.profile import ALIKE, PHRASE
+from shoal.detector.confirm.signature import Signatures
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import PASSING, Index, is_address, message_of, word_of
 from shoal.detector.judge.features import NAMES
+from shoal.detector.quoters import FAIR_SHARE, ActorPosts, quoters
 
-FAIR_SHARE = 0.5
-"""A talker among accounts that say little else must do this share of what a member does, and act at least twice."""
-_QUOTING, _LENGTH = NAMES.index("quote"), NAMES.index("length")
+_LENGTH = NAMES.index("length")
+
+
+def without_quoters(
+    index: Index, matches: MatchedMessages, signatures: Signatures, matcher: Matcher, team: Team
+) -> MatchedMessages:
+    """A collective operation, on the candidates that have a link or a script for anybody to quote.
+
+    A quotation is no act in any candidate. Otherwise people who answer in the same words would be a group of their own.
+    """
+    has_link = np.logical_or.reduceat(is_address(signatures.words), signatures.starts)
+    is_quotable = ~signatures.by_ticks & (has_link | (signatures.fewest_words > 1) | (signatures.text > 0))
+    acts = matches.candidate << 32 | matches.message
+    read = np.sort(np.append(acts[is_quotable[matches.candidate]], _near_acts(index, matches, signatures, matcher)))
+    candidate, message = np.divmod(read, 1 << 32)
+    found = quoters(posts := _posts(index, len(is_quotable), candidate, message), team)
+    is_quotation = np.isin(matches.message, message[found.is_quotation[posts.actor]])
+    [outsiders] = posts.of_actors(found.is_out & ~found.is_quotation & posts.has_any(np.isin(read, acts)))
+    matches = matches._replace(others=matches.others + outsiders)
+    return matches.without(is_quotation | np.isin(acts, read[found.is_out[posts.actor]]))
+
+
+def _near_acts(index: Index, matches: MatchedMessages, signatures: Signatures, matcher: Matcher) -> Array:
+    """Candidates, above other candidates' acts that hold their scripts, but too seldom or too late to make members."""
+    scripts = np.flatnonzero(~signatures.by_ticks & ((signatures.fewest_words > PHRASE + 1) | (signatures.text > 0)))
+    near = matcher.match(signatures.take(scripts).for_anybody(index.bins.shares))
+    candidate = scripts[near.candidate]
+    actor = candidate << 32 | index.user[near.message]
+    times = runs(actor)[1]
+    is_new = ~np.isin(actor, matches.candidate << 32 | index.user[matches.message]) & (times.repeat(times) <= PASSING)
+    return np.asarray((candidate << 32 | near.message)[is_new & np.isin(near.message, matches.message)])
+
+
+def _posts(index: Index, count: int, candidate: Array, message: Array) -> ActorPosts:
+    starts, posts = runs(candidate << 32 | index.user[message])
+    actor = np.repeat(np.arange(len(starts)), posts)
+    visits, in_visit = runs(np.cumsum(firsts(actor) | firsts(index.room[message])))
+    return ActorPosts(
+        candidates=count,
+        candidate=candidate[starts],
+        posts=posts,
+        other_talk=index.activity[index.user[message[starts]]] - posts,
+        second=np.minimum.reduceat(index.table.ts[index.row[message]], starts).astype(np.int64),
+        at_home=np.bincount(actor[visits], index.in_room[message[visits]] > in_visit, len(starts)) > 0,
+        actor=actor,
+        room=id_of(index.room[message]),
+        is_copy=index.copied[message],
+        is_marked=_are_marked(index, message),
+        tokens=index.tokens_in(message),
+    )
+
+
+def _are_marked(index: Index, messages: Array) -> Array:
+    rows, place = np.unique(index.row[messages], return_inverse=True)
+    return np.array([is_quotation(index.table.message(row).text) for row in rows.tolist()], bool)[place]
 
 
 def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
@@ -31,9 +87,6 @@ def without_bystanders(index: Index, verdict: Verdict, acts: Array) -> Array:
     is_own = ~_are_remarks(index, verdict, acts)
     if len(doubted := np.flatnonzero(is_own & np.repeat(is_talker, counts))):
         is_own[doubted] = _hold_the_script(index, verdict, acts[doubted])
-    if verdict.features[_QUOTING] <= MINORITY:
-        read = np.flatnonzero(is_own & np.repeat(counts <= PASSING, counts) & ~index.copied[acts])
-        is_own[read] = [not is_quotation(index.table.message(row).text) for row in index.row[acts[read]].tolist()]
     needed = np.where(is_talker, max(2, FAIR_SHARE * verdict.repeats), 1)
     return np.asarray(acts[np.repeat(np.add.reduceat(is_own, starts, dtype=np.int64) >= needed, counts)])
 

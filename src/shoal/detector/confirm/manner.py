@@ -74,7 +74,7 @@ class Manner(NamedTuple):
             command=bool(_COMMAND.match(text)),
             address=bool(_ADDRESS.match(text)),
             tag=bool(_TAG.match(text)),
-            quote=is_quotation(text),
+            quote=is_quotation(message.text),
             event=not link and len(said) <= LONGEST_NOTICE and not said.isdisjoint(EVENTS),
             pitch=len(said & SELLING) + bool(_PRICE.search(text)) >= 2,
             disguise=not text.isascii() and bool(_DISGUISE.search(text)),
@@ -82,7 +82,9 @@ class Manner(NamedTuple):
 
 
 def is_quotation(text: str) -> bool:
-    return bool(_QUOTE.match(text[:_LONGEST_READ]))
+    """Of a long text only the ends are read, where the marks and the answer are."""
+    half = _LONGEST_READ // 2
+    return bool(_QUOTE.match(text[:half] + text[half:][-half:]))
 
 
 def site_of(message: Message) -> int:

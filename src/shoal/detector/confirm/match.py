@@ -34,7 +34,8 @@ _SLACK = 1e-4
 
 class MatchedMessages(NamedTuple):
     """The members' acts, in order of `candidate` and `message`. An act is `lone` if one word is all that marks it out,
-    and it is not what its sender mostly does. The other columns have a row for each candidate.
+    and it is not what its sender mostly does. A member's first act has their `nats`, if they matched by words. The
+    other columns have a row for each candidate.
 
     `evidence` is the members', in fixed point. `others` acted but are not members, the `fringe` of those nearly are,
     and `singles` would be if one act were enough.
@@ -43,6 +44,7 @@ class MatchedMessages(NamedTuple):
     candidate: Array
     message: Array
     lone: Array
+    nats: Array
     evidence: Array
     others: Array
     fringe: Array
@@ -54,16 +56,22 @@ class MatchedMessages(NamedTuple):
         nobody = np.zeros(len(acts), np.int64)
         candidate = np.repeat(np.arange(len(acts)), [len(one) for one in acts])
         nats = nobody if evidence is None else np.array(evidence, np.int64)
-        lone = np.zeros(len(candidate), bool)
-        return cls(candidate, np.concatenate([nobody[:0], *acts]), lone, nats, nobody, nobody, nobody)
+        lone, unshared = np.zeros(len(candidate), bool), np.zeros_like(candidate)
+        return cls(candidate, np.concatenate([nobody[:0], *acts]), lone, unshared, nats, nobody, nobody, nobody)
 
     @classmethod
     def joined(cls, parts: Sequence[tuple[Array, "MatchedMessages"]]) -> "MatchedMessages":
         """Each part comes with the numbers of its candidates in the whole."""
         candidate = np.concatenate([numbers[part.candidate] for numbers, part in parts])
         order, rows = np.argsort(candidate, kind="stable"), np.argsort(np.concatenate([one for one, _ in parts]))
-        _, message, lone, *columns = map(np.concatenate, zip(*(part for _, part in parts), strict=True))
-        return cls(candidate[order], message[order], lone[order], *(column[rows] for column in columns))
+        _, message, lone, nats, *columns = map(np.concatenate, zip(*(part for _, part in parts), strict=True))
+        return cls(candidate[order], message[order], lone[order], nats[order], *(column[rows] for column in columns))
+
+    def without(self, is_out: Array) -> "MatchedMessages":
+        """Less these acts, and the evidence that they have."""
+        lost = np.bincount(self.candidate[is_out], self.nats[is_out], len(self.evidence)).astype(np.int64)
+        candidate, message, lone, nats = (column[~is_out] for column in self[:4])
+        return MatchedMessages(candidate, message, lone, nats, self.evidence - lost, *self[5:])
 
     def acts_of(self, candidate: int) -> Array:
         return self.message[slice(*np.searchsorted(self.candidate, [candidate, candidate + 1]))]
@@ -152,6 +160,6 @@ def _members(index: Index, signatures: Signatures, candidate: Array, message: Ar
     several_words = (odds > best_word[candidate]) | (signatures.fewest_words[candidate] > 1) | index.copied[message]
     lone = ~several_words & np.repeat((acts < 2) | (acts < other_talk), lengths)
     totals = (fixed(evidence) * member, others, fringe, others & single)
-    return MatchedMessages(
-        candidate[kept], message[kept], lone[kept], *(np.bincount(of, one, len(rates)).astype(int) for one in totals)
-    )
+    nats = np.repeat(totals[0], lengths)[kept] * firsts(candidate[kept] << 32 | user[kept])
+    by_candidate = (np.bincount(of, one, len(rates)).astype(int) for one in totals)
+    return MatchedMessages(candidate[kept], message[kept], lone[kept], nats, *by_candidate)

@@ -135,6 +135,19 @@ class Signatures(NamedTuple):
         by_word = self.words[at], self.weights[at], self.leading[at]
         return Signatures(self.lengths[which], *by_word, *(rows[which] for rows in self[4:]))
 
+    def for_anybody(self, shares: Array) -> "Signatures":
+        """With one act at any time enough for a member. `shares` are the bins' shares of all messages."""
+        nothing, once = np.zeros_like(self.least_alone), np.ones_like(self.fewest_acts)
+        return self._replace(
+            rates=np.broadcast_to(shares, self.rates.shape),
+            leaning=np.zeros_like(self.leaning),
+            least_evidence=nothing,
+            least_alone=nothing,
+            fewest_acts=once,
+            most_talk=once * ANY_TALK,
+            timed=np.zeros_like(self.timed),
+        )
+
     def affordable(self, messages: int) -> "Signatures":
         """As many as the budget allows in a range of so many messages, by their cost for each member."""
         order = np.argsort(self.cost / self.size.clip(1), kind="stable")

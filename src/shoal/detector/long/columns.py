@@ -67,6 +67,13 @@ def least(parts: list[Array]) -> Array:
     return np.asarray(np.minimum.reduce(parts))
 
 
+def cheapest(among: Array, cost: Array, budget: float) -> Array:
+    """Takes the cheapest in turn, until the budget is spent."""
+    order, taken = np.argsort(cost * among, kind="stable"), np.zeros(len(cost), bool)
+    taken[order] = np.cumulative_sum((cost * among)[order], include_initial=True)[:-1] < budget
+    return np.asarray(taken & among)
+
+
 def at_owners(team: Team, keys: Array, values: Array, route_shift: int = 0) -> list[Array]:
     """Adds values up by key, and gives each seat the sorted keys that it owns, and their totals.
 

@@ -9,6 +9,7 @@ from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.arrays import Array
 from shoal.arrays.runs import matches
@@ -24,7 +25,7 @@ from shoal.records.keywords import keyword_hash
 from shoal.records.record import Message, mixed, stable_hash
 
 Reader = Callable[[list[tuple[str, int]]], Iterable[Message]]
-"""Gives the messages that each person sent in each whole second."""
+"""Gives the messages that each person sent in each whole second, with that person as their `user`."""
 _Samples = dict[int, tuple[str, int]]
 """For things to be spelt, by their number: who said them, and when."""
 
@@ -38,6 +39,14 @@ class Portrait(NamedTuple):
     keywords: list[str]
     rooms: list[str]
     timeline: Timeline
+
+
+def as_people(
+    messages: Iterable[Message], wanted: list[tuple[str, int]], names_of: Callable[[str], Iterable[str]]
+) -> list[Message]:
+    """What a `Reader` gives, from saved messages, which have the names that people spoke under."""
+    whose = {(name, second): person for person, second in wanted for name in names_of(person)}
+    return [replace(each, user=whose[key]) for each in messages if (key := (each.user, int(each.ts))) in whose]
 
 
 def described(

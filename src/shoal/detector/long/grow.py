@@ -8,7 +8,7 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts, matches
 from shoal.collectives.team import Team
 from shoal.detector.long.acts import LongActs, quantile_bins
-from shoal.detector.long.columns import WHOLE, least, looked_up, paired, surprise
+from shoal.detector.long.columns import WHOLE, cheapest, least, looked_up, paired, surprise
 from shoal.detector.long.keys import SCRIPTED, SPARE, KeyKind, kind_of
 from shoal.detector.long.own_keys import HeldKeys, OwnKeys, shared_keys
 from shoal.detector.long.parting import untied
@@ -70,7 +70,7 @@ class Grower:
         order, keep = np.lexsort((-size, mark)), np.zeros(acts.count, bool)
         keep[order[firsts(mark[order])]] = True
         keep, is_odd = keep & (people >= FEWEST_VOICES), 2 * odd >= size
-        keep = _cheapest(keep & is_odd, size, budget) | _cheapest(keep & ~is_odd, size, TALK_SHARE * budget)
+        keep = cheapest(keep & is_odd, size, budget) | cheapest(keep & ~is_odd, size, TALK_SHARE * budget)
         return acts.only(keep & (np.cumsum(keep) <= MOST_CANDIDATES))
 
     def _matched(self, before: LongActs) -> LongActs:
@@ -132,7 +132,7 @@ class Grower:
         user = history.visits.user[visit]
         each = np.bincount(user, minlength=len(history.names))[acts.user]
         people, cost = self.team.sum(acts.totals([acts.new_actor, acts.new_actor * each]))
-        actors = acts.take(acts.new_actor & _cheapest(people <= MANY, cost, 2 * _budget(acts))[acts.rows.candidate])
+        actors = acts.take(acts.new_actor & cheapest(people <= MANY, cost, 2 * _budget(acts))[acts.rows.candidate])
         said, actor = matches(user, actors.user)
         candidate = actors.rows.candidate[actor]
         elsewhere = ~looked_up(acts.ids, acts.ones, paired(candidate, visit[said]))
@@ -145,10 +145,3 @@ def _is_one_word(keys: Array) -> Array:
 
 def _budget(acts: LongActs) -> int:
     return max(LEAST_BUDGET, acts.history.in_all.visits)
-
-
-def _cheapest(among: Array, cost: Array, budget: float) -> Array:
-    """Takes the cheapest in turn, until the budget is spent."""
-    order, taken = np.argsort(cost * among, kind="stable"), np.zeros(len(cost), bool)
-    taken[order] = np.cumulative_sum((cost * among)[order], include_initial=True)[:-1] < budget
-    return np.asarray(taken & among)

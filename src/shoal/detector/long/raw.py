@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team
@@ -30,7 +31,8 @@ def long_from_messages(
 
     def read(wanted: list[tuple[str, int]]) -> list[Message]:
         rows, pairs = np.flatnonzero(np.isin(table.ts.astype(np.int64), [ts for _, ts in wanted])).tolist(), set(wanted)
-        return [table.message(row) for row in rows if (table.names[table.user[row]], int(table.ts[row])) in pairs]
+        people = [(row, table.names[table.user[row]]) for row in rows]
+        return [replace(table.message(row), user=name) for row, name in people if (name, int(table.ts[row])) in pairs]
 
     with team.phase("summarize", "counts"):
         summaries = list(summaries_of(table, team, every_s, pinned))

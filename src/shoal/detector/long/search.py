@@ -19,6 +19,7 @@ from shoal.detector.long.judge import LongJudge, long_judge
 from shoal.detector.long.members import actors_of
 from shoal.detector.long.parting import parted
 from shoal.detector.long.propose import seeds
+from shoal.detector.long.quoting import without_quoters
 from shoal.detector.long.screen import screened
 from shoal.detector.long.summary import HourSummary
 from shoal.detector.long.sums import KeptSums, summed
@@ -63,7 +64,7 @@ def long_pass(
     """A collective operation. All of one person's summaries must be on one seat, under one name."""
     found = candidates(summaries, team, kept)
     with team.phase("judge", "counts"):
-        ruling = ruled(found, long_judge())
+        ruling = ruled(_cleared(found, read), long_judge())
     with team.phase("describe", "evidence"):
         shown = described(ruling.acts, ruling.is_campaign, found.grower, start, end, read)
     users = ruling.acts.user[ruling.is_campaign[ruling.acts.rows.candidate]]
@@ -82,6 +83,15 @@ def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | No
         acts, fit = seeds(history, grower.watched, team)
     with team.phase("confirm", "counts"):
         return LongCandidates(LongSurvey.of(grower.grown(acts), grower), grower, fit, kept)
+
+
+def _cleared(found: LongCandidates, read: Reader) -> LongCandidates:
+    """Without those who only quote a script, among whom the judge might take its senders for a crowd."""
+    team = found.grower.team
+    acts = without_quoters(found.survey, _likely(found.survey, long_judge()) >= PLAUSIBLE, team, read)
+    if team.agree(len(acts.ones) == len(found.survey.acts.ones), all):
+        return found
+    return found._replace(survey=LongSurvey.of(acts, found.grower))
 
 
 def ruled(found: LongCandidates, judge: LongJudge) -> LongVerdicts:

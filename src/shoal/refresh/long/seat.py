@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from shoal.detector.long.describe import as_people
 from shoal.detector.long.search import LongFound, long_pass
 from shoal.detector.long.sums import KeptSums
 from shoal.identity.clocks import FOREVER, WrongClock
@@ -272,7 +273,7 @@ class LongSeat:
         return bool(news)
 
     def _said(self, wanted: list[tuple[str, int]], people: RangePeople, survey: SealSurvey) -> list[Message]:
-        """What these people said at about these seconds, from the seats that have their names' lanes."""
+        """What these people said in these seconds, from the seats that have their names' lanes."""
         team, settings, asking = self._team, self._settings, defaultdict[int, list[Any]](list)
         for person, second in wanted:
             for lane, some in settings.names_by_lane(people.names_of(person), settings.slot(second)).items():
@@ -285,4 +286,4 @@ class LongSeat:
             for (asker, window), names in by_window.items():
                 for stored in filter(None, (self._ask(AskSource(source)) for source in survey.sources(window))):
                     replies[asker] += unpack(stored, Only(frozenset(names))).messages
-            return list(map(decode_message, team.exchange(replies)))
+            return as_people(map(decode_message, team.exchange(replies)), wanted, people.names_of)

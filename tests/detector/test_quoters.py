@@ -1,0 +1,66 @@
+"""Those who report, quote or mock a raid are not its members in any kind of result, and no raider hides among them."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from shoal.collectives.threads import run_team
+from shoal.detector.long.raw import detect_long
+from shoal.detector.long_range import detect_in_range
+from shoal.records.question import Question
+from shoal.records.record import Message, decode, stable_hashes
+from shoal.traffic.scenario import Scenario
+from tests.support.chat import START, generated
+from tests.support.reporters import Raid, raided
+
+KINDS = {"period": (900, detect_in_range), "query": (3600, detect_in_range), "long": (6 * 3600, detect_long)}
+each_kind = pytest.mark.parametrize("kind", KINDS)
+
+
+@functools.cache
+def ordinary(seconds):
+    records, _ = generated(Scenario(users=800, seed=1, groups=0, decoys=False, messages=10 * 900 / seconds), seconds)
+    return [each for each in map(decode, records) if isinstance(each, Message)]
+
+
+def reported(kind, raid, seed, seats=1):
+    """The groups, and the bots."""
+    seconds, detect = KINDS[kind]
+    table, bots, _ = raided(ordinary(seconds), raid, START + seconds // 1800 * 900, seed)
+    seat, question = (stable_hashes(table.names) % np.uint64(seats))[table.user], Question(START, START + seconds)
+    return run_team(seats, lambda team: detect(table.take(seat == team.seat), question, team, set()))[0].groups, bots
+
+
+def assert_only_the_raid_is_reported(kind, raid, seed=0):
+    groups, bots = reported(kind, raid, seed)
+    assert [set(group.members) for group in groups] == [bots]
+
+
+@each_kind
+@pytest.mark.parametrize("scene", range(16))
+def test_from_one_to_fifty_reporters_are_left_out_and_the_raid_is_whole(kind, scene):
+    assert_only_the_raid_is_reported(kind, Raid.drawn(scene), scene)
+
+
+@each_kind
+@pytest.mark.parametrize("dress", ["quoted", "padded", "half padded"])
+@pytest.mark.parametrize(("posts", "chat"), [(1, 0), (2, 8), (5, 8)])
+def test_raiders_cannot_hide_as_reporters(kind, dress, posts, chat):
+    assert_only_the_raid_is_reported(kind, Raid("short", 40, posts, chat, reporters=0, dress=dress))
+
+
+@each_kind
+def test_those_who_report_a_padded_raid_that_repeats_itself_are_left_out(kind):
+    assert_only_the_raid_is_reported(kind, Raid("short", 40, 5, 0, reporters=20, dress="padded"))
+
+
+@each_kind
+def test_the_same_people_are_left_out_on_any_number_of_seats(kind):
+    raid = Raid("long", 20, 1, 8, reporters=20)
+    assert reported(kind, raid, 0, seats=7) == reported(kind, raid, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raiders who chat and pad one post leave no core.")
+def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out():
+    assert_only_the_raid_is_reported("period", Raid("short", 40, 1, 8, reporters=20, dress="padded"))
