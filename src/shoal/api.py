@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 
 from shoal.backup.records import erase_for_good
-from shoal.casework.decisions import Finding, Verdicts
+from shoal.casework.decisions import ChangedVerdicts, Finding
 from shoal.casework.events.bodies import EventKind
 from shoal.casework.events.receiver import Format
 from shoal.casework.events.webhooks import Webhook
@@ -170,23 +170,29 @@ class Client:
         reason: str,
         *,
         excepting: Iterable[str] = (),
+        including: Iterable[str] = (),
         seen_in: Report | None = None,
         by: str = "",
-    ) -> Verdicts:
-        """Rules on the members that `seen_in` shows, or else the newest version with the group, but for those named."""
+    ) -> ChangedVerdicts:
+        """Rules on the members that `seen_in` shows, or else the newest version with the group, `excepting` some.
+
+        Whoever has been left out stays out, until a verdict is given `including` them.
+        """
         new: dict[str, object] = {"verdict": verdict, "reason": reason, "by": by}
         if names := _texts(excepting):
             new["except"] = names
+        if names := _texts(including):
+            new["include"] = names
         if seen_in:
             new["shown"] = [name for each in seen_in.groups if each.id == group for name in each.members]
         path, source = f"/v1/verdicts/{quote(group, safe='')}", _source_of(seen_in) if seen_in else None
         node = node_for(seen_in.start) if seen_in else None
         answer = self._call(lambda cluster: cluster.request("PUT", path, params=source, json=new, prefer=node))
-        return msgspec.json.decode(answer, type=Verdicts)
+        return msgspec.json.decode(answer, type=ChangedVerdicts)
 
-    def withdraw_verdict(self, group: str) -> Verdicts:
+    def withdraw_verdict(self, group: str) -> ChangedVerdicts:
         """Leaves the group with no verdict."""
-        return self._ask(Verdicts, "DELETE", "verdicts", group)
+        return self._ask(ChangedVerdicts, "DELETE", "verdicts", group)
 
     def add_rule(
         self,

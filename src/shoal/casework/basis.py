@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.result import Result
 
@@ -47,7 +48,7 @@ class Basis(msgspec.Struct, frozen=True):
         known, words = set(map(keyword_hash, self.keywords)), keys_of(group.keywords).words
         return [word for word in group.keywords if keyword_hash(word) not in known and word in words]
 
-    def is_departed_from(self, group: Group, end: int, version: int | None = None) -> bool:
+    def is_departed_from(self, group: Group, end: int, version: int | None = None, size: int | None = None) -> bool:
         """Whether a later range or a reissue shows a new link, keywords of which half are new, or twice the members.
 
         A link is enough by itself, because accounts that were taken over can keep their old words beside it. So is one
@@ -57,7 +58,8 @@ class Basis(msgspec.Struct, frozen=True):
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
         is_later = end > self.end or is_reissue
         new_links = keys_of(group.keywords).links - keys_of(self.keywords).links
-        has_more = self.size and (len(group.members) >= 2 * self.size or new_links)
+        is_comparable = is_long(self.version or 0) or not is_long(version or 0)  # a period has only those on duty
+        has_more = self.size and (new_links or (is_comparable and (size or len(group.members)) >= 2 * self.size))
         if has_more and (is_later or (self.version is None and end > self.start)):
             return True
         if not is_later:

@@ -53,6 +53,8 @@ class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
     """`by` is free text, for those who share a token. It is kept as the ruling's `signed`.
 
     It covers the members that the group shows now, or those of them that are in `shown`, but not those in `except`.
+    If it is the standing verdict, it also goes on covering whoever it did. Whoever has been left out by name stays
+    out, unless `include` names them.
     """
 
     verdict: Finding
@@ -60,6 +62,7 @@ class NewVerdict(msgspec.Struct, forbid_unknown_fields=True):
     by: Author = ""
     excepted: list[str] = msgspec.field(name="except", default_factory=list)
     shown: list[str] | None = None
+    include: list[str] = []
 
     def __post_init__(self) -> None:
         if not self.reason.strip():
@@ -71,12 +74,16 @@ class Reversal(msgspec.Struct):
     at: int
 
 
-class MemberListSize(msgspec.Struct, frozen=True):
-    """The `id` of the list of whom a verdict covers, how many `members` that was, and how many were `excepted`."""
+class MemberListSize(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The `id` of the list of whom a verdict covers, how many `members` that was, and how many were `excepted`.
+
+    So many of both were not shown this time, but come from `earlier` verdicts.
+    """
 
     id: str
     members: int
     excepted: int
+    earlier: int = 0
 
 
 class Ruling(msgspec.Struct):
@@ -129,12 +136,26 @@ class Verdicts(msgspec.Struct):
         return self.rulings[-1] if self.rulings and self.rulings[-1].verdict else None
 
     @property
+    def last_given(self) -> Ruling | None:
+        """The standing verdict, or else the one that was withdrawn last. Its exceptions still hold."""
+        return next((each for each in reversed(self.rulings) if each.verdict), None)
+
+    @property
     def overruled(self) -> Ruling | None:
         """The verdict that would stand if the standing one had never been given."""
         stack = list[Ruling]()
         for ruling in self.rulings:
             stack = [*(stack[:-2] if ruling.restored else stack), ruling] if ruling.verdict else []
         return stack[-2] if stack[1:] else None
+
+
+class ChangedVerdicts(Verdicts):
+    """`released` are those whom the verdict before the last ruling covered, and who no longer have that verdict.
+
+    It is absent if there are none, and null if they cannot be read.
+    """
+
+    released: list[str] | UnsetType | None = UNSET
 
 
 class VerdictChange(msgspec.Struct):

@@ -1,6 +1,7 @@
 """Gives a verdict what it needs to last: its basis, its member list, its group's members and its case file."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Hashable
 from itertools import takewhile
@@ -15,10 +16,12 @@ from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
 from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVerdict, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
+from shoal.casework.inquiry import Inquiry
 from shoal.casework.member_list import MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
-from shoal.casework.scope import excepted_among, members_shown
+from shoal.casework.rules.hiding import conduct_of
+from shoal.casework.scope import carried_over, members_shown, people_meant
 from shoal.detector.findings import Group
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
@@ -57,9 +60,10 @@ class Keeping:
         wall: Callable[[], float],
         case_of: Callable[[Result, str, Origin], Awaitable[CaseFile]],
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
+        inquiry: Inquiry,
     ) -> None:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
-        self._calendar, self._case_of, self._query = calendar, case_of, query
+        self._calendar, self._case_of, self._query, self._inquiry = calendar, case_of, query, inquiry
         self._member_lists, self._wall, self._recall, self._filing = member_lists, wall, recall, filing
         self._dealt_with, self._one_case = set[Hashable](), asyncio.Lock()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
@@ -80,17 +84,39 @@ class Keeping:
         `ended` is how many erasures had ended before the group was `found`.
         """
         if found is None:
-            if verdict.excepted or verdict.shown is not None:
+            if verdict.excepted or verdict.include or verdict.shown is not None:
                 raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
             return await self._decisions.rule(id, verdict, by, seen)
         deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
-        member_list = await self._store_member_list(verdict, *found, ended)
-        verdicts = await self._decisions.rule(id, verdict, by, seen, Basis.of(*found), member_list)
+        verdicts = await self._give(id, verdict, found, by, seen, ended)
         if waits_for_case:
             await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
         else:
             spawn(self._keep_in_turn(*found, ended))
         return verdicts
+
+    async def _give(
+        self, id: str, verdict: NewVerdict, found: Found, by: str, seen: int | None, ended: int
+    ) -> Verdicts:
+        """A member list builds on the last one, so it is made again if a colleague has ruled meanwhile."""
+        basis = await self._basis_of(*found)
+        while True:
+            before = await self._decisions.verdicts_on(id)
+            member_list = await self._store_member_list(verdict, before, *found, ended)
+            try:
+                revision = before.revision if seen is None else seen
+                return await self._decisions.rule(id, verdict, by, revision, basis, member_list)
+            except Conflict:
+                if seen is not None:
+                    raise
+
+    async def _basis_of(self, result: Result, group: Group) -> Basis:
+        """A long result may list only a group's link, where a period lists the words beside it too."""
+        if result.long:
+            with contextlib.suppress(NotRetained, *PASSING):
+                conduct = await asyncio.wait_for(conduct_of(self._inquiry, result, group), ANSWER_WITHIN_S)
+                return Basis.of(result, replace(group, keywords=conduct.keywords))
+        return Basis.of(result, group)
 
     async def _keep_in_turn(self, result: Result, group: Group, ended: int) -> None:
         """Each case recounts its members' messages, so a verdict on many groups must not make them all at once."""
@@ -98,29 +124,45 @@ class Keeping:
             await self._keep(result, group, ended)
 
     async def _store_member_list(
-        self, verdict: NewVerdict, result: Result, group: Group, ended: int
+        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int
     ) -> MemberListSize | UnsetType:
         """A verdict can do without one only if it is on just those whom its case will show."""
-        in_case = members_shown(result, group, await self._decisions.allowlist())
+        lists, in_case = self._member_lists, members_shown(result, group, await self._decisions.allowlist())
         shown = in_case if verdict.shown is None else sorted(set(group.members).intersection(verdict.shown))
-        excepted = excepted_among(shown, verdict.excepted, result, group)
-        needs_member_list = bool(excepted) or set(shown) != set(in_case)
-        if not self._member_lists.can_store:
+        try:
+            earlier = await lists.to_carry_over(before, verdict.verdict) if lists.can_store else None
+        except RetryLater as error:
+            raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
+        is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
+        carried = carried_over(earlier, is_same_verdict=is_same)
+        people = await asyncio.to_thread(people_meant, verdict, shown, result, group, carried)
+        excepted, others = sum(each.is_excepted for each in people), max(len(people) - len(shown), 0)
+        needs_member_list = bool(excepted or others) or set(shown) != set(in_case)
+        if not lists.can_store:
             if needs_member_list:
                 raise Conflict(
                     "nothing was changed: a verdict can leave members out only after `shoal upgrade --finish`"
                 )
             return UNSET
-        member_list = await asyncio.to_thread(MemberList.of, result, listed := replace(group, members=shown), excepted)
-        summary = KeptCase.for_member_list(Basis.of(result, group), listed, int(self._wall()))
+        member_list = await asyncio.to_thread(MemberList.having, group.id, people)
+        if earlier and earlier.people == people:  # it has kept its id while it followed their renames
+            member_list = earlier
+        summary = KeptCase.for_member_list(Basis.of(result, group), replace(group, members=shown), int(self._wall()))
         try:
             async with asyncio.timeout(ANSWER_WITHIN_S):
-                await self._member_lists.add(member_list, summary, await self._decisions.verdicts_on(group.id), ended)
+                await lists.add(member_list, summary, before, ended)
         except (RetryLater, TimeoutError) as error:
             if needs_member_list:
                 raise RetryLater("nothing was changed: no two nodes could store whom the verdict covers") from error
             return UNSET
-        return MemberListSize(member_list.id, len(shown) - len(excepted), len(excepted))
+        return MemberListSize(member_list.id, len(people) - excepted, excepted, others)
+
+    async def meant_by(self, id: str) -> Found | None:
+        """The appearance that an id alone stands for, wherever it is shown or ruled on: its row's, or its kept case."""
+        if found := await self.newest(id):
+            return found
+        case = await self.read(id, lambda _: True)
+        return (case.report, case.report.groups[0]) if case else None
 
     async def newest(self, id: str, by: float | None = None) -> Found | None:
         """The group in the newest retained range that has it; with `by`, one that had ended by then, if any has."""

@@ -1,6 +1,6 @@
-"""The people whom a verdict covers: those who were shown when it was given. No I/O."""
+"""The people whom a verdict covers: those who were shown whenever it was given. No I/O."""
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -34,6 +34,23 @@ class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
 
     labels: tuple[Label, ...]
     is_excepted: bool = False
+
+    @property
+    def name(self) -> str:
+        """The one under which they were first ruled on."""
+        return self.labels[0].name
+
+    @property
+    def names(self) -> list[str]:
+        return list(dict.fromkeys(name for each in self.labels for name in (each.name, *each.other_names)))
+
+    def shown_again(self, label: Label) -> "ShownPerson":
+        """A late alias is traced by the label of its own range, so that of the newest verdict is kept in any case."""
+        first, *rest = self.labels
+        if label.end <= self.labels[-1].end or label.adds_to(self.labels[-1]):
+            return self.also(label)
+        telling = rest if rest and rest[-1].adds_to(self.labels[-2]) else rest[:-1]
+        return replace(self, labels=(first, *[*telling, replace(self.labels[-1], end=label.end)][1 - MOST_LABELS :]))
 
     def also(self, label: Label) -> "ShownPerson":
         first, *rest = self.labels
@@ -114,11 +131,21 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
 
     @classmethod
-    def of(cls, result: Result, group: Group, excepted: Set[str] = frozenset()) -> "MemberList":
+    def of(cls, result: Result, group: Group) -> "MemberList":
+        return cls.having(group.id, [ShownPerson((each,)) for each in Lineup.in_result(result, group).labels.values()])
+
+    @classmethod
+    def having(cls, group: str, people: list[ShownPerson]) -> "MemberList":
         """The same people in the same range give the same id, so a repeated verdict is known for one."""
-        labels = Lineup.in_result(result, group).labels
-        people = [ShownPerson((label,), name in excepted) for name, label in labels.items()]
-        return cls(id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(people)), group=group.id, people=people)
+        return cls(id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(people)), group=group, people=people)
+
+    @property
+    def covered(self) -> list[str]:
+        return sorted({each.name for each in self.people if not each.is_excepted})
+
+    @property
+    def excepted(self) -> list[str]:
+        return sorted({each.name for each in self.people if each.is_excepted})
 
     @property
     def names(self) -> set[str]:

@@ -10,17 +10,18 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec import UNSET
+from msgspec.structs import asdict, replace
 
 from shoal.casework.case import KeptCase
 from shoal.casework.case_store import UNFINISHED_S, CasePointer, CaseStore
-from shoal.casework.decisions import Decisions, Ruling, Verdicts
+from shoal.casework.decisions import ChangedVerdicts, Decisions, Finding, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import Once, first_done, keep_trying, or_none, together
+from shoal.runtime.tasks import PASSING, Once, first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
 
 MEMBER_LIST_LEVEL = (
@@ -28,7 +29,7 @@ MEMBER_LIST_LEVEL = (
 )
 LANE = 2  # its crew's first member follows renames, as it looks after the cases
 READS_AT_ONCE, MOST_CACHED = 4, 512
-PATIENCE_S = 10.0
+PATIENCE_S, RELEASED_PATIENCE_S = 10.0, 5.0
 LONGEST_PAUSE_S = 60.0
 CASE_MADE_WITHIN_S = 60
 
@@ -66,14 +67,38 @@ class MemberLists:
         if not same or await or_none(self._store.read_member_list(same[-1])) is None:
             await self._store.add_member_list(member_list, summary, ended)
 
-    async def standing(self, verdicts: Iterable[Verdicts]) -> list[MemberList]:
-        """Those of the standing verdicts, but for any that is not known, or cannot be read just now."""
+    async def to_carry_over(self, verdicts: Verdicts, verdict: Finding) -> MemberList | None:
+        """The last verdict's list, if this one must take anything from it. Raises RetryLater if it cannot be read."""
+        if not (last := verdicts.last_given):
+            return None
+        if not (
+            (last is verdicts.standing and last.verdict == verdict) or (last.member_list and last.member_list.excepted)
+        ):
+            return None
+        return await (await self.finder([verdicts.group]))(verdicts.current_id, last)
+
+    async def with_released(self, verdicts: Verdicts) -> ChangedVerdicts:
+        changed, now = ChangedVerdicts(**asdict(verdicts)), verdicts.standing
+        if not (before := next((each for each in verdicts.rulings[-2:-1] if each.verdict), None)):
+            return changed
+        with contextlib.suppress(*PASSING):
+            async with asyncio.timeout(RELEASED_PATIENCE_S):
+                find = await self.finder([verdicts.group])
+                old = await find(verdicts.current_id, before)
+                new = await find(verdicts.current_id, now) if now and now.verdict == before.verdict else None
+            if old:
+                return replace(changed, released=sorted({*old.covered}.difference(new.covered if new else ())) or UNSET)
+        return replace(changed, released=None)
+
+    async def standing(self, verdicts: Iterable[Verdicts], *, must_read: bool = False) -> list[MemberList]:
+        """Those of the standing verdicts that are known. Unless it `must_read` them, it passes over the unreadable."""
         if not (ruled := [(each, each.standing) for each in verdicts if each.standing]):
             return []
         find = await self.finder([each.group for each, _ in ruled])
 
         async def read(verdicts: Verdicts, ruling: Ruling) -> MemberList | None:
-            member_list = await or_none(find(verdicts.current_id, ruling))
+            reading = find(verdicts.current_id, ruling)
+            member_list = await (reading if must_read else or_none(reading))
             return member_list and replace(member_list, id=ruling.member_list_id, group=verdicts.group)
 
         return [each for each in await together(read(*each) for each in ruled) if each]

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 import xxhash
 from msgspec import UNSET, UnsetType
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from shoal.casework.decisions import Allowlist, Ruling, Verdicts
 from shoal.casework.filters import Filtered
@@ -84,7 +84,7 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
     if only:
         loudest = [each for each in result.capped.loudest if each.user in members]
         shown_of = replace(shown_of, rejected=[], capped=replace(result.capped, loudest=loudest))
-    report = Report(**asdict(shown_of), hidden=hidden or UNSET)
+    report = Report(**{name: getattr(shown_of, name) for name in Result.__struct_fields__}, hidden=hidden or UNSET)
     return with_verdicts(report, verdicts)
 
 

@@ -1,8 +1,12 @@
 """Whom an analyst means a verdict to be on. No I/O."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from shoal.casework.decisions import Allowlist, BadDecision
+from msgspec.structs import replace
+
+from shoal.casework.decisions import Allowlist, BadDecision, NewVerdict
+from shoal.casework.member_list import Lineup, MemberList, ShownPerson
 from shoal.casework.report import Report, report_of
 from shoal.detector.findings import Group
 from shoal.identity.names import as_shown
@@ -15,21 +19,58 @@ def members_shown(result: Result, group: Group, allowlist: Allowlist) -> list[st
     return shown[0].members if shown else group.members
 
 
-def excepted_among(shown: Sequence[str], names: Iterable[str], result: Result, group: Group) -> set[str]:
-    """Raises BadDecision for a name that is not one member's, since a slip would put the verdict on the one meant."""
-    members, by_other_name = set(group.members), dict[str, list[str]]()
-    for member in group.members:
-        for name in result.other_names.get(member, ()):
-            by_other_name.setdefault(name, []).append(member)
+def carried_over(earlier: MemberList | None, *, is_same_verdict: bool) -> list[ShownPerson]:
+    """Whoever was left out by name stays out, and giving the standing verdict again releases nobody."""
+    return [each for each in earlier.people if is_same_verdict or each.is_excepted] if earlier else []
+
+
+def people_meant(
+    verdict: NewVerdict, shown: Sequence[str], result: Result, group: Group, carried: Sequence[ShownPerson]
+) -> list[ShownPerson]:
+    """Those who are `carried` over and those who were `shown`, each once, with the verdict's exceptions."""
+    lineup = Lineup.in_result(result, group)
+    people, places = list(carried), defaultdict[str, list[int]](list)  # by the name that the analyst knows each by
+    other_names = {name: set(result.other_names.get(name, ())) for name in group.members}
+    for place, person in enumerate(carried):
+        for name in lineup.names_of(person):
+            places[name].append(place)
+    absent = set(range(len(carried))).difference(*places.values())
+    for name in shown:
+        for place in places[name]:
+            people[place] = people[place].shown_again(lineup.labels[name])
+        if not places[name]:
+            places[name].append(len(people))
+            people.append(ShownPerson((lineup.labels[name],)))
+    for place in absent:
+        if (name := people[place].name) not in lineup.labels:
+            places[name].append(place)
+            other_names[name] = set(people[place].names)
+
+    excepted, included = (_called(names, other_names, group.id) for names in (verdict.excepted, verdict.include))
+    if both := excepted & included:
+        raise BadDecision(f'nothing was changed: "{min(both)}" cannot be both left out and included')
+    for name in sorted(excepted | included):
+        for place in places[name]:
+            people[place] = replace(people[place], is_excepted=name in excepted)
+    unshown = {at for name in included.difference(shown) for at in places[name] if carried[at].is_excepted}
+    people = [each for place, each in enumerate(people) if place not in unshown]
+    if not shown or all(each.is_excepted for each in people):
+        raise BadDecision("nothing was changed: the verdict would cover nobody")
+    return people
+
+
+def _called(names: Iterable[str], other_names: dict[str, set[str]], group: str) -> set[str]:
+    """Raises BadDecision for a name that is not one person's, since a slip would put the verdict on the one meant."""
+    by_other_name = defaultdict[str, list[str]](list)
+    for member, others in other_names.items():
+        for name in others:
+            by_other_name[name].append(member)
 
     def member_called(name: str) -> str:
-        meant = [folded] if (folded := as_shown(name)) in members else by_other_name.get(folded, [])
+        meant = [folded] if (folded := as_shown(name)) in other_names else by_other_name[folded]
         if len(meant) != 1:
-            why = f"has been the name of {' and '.join(meant)}" if meant else f"is no member of {group.id} there"
+            why = f"has been the name of {' and '.join(meant)}" if meant else f"is no member of {group} there"
             raise BadDecision(f'nothing was changed: "{name}" {why}')
         return meant[0]
 
-    excepted = set(map(member_called, names)).intersection(shown)
-    if len(excepted) == len(shown):
-        raise BadDecision("nothing was changed: the verdict would cover nobody")
-    return excepted
+    return set(map(member_called, names))

@@ -82,7 +82,7 @@ class Casework:
             keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, wall
         )
         known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
-        self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query)
+        self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query, self.inquiry)
         self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
         self.watches = Watches(keeper, refresher, wall)
         claims = Claims(keeper.ledger, refresher.archive.restored, wall)

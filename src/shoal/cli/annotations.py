@@ -56,6 +56,8 @@ def _cover_lines(covered: Cover, most_names: int) -> Iterator[str]:
 def about(group: Group, result: Result, *, full: bool = False) -> Iterator[str]:
     if track := result.tracking.get(group.id):
         yield f"{track.status.capitalize()}; first seen in the range that ends at {moment(track.first_seen)}."
+        if track.parts:
+            yield f"It pools {some(track.parts, 10)}. Each keeps its own verdict."
         earlier = f"version {track.compared_with}" if track.compared_with else "its verdict"
         for verb, names in (("joined", track.joined), ("left", track.left)):
             if names:

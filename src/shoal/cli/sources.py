@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+from http import HTTPStatus
 from pathlib import Path
 from typing import get_args
 
@@ -10,7 +11,8 @@ from msgspec.structs import replace
 from shoal.casework.filters import Filter, Order, Standing, Status
 from shoal.casework.history import Matches
 from shoal.cli import options
-from shoal.client.cluster import Cluster, Params
+from shoal.client.cluster import Cluster, Params, Refused
+from shoal.client.queue import reach_of
 from shoal.runtime.terminal import note
 
 
@@ -71,12 +73,15 @@ async def look_up(cluster: Cluster, asked: Params) -> Matches:
 
 
 async def last_version_with(cluster: Cluster, group: str) -> int | None:
-    """Where to read a group that the latest version lacks: its last range, or a long result that ends no earlier."""
-    found = await look_up(cluster, {"group": group})
-    if not (results := [match.result for match in (*found.matches, *found.campaigns)]):
+    """Where to read a group that the latest version lacks: where a verdict that names no place would be given."""
+    try:
+        version = (await reach_of(cluster, [group])).groups[0].version
+    except Refused as refusal:
+        if refusal.status not in (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND):
+            raise
         return None
-    version = max(results, key=lambda result: (result.end, result.version)).version
-    note(f"the latest version does not have the group, so this is from version {version}")
+    if version:
+        note(f"the latest version does not have the group, so this is from version {version}")
     return version
 
 

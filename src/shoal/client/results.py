@@ -75,10 +75,18 @@ async def _member_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]
     member_lists = list[MemberList]()
     with _unless_too_old():
         for first in range(0, len(groups), GROUPS_A_CALL):
-            member_lists += await cluster.get(
-                "/v1/member-lists", list[MemberList], {"group": groups[first : first + GROUPS_A_CALL]}
-            )
+            member_lists += await _readable_lists(cluster, groups[first : first + GROUPS_A_CALL])
     return member_lists
+
+
+async def _readable_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]:
+    """A report says of each verdict without one that it is not known whom it covers."""
+    try:
+        return await cluster.get("/v1/member-lists", list[MemberList], {"group": groups, "allow_missing": "true"})
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.BAD_REQUEST:  # as from a node of release 0.5.0, which always allows that
+            raise
+        return await cluster.get("/v1/member-lists", list[MemberList], {"group": groups})
 
 
 @contextlib.contextmanager

@@ -192,6 +192,7 @@ class Track(msgspec.Struct):
     """A group's past. `first_seen` is the end of its first range.
 
     `joined` and `left` compare it with version `compared_with`, its last appearance in an earlier range.
+    A group of a long result that pools others has their ids as `parts`, and so many members `outside_parts`.
     """
 
     status: Literal["new", "continuing", "returning"]
@@ -199,6 +200,8 @@ class Track(msgspec.Struct):
     compared_with: int | None
     joined: list[str]
     left: list[str]
+    parts: list[str] | UnsetType = UNSET
+    outside_parts: int | UnsetType = UNSET
 
 
 class Erasures(msgspec.Struct):

@@ -1,6 +1,6 @@
 """Which alerts a group is owed. A key is the same each time that the same news is found, so each is sent once."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Set
 from functools import partial
 
 import xxhash
@@ -11,21 +11,40 @@ from shoal.casework.events.bodies import EventKind
 from shoal.casework.report import Report
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
+from shoal.refresh.archive.head import is_long
 
 MARK_DIGITS = 12  # as long as a group's id
 _KINDS: dict[str, EventKind] = {
     "": "group.new",
+    "escaped": "group.new",
     "changed": "group.changed",
     "returned": "group.returned",
     "grown": "group.grown",
 }
 
 
-def alert_keys(report: Report, oldest_version: int, known: dict[str, None]) -> Iterator[tuple[Group, str]]:
-    """What has been told of a change or a growth is noted in `known`, so that a further one can be told from it."""
+class AlertReport(Report, kw_only=True):
+    """With the groups that have `escaped` a benign rule in its version, and the pools that are `resting`."""
+
+    escaped: Set[str] = frozenset()
+    resting: Set[str] = frozenset()
+
+    @property
+    def needing_attention(self) -> list[Group]:
+        return [each for each in super().needing_attention if each.id not in self.resting]
+
+    def key_of_escape(self, group: Group) -> str | None:
+        return f"{group.id}/escaped/{self.version}" if group.id in self.escaped else None
+
+
+def alert_keys(report: Report, oldest: tuple[int, int], known: dict[str, None]) -> Iterator[tuple[Group, str]]:
+    """What has been told of a change or a growth is noted in `known`, so that a further one can be told from it.
+
+    `oldest` has the first retained version of each series.
+    """
     peaks = dict(each.split("=") for each in known if "=" in each)
     for group in report.needing_attention:
-        yield group, _key_of_appearance(report, group, oldest_version, known)
+        yield group, _key_of_appearance(report, group, oldest, known)
         if (watch := _watch_on(report, group.id)) and (newcomers := _newcomers(report, group, watch)):
             mark = _mark(f"{group.id} {watch.member_list_id}", watch.at)
             peak = int(peaks.get(mark, 0))
@@ -38,7 +57,7 @@ def alert_keys(report: Report, oldest_version: int, known: dict[str, None]) -> I
 def kind_for(key: str, report: Report, wanted: Container[EventKind]) -> EventKind | None:
     """The name under which a webhook hears of an alert, if it does. A watched group's return has two."""
     group, news, *_ = f"{key}/".split("/")
-    kind: EventKind = "campaign.new" if report.long and not news else _KINDS[news]
+    kind: EventKind = "campaign.new" if report.long and _KINDS[news] == "group.new" else _KINDS[news]
     if kind in wanted:
         return kind
     return "watch.matched" if news == "returned" and "watch.matched" in wanted and _watch_on(report, group) else None
@@ -61,7 +80,7 @@ def _newcomers(report: Report, group: Group, watch: Ruling) -> int:
     return max(len(group.members) - watch.basis.size, 0) if watch.basis and watch.basis.size else 0
 
 
-def _key_of_appearance(report: Report, group: Group, oldest_version: int, known: dict[str, None]) -> str:
+def _key_of_appearance(report: Report, group: Group, oldest: tuple[int, int], known: dict[str, None]) -> str:
     """The group's id, unless it was ruled benign and says something else, or it is back.
 
     A watched group is back after any gap, and another once only its verdict has kept it known.
@@ -73,7 +92,8 @@ def _key_of_appearance(report: Report, group: Group, oldest_version: int, known:
         )
     track, standing = report.tracking[group.id], (report.verdicts or {}).get(group.id)
     is_awaited = (watch := _watch_on(report, group.id)) and _ruled_end(watch) < report.end
-    is_back = track.status == "returning" and (is_awaited or (track.compared_with or 0) < oldest_version)
+    last = track.compared_with or 0
+    is_back = track.status == "returning" and (is_awaited or last < oldest[is_long(last)])
     if is_back and not (standing and standing.verdict == "benign"):
         return f"{group.id}/returned/{report.end}"
     return group.id

@@ -7,8 +7,9 @@ from collections.abc import Sequence
 
 import aiohttp
 from msgspec import UNSET
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from shoal.casework.events.alerts import AlertReport
 from shoal.casework.events.bodies import Event
 from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Logged, Subscription
@@ -17,7 +18,6 @@ from shoal.casework.events.receiver import Backoff, CallFailure, post, request_f
 from shoal.casework.events.verdicts import verdict_event
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhooks import Webhook
-from shoal.casework.report import Report
 from shoal.casework.service import Casework
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -72,10 +72,13 @@ class WebhookCalls:
         self._tell_operator(before.webhook, after.webhook)
         return 0.0 if has_more else self._wait_s(webhook, left[0]) if left else None
 
-    async def _report(self, result: Result) -> Report:
+    async def _report(self, result: Result) -> AlertReport:
         """An alert cannot be taken back, so it waits for the benign rules however long they take."""
-        await self._casework.rules.hiding_in(version := result.version or 0).decide_through(version)
-        return await self._casework.report(result, None)
+        hiding = self._casework.rules.hiding_in(version := result.version or 0)
+        await hiding.decide_through(version)
+        report, resting = await self._casework.report(result, None), await self._casework.queue.resting_in(result)
+        escaped = hiding.escaped_in(version).difference(report.verdicts or ())
+        return AlertReport(**asdict(report), escaped=escaped, resting=resting)
 
     def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:
         async def make(logged: Logged) -> Event | None:

@@ -29,7 +29,7 @@ async def verdict_event(logged: Logged, decisions: Decisions, member_lists: Memb
         raise RetryLater(f"it is not known yet whom the verdict on {id} covers")
     if change.overruled:
         before = await or_none(find(id, _as_now(change.overruled, verdicts)))
-        overruled = Overruled(change.overruled.verdict, await asyncio.to_thread(_names, before) if before else None)
+        overruled = Overruled(change.overruled.verdict, before.covered if before else None)
     source = f"version={ruling.basis.version}" if ruling.basis and ruling.basis.version else "kept=true"
     return VerdictEvent(
         event=logged.kind,
@@ -51,23 +51,18 @@ def _as_now(ruling: Ruling, verdicts: Verdicts) -> Ruling:
     return ruling if ruling.basis else msgspec.structs.replace(ruling, basis=next(same, ruling).basis)
 
 
-def _names(member_list: MemberList | None, are_excepted: bool = False) -> list[str]:
-    people = member_list.people if member_list else []
-    return sorted(each.labels[0].name for each in people if each.is_excepted == are_excepted)
-
-
 def _group(id: str, other_ids: list[str], ruling: Ruling, covered: MemberList | None) -> RuledGroup:
     other_names = dict[str, list[str]]()
     for person in covered.people if covered else ():
-        first, *later = dict.fromkeys(name for each in person.labels for name in (each.name, *each.other_names))
+        first, *later = person.names
         if later and not person.is_excepted:
             other_names[first] = later
     return RuledGroup(
         id=id,
         other_ids=other_ids,
-        members=_names(covered),
+        members=covered.covered if covered else [],
         other_names=other_names,
-        excepted=_names(covered, are_excepted=True),
+        excepted=covered.excepted if covered else [],
         is_known=covered is not None,
         keywords=ruling.basis.keywords if ruling.basis else (),
     )

@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from shoal.casework.events.alerts import alert_keys, kind_for
+from shoal.casework.events.alerts import AlertReport, alert_keys, kind_for
 from shoal.casework.events.bodies import EventKind, GroupEvent
 from shoal.casework.events.feed import Owed
 from shoal.casework.events.webhooks import Alert, FeedPlace, read_result
@@ -33,7 +33,7 @@ class VersionFeed:
         place: FeedPlace,
         events: Container[EventKind],
         archive: Archive,
-        report: Callable[[Result], Awaitable[Report]],
+        report: Callable[[Result], Awaitable[AlertReport]],
         related: FindRelated,
         *,
         long: bool = False,
@@ -42,7 +42,7 @@ class VersionFeed:
         self._series, self._events, self._seen, self.expired = archive.long if long else archive, events, place.seen, 0
         self._known, self._waiting = dict.fromkeys(place.known), {each.key: each for each in place.waiting}
         self._share = LONG_SHARE if long else 1
-        self._last_read: Report | None = None
+        self._last_read: AlertReport | None = None
         self._find_related, self._related = related, dict[int | None, dict[str, list[Related]]]()
 
     @property
@@ -76,12 +76,14 @@ class VersionFeed:
         if report := await self._report_of(version):
             await asyncio.to_thread(self._queue_alerts, report, version)
 
-    def _queue_alerts(self, report: Report, version: int) -> None:
+    def _queue_alerts(self, report: AlertReport, version: int) -> None:
         """A group that a rule or the allowlist hides does not become known, so it is announced once it is shown."""
         known, waiting = self._known, self._waiting
-        for group, key in alert_keys(report, self._series.head.oldest, known):
+        for group, key in alert_keys(report, self._archive.oldest, known):
             track = report.tracking[group.id]
             is_from_before = key == group.id and track.status != "new" and track.first_seen <= self._before.since
+            if key == group.id and (key in known or is_from_before) and (escape := report.key_of_escape(group)):
+                key, is_from_before = escape, False
             if key in known or is_from_before or not kind_for(key, report, self._events):
                 known.pop(key, None)
                 known[key] = None
@@ -132,7 +134,7 @@ class VersionFeed:
         elif self._waiting.pop(alert.key, None) and alert.group:
             self._known[alert.key] = None
 
-    async def _report_of(self, version: int) -> Report | None:
+    async def _report_of(self, version: int) -> AlertReport | None:
         """None once the version has expired."""
         if not (self._last_read and self._last_read.version == version):
             try:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from shoal.casework.decisions import Allowance, Allowlist
 from shoal.identity.names import founding_name
-from shoal.refresh.archive.tracking import Known
+from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.groups.record import with_founding_names
 
 
@@ -15,9 +15,9 @@ class Allowlisted:
     def __init__(self, allowlist: Allowlist) -> None:
         self._allowlist = allowlist
 
-    def among(self, known: Known) -> set[str]:
-        """Those of a group's last members whom the allowlist hides."""
-        members = known.roster(last := max(known.appearances))
+    def among(self, known: Known, appearance: Appearance | None = None) -> set[str]:
+        """Those of a group's members whom the allowlist hides, by default in its last range."""
+        members = known.roster(last := appearance or max(known.appearances))
         own = Allowlist(
             [each for name in self._by_name.keys() & with_founding_names(members) for each in self._by_name[name]]
         )

@@ -16,7 +16,7 @@ from shoal.casework.queue.claims import Claims
 from shoal.casework.report import Report
 from shoal.casework.scope import members_shown
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import few_at_a_time
+from shoal.runtime.tasks import few_at_a_time, or_none
 
 MOST_GROUPS = 50  # so that the audit log has every id
 AT_ONCE = 4
@@ -37,13 +37,17 @@ class GroupSeen(msgspec.Struct):
 
 
 class GroupReached(GroupSeen):
-    """A verdict would cover its `members`, and still leave out the `excepted`, whom its standing `verdict` does."""
+    """A verdict would cover its `members`, and still leave out the `excepted`, whom its last verdict did.
+
+    Its standing `verdict` also covers the `others`. Giving it again keeps them, and any other releases them.
+    """
 
     members: list[str]
     excepted: list[str]
     keywords: list[str]
     verdict: Finding | None
     assignee: str | None
+    others: list[str] = []
 
     def as_seen(self) -> GroupSeen:
         return GroupSeen(self.id, self.version, self.seen, self.fingerprint)
@@ -89,7 +93,7 @@ class BulkRuling:
         reached = await self._reacher(ids)
 
         async def newest(id: str) -> GroupReached:
-            return await reached(id, await self._keeping.newest(id) or await self._kept(id))
+            return await reached(id, await self._keeping.meant_by(id) or await self._kept(id))
 
         groups = sorted(await few_at_a_time(newest, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
         return await asyncio.to_thread(VerdictReach.of, groups)
@@ -133,12 +137,19 @@ class BulkRuling:
         async def reached(id: str, found: Found) -> GroupReached:
             (result, group), own = found, verdicts[id]
             ruling, claim = own.standing, claims.get(own.current_id)
-            has_exceptions = ruling and ruling.member_list and ruling.member_list.excepted
-            member_list = await find(own.current_id, ruling) if ruling and has_exceptions else None
+            last, member_list = own.last_given, None
+            if last and last.member_list and last.member_list.excepted:
+                member_list = await find(own.current_id, last)
+            elif ruling:
+                member_list = await or_none(find(own.current_id, ruling))
 
             def described() -> GroupReached:
                 shown = set(members_shown(result, group, allowlist))
-                left_out = member_list.cover(Lineup.in_result(result, group)).excepted if member_list else ()
+                lineup = Lineup.in_result(result, group)
+                left_out = member_list.cover(lineup).excepted if member_list else ()
+                covered = (
+                    [each for each in member_list.people if not each.is_excepted] if member_list and ruling else []
+                )
                 members, excepted = sorted(shown.difference(left_out)), sorted(shown.intersection(left_out))
                 return GroupReached(
                     id=id,
@@ -150,6 +161,7 @@ class BulkRuling:
                     keywords=group.keywords,
                     verdict=ruling.verdict if ruling else None,
                     assignee=claim.by if claim else None,
+                    others=sorted({each.name for each in covered if shown.isdisjoint(lineup.names_of(each))}),
                 )
 
             return await asyncio.to_thread(described)

@@ -73,7 +73,10 @@ class Claims:
             return {}, 0
         stored, same = msgspec.json.decode(entry.value, type=_StoredClaims).groups, await self._restored.read()
         lapsed = self._wall() - CLAIM_S
-        return {same.current(id): claim for id, claim in stored.items() if claim.at > lapsed}, entry.revision
+        first_last = sorted(
+            stored.items(), key=lambda each: -each[1].at
+        )  # if two ids are joined, the first claim holds
+        return {same.current(id): claim for id, claim in first_last if claim.at > lapsed}, entry.revision
 
 
 def _refuse_colleagues(claimed: Claimed, groups: Iterable[str], by: str) -> None:

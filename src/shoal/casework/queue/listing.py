@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from shoal.casework.decisions import Allowlist, BadDecision, Conflict, Decisions
 from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.casework.queue.claims import Claimed, Claims
+from shoal.casework.queue.pools import PooledRows
 from shoal.casework.queue.related import Related, Relations
 from shoal.casework.queue.rows import QueueFilter, QueuePage, QueueRow, WholeQueue
 from shoal.casework.queue.rulings import RecordedRulings
@@ -36,21 +37,41 @@ class GroupQueue:
             raise Conflict("there is no queue until the upgrade is finished; see `shoal upgrade`")
 
     async def whole(self) -> WholeQueue:
+        every, pooled = await self._with_every_part()
+
+        def settled() -> WholeQueue:
+            gone = pooled.taken_in() - every.claims.keys()
+            resting = {id for id, each in every.groups.items() if each.parts and not each.ruling and pooled.rests(each)}
+            return every._replace(groups={id: it for id, it in every.groups.items() if id not in gone}, resting=resting)
+
+        return await asyncio.to_thread(settled)
+
+    async def resting_in(self, result: Result) -> set[str]:
+        """The pools of a result that have no verdict, and need none."""
+        if not (pools := [each for each in result.groups if result.tracking[each.id].parts]):
+            return set()
+        every, pooled = await self._with_every_part()
+        unruled = (each for each in pools if not (each.id in every.groups and every.groups[each.id].ruling))
+        return {each.id for each in unruled if pooled.rests(GroupSummary(each.id).showing(each, result))}
+
+    async def _with_every_part(self) -> tuple[WholeQueue, PooledRows]:
         await self.require()
         head, _, allowlist = await asyncio.gather(
             self._archive.fresh_head(), self._archive.long.fresh_head(), self._decisions.allowlist()
         )
-        groups, listed, claims, _ = await asyncio.gather(
+        groups, listed, claims, same, _ = await asyncio.gather(
             self._rulings.summaries(head),
             self._listed(head, allowlist),
             self.claims.read(),
+            self._archive.restored.read(),
             self._rules.read_newest(),
         )
         shown = await asyncio.to_thread(_less_allowlist, groups, listed, allowlist)
         unruled = (each for each in shown.values() if not each.ruling)
-        by_rule = ((each.id, self._rules.hiding_in(each.version).rule_for(each.id, each.version)) for each in unruled)
+        by_rule = ((each.id, self._rules.rule_hiding(same.ids_of(each.id), each.version)) for each in unruled)
         hidden = await asyncio.to_thread(lambda: {id: rule for id, rule in by_rule if rule})
-        return WholeQueue(shown, claims, hidden, head.oldest, len(groups) - len(shown), _unread(self._archive, head))
+        every = WholeQueue(shown, claims, hidden, head.oldest, len(groups) - len(shown), _unread(self._archive, head))
+        return every, PooledRows(shown, hidden, same)
 
     async def page(self, asked: QueueFilter) -> QueuePage:
         whole, same = await asyncio.gather(self.whole(), self._archive.restored.read())

@@ -1,7 +1,7 @@
 """What the queue answers, and how it chooses and orders its rows. No I/O."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Annotated, Literal, NamedTuple
 
@@ -50,8 +50,8 @@ class QueueRow(msgspec.Struct, kw_only=True, gc=False):
     `version` is null if no retained one has that range, and then its kept case has the group. `rooms` are its busiest.
 
     `changes` are those since the time that was asked for, or else those of its last range. `since_verdict` are those
-    since it was ruled on, and `unseen` members were not shown then. An outdated benign verdict counts as none.
-    `rule` is the benign rule that hides it.
+    of any range since it was ruled on, and `unseen` members were not shown then. A benign verdict that its last range
+    outdates counts as none. `rule` is the benign rule that hides it. A pool has the ids of its `parts`.
     """
 
     id: str
@@ -72,6 +72,7 @@ class QueueRow(msgspec.Struct, kw_only=True, gc=False):
     assignee: str | None
     rule: str | None
     related: list[Related]
+    parts: Sequence[str] = ()
     members: list[str] | UnsetType = UNSET
 
 
@@ -109,6 +110,7 @@ class WholeQueue(NamedTuple):
     oldest: int
     allowlisted: int = 0
     unread: Sequence[int] = ()
+    resting: Container[str] = ()  # pools that add nothing to their parts
 
     def tally_of(self, group: GroupSummary) -> str:
         return "hidden" if group.id in self.rules else group.verdict or "none"
@@ -116,8 +118,10 @@ class WholeQueue(NamedTuple):
     def is_open(self, group: GroupSummary) -> bool:
         """A harmless crowd's members come and go, and a known campaign may well return, so neither opens a group."""
         if not group.verdict:
-            return group.id not in self.rules
-        changes = _since_verdict(group) if group.verdict != "benign" else []
+            return group.id not in self.rules and group.id not in self.resting
+        changes = _since_verdict(group)
+        if group.verdict == "benign":
+            return "outdated" in changes
         return any(each != "returned" or group.verdict == "watch" for each in changes)
 
     def assignee_of(self, group: GroupSummary) -> str | None:
@@ -181,6 +185,7 @@ class WholeQueue(NamedTuple):
             assignee=self.assignee_of(group),
             rule=self.rules.get(group.id),
             related=related,
+            parts=group.parts,
         )
 
 
@@ -207,4 +212,5 @@ def _since_verdict(group: GroupSummary) -> list[RowChange]:
         "new_link": ruling.has_new_link,
         "new_script": ruling.has_new_script,
     }
-    return [change for change, is_so in facts.items() if is_so]
+    lasting = dict(ruling.lasting)
+    return [change for change, is_so in facts.items() if is_so or change in lasting]

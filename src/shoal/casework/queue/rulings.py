@@ -14,13 +14,11 @@ from msgspec.structs import replace
 
 from shoal.casework.decisions import Decisions, Ruling
 from shoal.casework.keeping import Keeping
-from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.queue.allowlisted import Allowlisted
+from shoal.casework.queue.changes import SinceVerdict
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.archive.tracking import Known
-from shoal.refresh.groups.keys import is_reworded, keys_of
 from shoal.refresh.groups.markers import STAMP, UNFILED, group_marked
 from shoal.refresh.groups.record import GroupSummary, RulingSummary
 from shoal.refresh.service import Results
@@ -105,7 +103,7 @@ class RecordedRulings:
         news: Rulings = dict.fromkeys(ids := sorted(stale | marked.intersection(summaries)))
         standing = {each.group: each.standing for each in await self._decisions.verdicts_of(ids) if each.standing}
         changed = [id for id, ruling in standing.items() if not _is_on_just(ruling, summaries[id])]
-        plain = {id: _as_given(ruling, summaries[id].version, listed) for id, ruling in standing.items()}
+        plain = {id: _as_given(ruling, summaries[id], listed) for id, ruling in standing.items()}
         if not changed:
             return news | plain
         records, find = await asyncio.gather(
@@ -118,46 +116,30 @@ class RecordedRulings:
             member_list, given = None, replace(plain[id], as_of=UNKNOWN)
             with contextlib.suppress(RetryLater):
                 member_list, given = await find(id, standing[id]), replace(given, as_of=records[id].summary.version)
-            return id, await asyncio.to_thread(
-                _compared, given, standing[id], records[id].known, member_list, allowlisted
-            )
+            since = SinceVerdict(standing[id], member_list, allowlisted)
+            return id, await asyncio.to_thread(since.compared, given, records[id])
 
         return news | plain | dict(await together(compare(id) for id in changed if id in records))
 
 
-def _is_stale(summary: GroupSummary, allowlist: int) -> bool:
+def _is_stale(summary: GroupSummary, listed: int) -> bool:
     ruling = summary.ruling
-    return bool(ruling and (ruling.as_of != summary.version or (ruling.unseen and ruling.allowlist != allowlist)))
+    return bool(ruling and (ruling.as_of, ruling.inputs) != (summary.version, _inputs(summary, listed)))
+
+
+def _inputs(summary: GroupSummary, listed: int) -> int:
+    """A hash of all that a comparison depends on, but for the verdict, whose changes have markers."""
+    return xxhash.xxh32_intdigest(msgspec.json.encode([listed, summary.newest_version, summary.size]))
 
 
 def _is_on_just(ruling: Ruling, summary: GroupSummary) -> bool:
     """Whether it was given on the whole group as it still is."""
     basis, shown = ruling.basis, ruling.member_list
     is_same_result = basis and (basis.version or 0, basis.end) == (summary.version, summary.last_seen)
-    return bool(is_same_result and (not shown or shown.members + shown.excepted >= summary.size))
+    return bool(is_same_result and (not shown or shown.members + shown.excepted - shown.earlier >= summary.size))
 
 
-def _as_given(ruling: Ruling, version: int, allowlist: int) -> RulingSummary:
+def _as_given(ruling: Ruling, summary: GroupSummary, listed: int) -> RulingSummary:
     assert ruling.verdict
-    return RulingSummary(
-        ruling.verdict, ruling.by, ruling.at, ruling.basis.end if ruling.basis else 0, version, allowlist
-    )
-
-
-def _compared(
-    given: RulingSummary, ruling: Ruling, known: Known, member_list: MemberList | None, allowlisted: Allowlisted
-) -> RulingSummary:
-    """As in a report, nobody counts as shown if it is not known who was."""
-    group = known.as_group(last := max(known.appearances))
-    cover = member_list.cover(Lineup.remembered(known, last)) if member_list else None
-    unseen = set(cover.unruled).difference(cover.excepted) if cover else set(group.members)
-    given = replace(given, unseen=len(unseen - allowlisted.among(known)) if unseen else 0)
-    if not (basis := ruling.basis):
-        return given
-    now, then = keys_of(group.keywords), keys_of(basis.keywords)
-    return replace(
-        given,
-        is_outdated=ruling.verdict == "benign" and basis.is_departed_from(group, last.end, last.version or None),
-        has_new_link=last.end >= basis.end and bool(now.links - then.links),
-        has_new_script=last.end >= basis.end and is_reworded(now.script, then.script),
-    )
+    end = ruling.basis.end if ruling.basis else 0
+    return RulingSummary(ruling.verdict, ruling.by, ruling.at, end, summary.version, _inputs(summary, listed))

@@ -30,7 +30,7 @@ class _Post(NamedTuple):
 class Conduct:
     """What a group's members posted in one range."""
 
-    def __init__(self, group: Group, messages: Sequence[Said]) -> None:
+    def __init__(self, group: Group, messages: Sequence[Said], *, is_long: bool = False) -> None:
         own, own_links = set(map(keyword_hash, group.keywords)), set(map(keyword_hash, keys_of(group.keywords).links))
 
         def read(text: str) -> tuple[GroupKeys, bool]:
@@ -40,15 +40,23 @@ class Conduct:
 
         by_text = {text: read(text) for text in {each.text for each in messages}}
         self._group, self._posts = group, [_Post(each.user, each.room, *by_text[each.text]) for each in messages]
+        self._is_cut = is_long or len(group.keywords) >= SHOWN_WORDS
         acts = [each.keys for each in self._posts if each.is_act]
         counts = Counter(word for keys in acts for word in sorted(keys.words - keys.links))
         self._refrain = [word for word, count in counts.items() if 2 * count > len(acts)]
 
     @property
     def keywords(self) -> list[str]:
-        """The group's. If there was no room to list them all, also the other words that most of its acts have."""
-        is_cut = len(self._group.keywords) >= SHOWN_WORDS
-        return list(dict.fromkeys([*self._group.keywords, *(self._refrain if is_cut else ())]))
+        """The group's, and the other words that most of its acts have, if its list is full or is a long result's."""
+        return list(dict.fromkeys([*self._group.keywords, *(self._refrain if self._is_cut else ())]))
+
+    @property
+    def is_read(self) -> bool:
+        return any(each.is_act for each in self._posts)
+
+    def kept_to(self, rules: Sequence[BenignRule]) -> list[BenignRule]:
+        """Even those that have run out."""
+        return [each for each in rules if self.keeps_to(each, each.until)]
 
     def keeps_to(self, rule: BenignRule, end: int) -> bool:
         """False if enough members depart from the rule in the same way."""
@@ -58,8 +66,8 @@ class Conduct:
                 departing[way].add(post.user)
         size = len(self._group.members)
         enough = min(max(FEWEST_DEPARTING, DEPARTING_SHARE * size), size)
-        is_read = any(each.is_act for each in self._posts) and rule.fits(self.keywords, self._group.rooms, end)
-        return is_read and all(len(members) < enough for members in departing.values())
+        fits = self.is_read and rule.fits(self.keywords, self._group.rooms, end)
+        return fits and all(len(members) < enough for members in departing.values())
 
 
 def _departures(post: _Post, rule: BenignRule, known: frozenset[int]) -> Iterator[Hashable]:

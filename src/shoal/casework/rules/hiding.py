@@ -1,7 +1,7 @@
 """Decides once, for each version, which groups the rules hide, and keeps that for as long as the version.
 
 It is decided while the messages are there to be read, and it names nobody.
-Any node may do it, and the first to write wins. Whatever cannot be read is not hidden.
+Any node may do it, and the first to write wins. Whatever cannot be read is not hidden, but has not escaped.
 """
 
 import asyncio
@@ -19,7 +19,8 @@ from shoal.casework.rules.conduct import Conduct
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
-from shoal.refresh.archive.head import FIRST_LONG
+from shoal.refresh.archive.head import FIRST_LONG, is_long
+from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
@@ -30,6 +31,7 @@ from shoal.windows.calendar import Calendar
 HID, DECIDED, LONG_DECIDED = "hid/", "hid", "hid-long"
 MOST_HIDDEN = 10_000  # in one version, which is 400 kB of the ledger
 VERSIONS_A_SCAN = 1000
+PAUSES_S = 0, 0.5, 2.0  # before each try at a group's messages, since a node may be stopping just then
 VERSION_PATIENCE_S, READER_PATIENCE_S = 60.0, 3.0
 
 
@@ -39,19 +41,42 @@ class HiddenRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class HiddenIn(msgspec.Struct, frozen=True):
-    """The `groups` that rules hid in the version of the range that ends then."""
+    """The `groups` that rules hid in the version of the range that ends then.
+
+    Those that `escaped` in it had been hidden until then. The `excused` were shown though they were not seen to depart
+    from a rule: it had run out, or they had a verdict, or their messages could not be read. A version that `is_unread`
+    is decided once it can be read.
+    """
 
     end: int
     groups: dict[str, HiddenRow]
     format: Literal[1] = 1
+    escaped: frozenset[str] = frozenset()
+    excused: frozenset[str] = frozenset()
+    is_unread: bool = False
+
+    def has_no_fault_with(self, ids: Sequence[str]) -> bool:
+        return self.is_unread or any(id in self.groups or id in self.excused for id in ids)
+
+
+_decode = msgspec.json.Decoder(HiddenIn).decode
+_encode = msgspec.json.Encoder(order="deterministic").encode
 
 
 def _key(version: int) -> str:
     return f"{HID}{version:012}"
 
 
+async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
+    messages = await inquiry.messages(result, group, None)
+    return await asyncio.to_thread(Conduct, group, messages, is_long=bool(result.long))
+
+
 class RuleHiding:
-    """For one series of versions. `versions` is this node's copy of the decisions, as of its last `read`."""
+    """For one series of versions. `versions` is this node's copy of the decisions, as of its last `read`.
+
+    That of the long results is given that of the `periods`, since an escape in a period counts in both.
+    """
 
     def __init__(
         self,
@@ -61,14 +86,17 @@ class RuleHiding:
         decisions: Decisions,
         book: OrderBook[BenignRule],
         *,
-        long: bool = False,
+        periods: "RuleHiding | None" = None,
     ) -> None:
+        self._periods, long = periods, periods is not None
         self._series, self._is_long = archive.long if long else archive, long
         self._decided_key, self._first = (LONG_DECIDED, FIRST_LONG) if long else (DECIDED, 0)
         self._ledger, self._archive, self._inquiry = ledger, archive, inquiry
         self._decisions, self._book = decisions, book
         self._deciding, self._reading = Once[None, int](), asyncio.Lock()
         self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, set[str]()
+        self._last_hidden, self._last_escape = dict[str, int](), dict[str, int]()  # versions, by the groups' ids
+        self._unread, self._retrying = set[int](), Once[None, None]()
 
     @property
     def newest(self) -> int:
@@ -78,6 +106,12 @@ class RuleHiding:
         """The rule that hides a group in a version, unless the group has had a verdict since."""
         row = self.versions[version].groups.get(group) if version in self.versions else None
         return row.rule if row and row.rule in self._live else None
+
+    def has_escaped_after(self, ids: Sequence[str], version: int) -> bool:
+        return any(self._last_escape.get(id, 0) > version for id in ids)
+
+    def escaped_in(self, version: int) -> frozenset[str]:
+        return self.versions[version].escaped if version in self.versions else frozenset()
 
     async def read(self, version: int) -> "RuleHiding":
         """Brings the copy up to date. It waits only briefly for this version to be decided."""
@@ -96,14 +130,23 @@ class RuleHiding:
         async with self._reading:
             while (first := self._after(self._read_through)) <= decided:
                 last = min(first + VERSIONS_A_SCAN, decided)
-                found, oldest = await self._ledger.scan(_key(first), _key(last + 1)), self._series.head.oldest
-                new = {
-                    int(key.removeprefix(HID)): msgspec.json.decode(it.value, type=HiddenIn)
-                    for key, it in found.items()
-                }
-                self.versions = {version: it for version, it in self.versions.items() if version >= oldest} | new
+                found = await self._ledger.scan(_key(first), _key(last + 1))
+                self._learn({int(key.removeprefix(HID)): _decode(it.value) for key, it in found.items()})
                 self._read_through = last
         return decided, revision
+
+    def _learn(self, new: dict[int, HiddenIn]) -> None:
+        """Threads may be reading the old dictionaries, so it makes new ones."""
+        oldest = self._series.head.oldest
+        hidden, escaped = (
+            {id: at for id, at in it.items() if at >= oldest} for it in (self._last_hidden, self._last_escape)
+        )
+        for version, each in new.items():
+            hidden |= {id: max(version, hidden.get(id, 0)) for id in each.groups}
+            escaped |= {id: max(version, escaped.get(id, 0)) for id in each.escaped}
+        self.versions = {version: it for version, it in self.versions.items() if version >= oldest} | new
+        self._last_hidden, self._last_escape = hidden, escaped
+        self._unread = {version for version, it in self.versions.items() if it.is_unread}
 
     def _made_after(self, rule: BenignRule) -> int:
         return rule.after_long_version if self._is_long else rule.after_version
@@ -115,6 +158,18 @@ class RuleHiding:
         while await self._deciding.run(None, self._decide_next) < version:
             if (await self._series.fresh_head()).version < version:
                 return
+        if await self._book.read():
+            await self._read_decided()
+            await self._retrying.run(None, self._decide_unread)
+
+    async def _decide_unread(self) -> None:
+        for version in sorted(await self._archive.held(sorted(self._unread))) if self._unread else ():
+            if (entry := await self._ledger.get(_key(version))) and _decode(entry.value).is_unread:
+                if not (hidden := await self._hidden_in(version)).is_unread:
+                    await self._ledger.swap(_key(version), entry.revision, _encode(hidden))
+                entry = await self._ledger.get(_key(version))
+            if entry:
+                self._learn({version: _decode(entry.value)})
 
     async def _decide_next(self) -> int:
         """Returns a version up to which nothing is left to decide."""
@@ -124,42 +179,75 @@ class RuleHiding:
         decided, revision = await self._read_decided()
         if (version := self._after(max(decided, min(self._made_after(each) for each in rules)))) > newest:
             return newest
-        hidden = await self._hidden_in(version, [each for each in rules if self._made_after(each) < version])
-        also = {_key(version): msgspec.json.encode(hidden)} if hidden and hidden.groups else None
+        await self._retrying.run(None, self._decide_unread)
+        hidden = await self._hidden_in(version)
+        also = None if hidden == HiddenIn(hidden.end, {}) else {_key(version): _encode(hidden)}
         return version if await self._ledger.swap(self._decided_key, revision, b"%d" % version, also) else decided
 
-    async def _hidden_in(self, version: int, rules: Sequence[BenignRule]) -> HiddenIn | None:
+    async def _hidden_in(self, version: int) -> HiddenIn:
         if (result := await self._archive.result(version)) is None:
-            return None
-        hidden = HiddenIn(result.end, {})
+            return HiddenIn(0, {}, is_unread=await self._archive.pointer(version) is not None)
+        rules = [each for each in await self._book.read() if not each.is_removed and self._made_after(each) < version]
+        if self._periods:
+            await self._periods.decide_through(self._periods.newest)
+        same, hidden, departing = await self._archive.restored.read(), dict[str, HiddenRow](), set[str]()
+        candidates = await asyncio.to_thread(self._candidates, result, rules, same)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(VERSION_PATIENCE_S):
-                for group, fitting in (await asyncio.to_thread(self._candidates, result, rules))[:MOST_HIDDEN]:
-                    with contextlib.suppress(RetryLater, NotRetained):
-                        if rule := await self._kept_to(result, group, fitting):
-                            hidden.groups[group.id] = HiddenRow(rule.id, len(group.members))
-        return hidden
+                for group, fitting in candidates[:MOST_HIDDEN]:
+                    if (kept := await self._kept_to(result, group, fitting)) == []:
+                        departing.add(group.id)
+                    rule = next((each for each in kept or () if result.end <= each.until), None)
+                    if rule and not (await self._decisions.verdicts_on(group.id)).standing:
+                        hidden[group.id] = HiddenRow(rule.id, len(group.members))
+        blameless = {group.id for group, _ in candidates} - departing
+        live = {each.id for each in rules}
+        escaped = (
+            it.id for it in result.groups if it.id not in blameless and self._is_hidden(same.ids_of(it.id), live)
+        )
+        excused = sorted(blameless - hidden.keys())[:MOST_HIDDEN]
+        return HiddenIn(result.end, hidden, escaped=frozenset(escaped), excused=frozenset(excused))
 
-    def _candidates(self, result: Result, rules: Sequence[BenignRule]) -> list[tuple[Group, list[BenignRule]]]:
+    def _is_hidden(self, ids: Sequence[str], rules: set[str]) -> bool:
+        """Whether one of these rules was the last to hide the group, and it has not escaped since."""
+        last, id = max((self._last_hidden.get(id, 0), id) for id in ids)
+        row = self.versions[last].groups.get(id) if last in self.versions else None
+        return bool(row and row.rule in rules) and not self.has_escaped_after(ids, last)
+
+    def _candidates(
+        self, result: Result, rules: Sequence[BenignRule], same: SameGroups
+    ) -> list[tuple[Group, list[BenignRule]]]:
         """A group that has once escaped a rule stays in view, or it could leave the queue by behaving for a while."""
 
         def fits(rule: BenignRule, group: Group) -> bool:
             last = result.tracking[group.id].compared_with or 0
-            has_escaped = last > self._made_after(rule) and not (
-                last in self.versions and group.id in self.versions[last].groups
+            return rule.fits(group.keywords, group.rooms, rule.until) and not self._has_escaped(
+                rule, same.ids_of(group.id), last
             )
-            return not has_escaped and rule.fits(group.keywords, group.rooms, result.end)
 
         return [(group, some) for group in result.groups if (some := [each for each in rules if fits(each, group)])]
 
-    async def _kept_to(self, result: Result, group: Group, rules: Sequence[BenignRule]) -> BenignRule | None:
-        if (await self._decisions.verdicts_on(group.id)).standing:
-            return None
-        conduct = await self.conduct_of(result, group)
-        return await asyncio.to_thread(lambda: next((it for it in rules if conduct.keeps_to(it, result.end)), None))
+    def _has_escaped(self, rule: BenignRule, ids: Sequence[str], last: int) -> bool:
+        """Most groups fit no rule, so a version lists those that it has no fault with. `last` is the group's last."""
+        if self._periods and self._periods.has_escaped_after(ids, rule.after_version):
+            return True
+        is_judged = is_long(last) == self._is_long and last >= self._after(self._made_after(rule))
+        if is_judged and not (last in self.versions and self.versions[last].has_no_fault_with(ids)):
+            return True
+        return self.has_escaped_after(ids, self._made_after(rule))
 
-    async def conduct_of(self, result: Result, group: Group) -> Conduct:
-        return await asyncio.to_thread(Conduct, group, await self._inquiry.messages(result, group, None))
+    async def _kept_to(self, result: Result, group: Group, rules: Sequence[BenignRule]) -> list[BenignRule] | None:
+        """Whether or not they have run out. None if the group's messages cannot be read."""
+        for pause_s in PAUSES_S:
+            await asyncio.sleep(pause_s)
+            try:
+                conduct = await conduct_of(self._inquiry, result, group)
+            except NotRetained:
+                break
+            except RetryLater:
+                continue
+            return await asyncio.to_thread(conduct.kept_to, rules) if conduct.is_read else None
+        return None
 
     async def keep_up(self, name: str, calendar: Calendar) -> None:
         """So that each version is decided while its messages are retained, though nobody may be asking."""

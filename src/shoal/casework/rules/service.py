@@ -13,7 +13,7 @@ from shoal.casework.decisions import BadDecision, Decisions, Verdicts
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
 from shoal.casework.orders import DAY_S, NewOrder, OrderBook, Typed, new_id
-from shoal.casework.rules.hiding import HiddenIn, RuleHiding
+from shoal.casework.rules.hiding import HiddenIn, RuleHiding, conduct_of
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
@@ -68,7 +68,8 @@ class BenignRules:
     ) -> None:
         self.book = OrderBook(keeper.ledger, "rules", msgspec.json.Decoder(list[BenignRule]).decode, MOST_RULES)
         self.hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book)
-        self._long_hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book, long=True)
+        self._long_hiding = RuleHiding(keeper.ledger, archive, inquiry, decisions, self.book, periods=self.hiding)
+        self._inquiry = inquiry
         self._name, self._calendar, self._now = keeper.name, keeper.calendar, keeper.liveness.now
         self._archive, self._decisions, self._keeping, self._wall = archive, decisions, keeping, wall
 
@@ -83,6 +84,12 @@ class BenignRules:
     def hiding_in(self, version: int) -> RuleHiding:
         """That of the version's series."""
         return self._long_hiding if is_long(version) else self.hiding
+
+    def rule_hiding(self, ids: Sequence[str], version: int) -> str | None:
+        """The rule that hid a group in its last version, unless it has escaped in another, such as a reissue."""
+        hiding = self.hiding_in(version)
+        rule = next(filter(None, (hiding.rule_for(id, version) for id in ids)), None)
+        return None if rule and hiding.has_escaped_after(ids, version) else rule
 
     async def read_newest(self) -> None:
         """Brings this node's copy of both series' decisions up to the heads that it knows."""
@@ -115,7 +122,7 @@ class BenignRules:
         if (found := await self._keeping.newest(id)) is None:
             raise BadDecision(f"no retained version has a group {id}")
         try:
-            return replace(found[1], keywords=(await self.hiding.conduct_of(*found)).keywords)
+            return replace(found[1], keywords=(await conduct_of(self._inquiry, *found)).keywords)
         except NotRetained:
             return found[1]
 

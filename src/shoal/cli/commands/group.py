@@ -5,7 +5,6 @@ import asyncio
 from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 
-from shoal.casework.case import KeptCase
 from shoal.casework.evidence import MOST_WEAKEST, Evidence, Sample
 from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
@@ -52,17 +51,17 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | str]:
 
 
 async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
-    """A group that the latest version lacks is read from its kept case, or else from its last version."""
+    """A group that the latest version lacks is read from its last version, or else from its kept case."""
     try:
         return await cluster.get("/v1/report", Report, sources.parameters(arguments, group=arguments.group))
     except Refused as refusal:
         if refusal.status != HTTPStatus.NOT_FOUND or sources.parameters(arguments):
             raise
-        if all(case.group != arguments.group for case in await cluster.get("/v1/cases", list[KeptCase])):
-            arguments.version = await sources.last_version_with(cluster, arguments.group)
-            if arguments.version is None:
-                raise
+        if version := await sources.last_version_with(cluster, arguments.group):
+            arguments.version = version
             return await _report(cluster, arguments)
+        if not (await sources.look_up(cluster, {"group": arguments.group})).cases:
+            raise
     note("the latest version does not have the group, so this is the case that was kept with its verdict")
     arguments.kept = True
     return await _report(cluster, arguments)

@@ -146,6 +146,13 @@ def _show_reach(reach: VerdictReach, verdict: str) -> None:
     ]
     print(table(["GROUP", "COVERS", "LEFT OUT", "VERDICT NOW", "ASSIGNEE", "MEMBERS"], rows), file=sys.stderr)
     note(f"The verdict {verdict} covers {counted(reach.people, 'account')} in {counted(len(reach.groups), 'group')}.")
+    for each in (each for each in reach.groups if each.others):
+        if each.verdict == verdict:
+            note(f"In {each.id} it goes on covering {counted(len(each.others), 'earlier member')}.")
+        else:
+            note(
+                f"In {each.id} these are no longer ruled {each.verdict}, and get no verdict: {', '.join(each.others)}."
+            )
 
 
 def _is_confirmed() -> bool:

@@ -31,13 +31,18 @@ export function bulkPanel(chosen, claims, onRuled) {
   });
   async function give(groups, values) {
     const seen = groups.map(({ id, version, seen, fingerprint }) => ({ id, version, seen, fingerprint }));
-    const answers = await inCalls(seen, (some) => send("POST", "verdicts", { ...values, groups: some }));
+    const answers = [];
+    const failure = await inCalls(seen, async (some) => answers.push(await send("POST", "verdicts", { ...values, groups: some }))).then(
+      () => null,
+      (error) => (answers.length ? error : Promise.reject(error)),
+    );
     const [ruled, refused] = [answers.flatMap((each) => each.ruled), answers.flatMap((each) => Object.entries(each.refused))];
     for (const id of ruled) chosen.delete(id);
     fill(review);
     fill(outcome, [
       ruled.length > 0 && el("p.callout.good", { role: "status" }, `Ruled ${counted(ruled.length, "group")} ${values.verdict}.`),
       refused.map(([id, why]) => el("p.callout.bad", { role: "alert" }, `${id} was not ruled on: `, said(why), ".")),
+      failure && el("p.callout.bad", { role: "alert" }, "The groups that are still chosen may not have been ruled on: ", said(failure.message)),
     ]);
     if (outcome.isConnected) await onRuled();
   }
@@ -55,10 +60,12 @@ function confirmation(reached, values, claims, give, cancel) {
   claims.learn(reached);
   const groups = reached.filter(({ id }) => !claims.isColleagues(id));
   const [covered, overruled] = [new Set(groups.flatMap((each) => each.members)).size, groups.filter((each) => each.verdict).length];
+  const fate = (each) => (each.verdict === values.verdict ? "Still covered: " : `No longer ruled ${each.verdict}: `);
+  const others = (each) => each.others?.length > 0 && el("small", fate(each), some(each.others, 6));
   const columns = [
     ["Group", (each) => each.id, "id"],
     ["Covers", (each) => count(each.members.length), "number"],
-    ["Members", (each) => [some(each.members, 6), each.excepted.length > 0 && el("small", "Still left out: ", some(each.excepted, 6))], "wide"],
+    ["Members", (each) => [some(each.members, 6), each.excepted.length > 0 && el("small", "Still left out: ", some(each.excepted, 6)), others(each)], "wide"],
     ["Keywords", (each) => some(each.keywords, 4, said)],
     ["Verdict now", (each) => each.verdict && badge(each.verdict), "tight"],
   ];

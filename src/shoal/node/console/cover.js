@@ -11,24 +11,40 @@ export function share(cover) {
   return cover.is_known ? `${count(cover.ruled.length)} of ${count(cover.ruled.length + cover.unruled.length)}` : "on whom is unknown";
 }
 
-/** The parts of a group's page that follow the verdict's cover, and the `field` that has the names to leave out. */
+/** The parts of a group's page that follow the verdict's cover. Whoever has been left out stays out, so the `fields`
+ * have only the names that she has ticked or unticked herself. */
 export function covering(group, first) {
-  let [cover, ruled, excepted, leftOut] = [];
-  const field = el("input", { name: "except", type: "hidden", value: JSON.stringify(first?.excepted ?? []), oninput: redraw });
+  let [cover, ruled, excepted, leftOut, stillOut = []] = [];
+  const fields = ["except", "include"].map((name) => el("input", { name, type: "hidden", value: "[]", oninput: redraw }));
+  const typed = () => fields.map(({ value }) => JSON.parse(value));
 
   function part(spec, draw) {
     const holder = el(`${spec}.covering`, { redraw: () => fill(holder, draw()) });
     return holder.redraw();
   }
   function redraw() {
-    leftOut = new Set(JSON.parse(field.value));
+    const [ticked, unticked] = typed();
+    leftOut = new Set([...ticked, ...excepted, ...stillOut].filter((name) => !unticked.includes(name)));
     document.querySelectorAll(".covering").forEach((each) => each.redraw());
   }
   function show(now) {
     [cover, ruled, excepted] = [now, new Set(now?.ruled), new Set(now?.excepted)];
+    if (now?.is_known) stillOut = now.excepted;
     redraw();
   }
-  const leaveOut = (name, isOut) => retype(field, JSON.stringify(isOut ? [...leftOut, name] : [...leftOut].filter((each) => each !== name)));
+  /** For a verdict that has lapsed or was withdrawn, and so has no cover. */
+  function keepOut(names) {
+    stillOut = names.filter((name) => group.members.includes(name));
+    redraw();
+  }
+  function leaveOut(name, isOut) {
+    const [ticked, unticked] = typed().map((names) => names.filter((each) => each !== name));
+    if (isOut) ticked.push(name);
+    else if (stillOut.includes(name)) unticked.push(name);
+    [ticked, unticked].forEach((names, place) => retype(fields[place], JSON.stringify(names)));
+  }
+  /** Once they are saved, they must not undo what a colleague decides later. */
+  const forgetTicks = () => fields.forEach((each) => (each.value = "[]"));
 
   function warning() {
     if (!cover?.unruled.length) return null;
@@ -44,6 +60,10 @@ export function covering(group, first) {
     const putBack = (name) => Object.assign(action("×", () => leaveOut(name, false), "button.plain"), { title: "Do not leave them out" });
     return [`It will cover ${counted(covered, "member")}, and leave out `, joined([...leftOut].map((name) => el("span", named(name), " ", putBack(name))), ", "), "."];
   }
+  function others({ verdict, member_list: list }) {
+    const number = cover?.is_known && list ? list.members - cover.ruled.length : 0;
+    return number > 0 && el("p.note", `It also covers ${count(number)} not shown here. They stay ${verdict} if you give that verdict again, and any other releases them.`);
+  }
   function box(name) {
     const onchange = ({ target }) => leaveOut(name, target.checked);
     const tick = el("input.covering.undrafted", { type: "checkbox", ariaLabel: `Leave out ${name}`, checked: leftOut.has(name), onchange });
@@ -55,5 +75,5 @@ export function covering(group, first) {
     ["Leave out", (row) => box(nameIn(row)), "tight"],
   ];
   show(first);
-  return { field, show, columns, warning: () => part("div", warning), intent: () => part("p.note.intent", intent) };
+  return { fields, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", intent) };
 }

@@ -2,7 +2,7 @@
 
 import { get, send } from "./api.js";
 import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
-import { address, named, place, search, section, table, unspelled } from "./dom.js";
+import { address, named, place, search, section, some, table, unspelled } from "./dom.js";
 import { draftOn, dropDraft, moveDraft, retype } from "./drafts.js";
 import { count, counted, moment } from "./format.js";
 import { signature, tokenName } from "./identity.js";
@@ -35,7 +35,15 @@ export const signed = (each) => el("small", each.by && [said(author(each)), ", "
 
 const restoredBy = ({ restored }) => restored && el("small", "Restored by ", said(restored.by), `, ${moment(restored.at)} UTC`);
 
-const line = (each) => [each.verdict ? badge(each.verdict) : "Undone", " ", said(each.reason), signed(each), restoredBy(each)];
+const line = (each) => [each.verdict ? badge(each.verdict) : "Undone", " ", said(each.reason), signed(each), restoredBy(each), leavesOut(each)];
+
+const leavesOut = ({ member_list: list }) => list?.excepted > 0 && el("small", `It leaves out ${counted(list.excepted, "member")} by name.`);
+
+function release({ released, rulings }) {
+  if (released === undefined) return null;
+  const who = released ? some(released, 20, userLink) : "who they are cannot be read just now";
+  return el("p.note.released", `No longer ruled ${rulings.at(-2).verdict}: `, who, ".");
+}
 
 /** Whether an Undo would leave an earlier verdict standing. */
 function hasOverruled(rulings) {
@@ -69,7 +77,7 @@ function ruler(shown, draw, onChange) {
       action(label, () => rule("DELETE", { revert: true }), "button.plain"),
       hasOverruled(shown.rulings) && action("Withdraw all", () => rule("DELETE", {}), "button.plain"),
     ];
-    fill(holder, conflict, draw(shown.rulings, undo));
+    fill(holder, conflict, draw(shown.rulings, undo, release(shown)));
   }
   redraw();
   return [holder, rule];
@@ -113,10 +121,12 @@ async function ruleOnSuccessor(id, source, verdict, refusal) {
  * verdict `hasLapsed`, the form starts blank. The form holds the revision that she saw, so a draft that comes back
  * later overrules nobody unseen. */
 export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange) {
-  function draw(rulings, undo) {
+  function draw(rulings, undo, released) {
     const earlier = rulings.toReversed();
     return [
       undo ? el("div.standing", el("p", line(earlier.shift())), undo) : el("p.note", "No verdict. Shoal never bans anyone."),
+      released,
+      undo && cover.others(rulings.at(-1)),
       earlier.length > 0 && el("details", el("summary", "Earlier"), earlier.map((each) => el("p", line(each)))),
     ];
   }
@@ -126,7 +136,10 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
     const typed = () => JSON.stringify([...new FormData(entry)]);
     let submitted;
     function changed({ revision }, outcome) {
-      if (outcome === "saved" && typed() === submitted) dropDraft(id);
+      if (outcome === "saved" && typed() === submitted) {
+        dropDraft(id);
+        cover.forgetTicks();
+      }
       if (outcome === "refused") hold(); // that does not outlast the page, so her draft keeps the revision that she had seen
       if (outcome !== "refused" && draftOn(id)) retype(seen, revision);
       else seen.value = revision;
@@ -134,16 +147,20 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
     }
     function save(values) {
       const verdict = { verdict: values.verdict, reason: values.reason, by: values.by, except: JSON.parse(values.except), shown: members };
+      if (values.include !== "[]") verdict.include = JSON.parse(values.include);
       submitted = typed();
       return rule("PUT", source, withReason(verdict), Number(values.seen)).catch((error) => ruleOnSuccessor(id, source, verdict, error));
     }
     const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
-    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, cover.field, source.from && remembered];
+    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, ...cover.fields, source.from && remembered];
     const entry = form("Save the verdict", fields, save);
     entry.append(cover.intent(), el("p.note.intent", "It will be recorded under the name ", el("strong", said(tokenName.get())), "."));
     entry.dataset.about = id;
     const hold = holdsEnter(entry);
+    if (!last?.verdict && verdicts.rulings.findLast((each) => each.verdict)?.member_list?.excepted) {
+      get("reach", { group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
+    }
     return el("div.verdict", holder, entry);
   }
   return later(get(`verdicts/${id}`).then(panel));
@@ -161,10 +178,12 @@ export function allowForm(done, users) {
   });
 }
 
-/** The benign verdicts that no longer hold in the latest result, by group. */
+/** The benign verdicts that have lapsed, by group. The queue knows of those that the latest result lacks. */
 async function outdatedNow() {
   const report = await get("report", { verdict: "none" }).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
-  return report.outdated ?? {};
+  const { groups } = await get("queue", { verdict: "open" }).catch((error) => (error.status === 409 ? { groups: [] } : Promise.reject(error)));
+  const lapsed = groups.filter((row) => row.since_verdict.includes("outdated"));
+  return { ...Object.fromEntries(lapsed.map((row) => [row.id, row])), ...report.outdated };
 }
 
 /** An undone verdict keeps its row, so that the next one does not move under the pointer. */

@@ -112,7 +112,7 @@ function list({ groups }, chosen, claims, onChoice) {
   const every = (isChosen) => groups.map(({ id }) => id).filter((id) => !isChosen || !claims.isColleagues(id));
   const columns = [
     [box("Choose all", every, false), ({ id }) => boxes.set(id, box(`Choose ${id}`, () => [id], chosen.has(id))).get(id), "tight"],
-    ["Group", (row) => [rowLink(row), kindOf(row)], "id"],
+    ["Group", (row) => [rowLink(row), kindOf(row), row.parts?.length > 0 && el("small", `pools ${counted(row.parts.length, "group")}`)], "id"],
     ["Members", (row) => count(row.size), "number"],
     ["Last seen", seen, "tight"],
     ["Keywords and rooms", (row) => [firstFew(linksFirst(row.keywords), 4, keywordLink), el("small", firstFew(row.rooms, 3, named))], "wide"],
@@ -132,7 +132,7 @@ function seen({ first_seen: first, last_seen: last, changes }) {
 
 function verdictOf({ verdict, rule, ruled_by: by, since_verdict: changes, unseen }) {
   if (rule) return [badge("hidden"), el("small", "by ", link("rules", { rule }, "a benign rule"))];
-  const words = changes.map((change) => (change === "grown" ? `${count(unseen)} not shown` : CHANGES[change]));
+  const words = changes.map((change) => (change === "grown" && unseen ? `${count(unseen)} not shown` : CHANGES[change]));
   const mark = verdict ? badge(verdict) : changes.length > 0 && el("span.badge.bad", "changed");
   return [mark, verdict && by && el("small", "by ", named(by)), words.map((each) => el("small.since", each))];
 }

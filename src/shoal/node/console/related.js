@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { claimControl, followedClaims } from "./claims.js";
-import { badge, el, fill, joined, link, said } from "./dom.js";
+import { badge, el, fill, joined, link, said, some } from "./dom.js";
 import { moment } from "./format.js";
 
 /** Once its last version has expired, a group is read from its kept case. */
@@ -30,6 +30,7 @@ export async function placeInQueue(id) {
     holder,
     el("h2", "In the queue"),
     el("p", claimControl(row.id, claims)),
+    row.parts?.length > 0 && el("p.callout", "It pools ", some(row.parts, 10, (group) => link("lookup", { group }, group)), ". Each keeps its own verdict."),
     row.related.length > 0 && el("div.callout", "It is like earlier groups. Their verdicts do not cover it.", el("ul", row.related.map(line))),
   );
 }

@@ -129,7 +129,10 @@ class EvidenceAsked(ResultAsked, kw_only=True):
 
 
 class MemberListsAsked(msgspec.Struct, forbid_unknown_fields=True):
+    """The call is refused while a list cannot be read, unless it is to `allow_missing` ones."""
+
     group: tuple[GroupId, ...]
+    allow_missing: bool = False
 
 
 class Paging(msgspec.Struct, forbid_unknown_fields=True):
@@ -345,22 +348,19 @@ async def read_verdicts(request: web.Request) -> web.Response:
 @routes.get("/v1/member-lists")
 @allow("analyst", "admin")
 async def read_member_lists(request: web.Request) -> web.Response:
-    casework, groups = (
-        parts_of(request).casework,
-        set(read_parameters(request, MemberListsAsked, repeated="group").group),
-    )
-    verdicts = await casework.decisions.verdicts_of(sorted(groups))
-    return json(await casework.member_lists.standing(verdicts))
+    casework, asked = parts_of(request).casework, read_parameters(request, MemberListsAsked, repeated="group")
+    verdicts = await casework.decisions.verdicts_of(sorted(set(asked.group)))
+    return json(await casework.member_lists.standing(verdicts, must_read=not asked.allow_missing))
 
 
 async def _newest(request: web.Request, id: str) -> Found | None:
-    """None for a group that has expired since an earlier ruling, or that may be in a version which cannot be read.
+    """None for a group that has expired and has no kept case, or that may be in a version which cannot be read.
 
     The latter's basis is found afterwards. That is not so if an earlier ruling has one, which it would take over.
     """
     casework = parts_of(request).casework
     try:
-        found = await casework.keeping.newest(id)
+        found = await casework.keeping.meant_by(id)
     except RetryLater as error:
         if any(each.basis for each in (await casework.decisions.verdicts_on(id)).rulings):
             raise RetryLater(f"nothing was changed: {error}; ask again, or name a version or a kept case") from error
@@ -377,7 +377,7 @@ async def _read_verdict(request: web.Request) -> NewVerdict:
     finally:
         body, request[BODY] = request.get(BODY, b""), b""
     fields = msgspec.json.decode(body)
-    counts = {name: len(fields[name]) for name in ("except", "shown") if fields.get(name) is not None}
+    counts = {name: len(fields[name]) for name in ("except", "shown", "include") if fields.get(name) is not None}
     request[BODY] = msgspec.json.encode(fields | counts) if counts else body
     return verdict
 
@@ -398,18 +398,20 @@ async def give_verdict(request: web.Request) -> web.Response:
     with refusing():
         verdicts = await casework.keeping.rule(id, verdict, found, caller(request), asked.seen, ended)
     await casework.queue.claims.release([id])
-    return json(verdicts)
+    return json(await casework.member_lists.with_released(verdicts))
 
 
 @routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
 @allow("analyst", "admin")
 async def undo_verdict(request: web.Request) -> web.Response:
-    decisions, id = parts_of(request).casework.decisions, request.match_info["group"]
+    casework, id = parts_of(request).casework, request.match_info["group"]
     asked = read_parameters(request, UndoAsked)
     with refusing():
         if asked.revert and asked.seen is not None:
-            return json(await decisions.revert(id, caller(request), asked.seen))
-        return json(await decisions.rule(id, None, caller(request), asked.seen))
+            verdicts = await casework.decisions.revert(id, caller(request), asked.seen)
+        else:
+            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen)
+    return json(await casework.member_lists.with_released(verdicts))
 
 
 @contextlib.contextmanager

@@ -8,7 +8,7 @@ import msgspec
 from shoal.access.audit import Event
 from shoal.access.calls import ListedToken, NewToken, Revocation
 from shoal.casework.case import CaseFile, KeptCase
-from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, NewVerdict, Verdicts
+from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, ChangedVerdicts, NewVerdict, Verdicts
 from shoal.casework.events.webhooks import NewWebhook, Webhook
 from shoal.casework.evidence import Evidence
 from shoal.casework.history import Matches, Versions
@@ -143,9 +143,9 @@ OPERATIONS = [
     Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",
               READERS, Verdicts, errors=(404,)),
     Operation("giveVerdict", "PUT /v1/verdicts/{group}", "Give a group a verdict",
-              READERS, Verdicts, query=VerdictAsked, body=NewVerdict, errors=(404, 409, 410, 422)),
+              READERS, ChangedVerdicts, query=VerdictAsked, body=NewVerdict, errors=(404, 409, 410, 422)),
     Operation("undoVerdict", "DELETE /v1/verdicts/{group}", "Withdraw a verdict, or go back to the one before",
-              READERS, Verdicts, query=UndoAsked, errors=(404, 409)),
+              READERS, ChangedVerdicts, query=UndoAsked, errors=(404, 409)),
     Operation("readMemberLists", "GET /v1/member-lists", "Read whom these groups' standing verdicts cover",
               READERS, list[MemberList], query=MemberListsAsked),
     Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",

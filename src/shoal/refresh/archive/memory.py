@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from shoal.identity.relays import listable
 from shoal.refresh.archive.continuity import Continuity, notes_on
 from shoal.refresh.archive.freed import Freeings, add_freeings
-from shoal.refresh.archive.tracking import Appearance, Known, bounded, recognise, reunited, track
+from shoal.refresh.archive.pooling import Pools, period_matches
+from shoal.refresh.archive.tracking import Appearance, Known, bounded, give_ids, matches, reunited, track, track_in_both
 from shoal.refresh.delivery import with_unknown
 from shoal.refresh.result import CoveredRelays, Result
 from shoal.windows.settings import Settings
@@ -22,6 +23,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Where there are group records, `groups` has only those that one result needs, and is not passed on either.
     It `is_in_doubt` if some may be lacking. `others` are as `groups`, but known from the other series of versions.
+    No new group may have one of the `stop_gaps`, which lead to other ids.
     """
 
     relays: dict[str, int] = {}
@@ -30,6 +32,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     freeings: Freeings = {}
     is_in_doubt: bool = False
     others: list[Known] = []
+    stop_gaps: list[str] = []
 
     def for_range(self, end: int, settings: Settings) -> "Memory":
         """With only the freeings whose aliases the range that ends then does not read. Of the rest, it knows better."""
@@ -57,14 +60,23 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
         groups = [each.recalling(then[each.id], end) if each.id in then else each for each in self.groups]
         return replace(self, groups=groups).with_groups(then.values())
 
-    def apply_to(self, result: Result) -> None:
+    def apply_to(self, result: Result) -> Pools | None:
         """Gives known groups their ids, and adds the known relays that the result's own range never heard."""
         add_freeings(result, self.freeings)
-        # Some rooms may hold only part of a group. That part gets an id of its own, so no verdict passes between them.
-        people = Continuity.of(result)
+        self._add_relays(result)
+        people, pools = Continuity.of(result), None
         groups = [each.without_strangers(people).as_called(people) for each in self.groups]
         others = [each.as_called(people) for each in self.others]
-        recognise(groups, result.groups, result.end, 1 if result.rooms else 0, others)
+        if result.long:
+            found = (pools := Pools(groups, others, result.groups, result.end)).matches()
+        elif result.rooms:  # they may hold only part of a group, and no verdict must pass between it and the whole
+            found = [each for each in matches(groups, result.groups, result.end) if each.likeness == 1]
+        else:
+            found = period_matches(groups, others, result.groups, result.end)
+        give_ids(result.groups, found, [*(each.id for each in (*groups, *others)), *self.stop_gaps])
+        return pools
+
+    def _add_relays(self, result: Result) -> None:
         known = listable(self.relays)
         result.coverage.relays = [
             CoveredRelays(slot.start, slot.heard, sorted({*slot.silent, *known}.difference(slot.heard)))
@@ -81,7 +93,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     def after(self, result: Result, settings: Settings, *, with_groups: bool = True) -> "Memory":
         """Completes a numbered result that is about to be published, and returns what to pass on."""
         assert result.version is not None
-        self.apply_to(result)
+        pools = self.apply_to(result)
         oldest = settings.message_life.oldest_at(result.end)
         relays = {relay: start for relay, start in self.relays.items() if start >= oldest}
         for slot in result.coverage.relays:
@@ -92,10 +104,15 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
         people = Continuity.of(result)
         known, result.tracking = {each.id: each.without_strangers(people) for each in self.groups}, {}
         period_s = result.end - settings.end_by(result.end - 1)
-        for group in result.groups:
-            past = known.get(group.id) or Known(group.id, result.end)
-            result.tracking[group.id] = track(past.as_called(people), group, result.start, result.end, period_s)
-            known[group.id] = past
+        others, span = {each.id: each for each in self.others}, (result.start, result.end, period_s)
+        for place, group in enumerate(result.groups):
+            past = known.setdefault(group.id, Known(group.id, result.end))
+            tracked = track(past.as_called(people), group, *span)
+            if other := others.get(group.id):
+                tracked = track_in_both(tracked, track(other.as_called(people), group, *span))
+            if pools and (found := pools.parts_of(place))[0]:
+                tracked.parts, tracked.outside_parts = found
+            result.tracking[group.id] = tracked
         if not with_groups:
             return Memory(relays, unread=self.unread, is_in_doubt=self.is_in_doubt)
         now, notes = Appearance(result.end, result.version), notes_on(result)

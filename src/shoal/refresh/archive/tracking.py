@@ -3,8 +3,9 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import cache, partial
+from functools import cache, partial, reduce
 from itertools import accumulate, chain, pairwise
+from operator import and_
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -73,6 +74,11 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def roster(self, appearance: Appearance) -> set[str]:
         bit = 1 << self.appearances.index(appearance)
         return {name for name, bits in self.members.items() if bits & bit}
+
+    def has_had_just(self, members: Sequence[str]) -> bool:
+        shared = reduce(and_, (self.members.get(name, 0) for name in members))
+        alike = Counter(self.members.values())
+        return any(_count(alike, 1 << at) == len(members) for at in range(shared.bit_length()) if shared >> at & 1)
 
     def guests(self, end: int) -> set[str]:
         """Those who came as a whole crew beside the earlier members, since the last verdict and by this range.
@@ -195,23 +201,41 @@ def _count(alike: Mapping[int, int], one: int, other: int = -1) -> int:
     return sum(count for bits, count in alike.items() if bits & one and bits & other)
 
 
-def recognise(
-    known: Sequence[Known], groups: Sequence[Group], end: int, least_likeness: float = 0, others: Sequence[Known] = ()
-) -> None:
-    """Gives each group the id of the known one that it is, or else an id that no other has. Best matches go first.
+class IdMatch(NamedTuple):
+    """A known group's `id` for one of a result's groups. The greater of two is the better.
 
-    With a `least_likeness` of 1, it must have just the same members. The `others` are known from the other series.
+    It `is_exact` if the known one has had just those members. `words` are shared, and `nearness` is in time.
     """
-    ids, given = dict[int, str](), set[str]()
-    for likeness, *_, known_id, place in sorted(_matches(known, groups, end), reverse=True):
-        if likeness >= least_likeness and -place not in ids and known_id not in given:
-            ids[-place] = known_id
-            given.add(known_id)
-    for _, other_id, place in [] if least_likeness else sorted(overlaps(others, groups, end), reverse=True):
-        if -place not in ids and other_id not in given:
-            ids[-place] = other_id
-            given.add(other_id)
-    taken = {each.id for each in (*known, *others)}
+
+    is_exact: bool
+    is_exact_and_ruled: bool
+    likeness: float
+    words: int
+    nearness: int
+    id: str
+    earliness: int
+
+    @classmethod
+    def across(cls, known: Known, likeness: float, place: int) -> "IdMatch":
+        """For one that goes by the members alone."""
+        return cls(likeness == 1, likeness == 1 and known.ruled_at > 0, likeness, 0, 0, known.id, -place)
+
+    @property
+    def place(self) -> int:
+        return -self.earliness
+
+
+def recognise(known: Sequence[Known], groups: Sequence[Group], end: int) -> None:
+    give_ids(groups, matches(known, groups, end), {each.id for each in known})
+
+
+def give_ids(groups: Sequence[Group], best_first: Iterable[IdMatch], in_use: Iterable[str]) -> None:
+    """Gives each group the id of the known one that it is, or else an id that no other has."""
+    ids, given, taken = dict[int, str](), set[str](), set(in_use)
+    for each in best_first:
+        if each.place not in ids and each.id not in given:
+            ids[each.place] = each.id
+            given.add(each.id)
     for place, group in enumerate(groups):
         while place not in ids and group.id in taken:
             group.id = "g-" + xxhash.xxh3_64_hexdigest(group.id.encode())[:10]
@@ -219,10 +243,14 @@ def recognise(
         taken.add(group.id)
 
 
-def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[tuple[float, int, int, str, int]]:
-    """Likeness, shared keywords and nearness in time, then the known id and the group's place, negated.
+def matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> list[IdMatch]:
+    """Within one series of versions, best first."""
+    return sorted(_matches(known, groups, end), reverse=True)
 
-    Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
+
+def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[IdMatch]:
+    """Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
+
     Nor does a group match by its `guests` alone.
     """
     places: dict[str, tuple[int, ...]] = {}
@@ -244,24 +272,9 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
             if likeness < 1 and is_alike and (old.members.keys() & group.members) <= guests():
                 continue
             if likeness == 1 or (is_alike and not old.needs_same_members):
-                yield likeness, words, -abs(nearest.end - end), old.id, -place
-
-
-def overlaps(others: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[tuple[tuple[bool, int], str, int]]:
-    """Where a period's group is a part of a campaign: how strong the claim is, the known id, and the place, negated.
-
-    Most of the smaller must be in the larger, and nearly all unless they share a keyword. A verdict's id goes first.
-    """
-    places = defaultdict[str, list[int]](list)
-    for place, group in enumerate(groups if others else ()):
-        for name in group.members:
-            places[name].append(place)
-    for other in (each for each in others if not each.needs_same_members):
-        roster, said = other.roster(other.nearest(end)), set(map(keyword_hash, other.keywords))
-        for place, shared in Counter(place for name in roster for place in places.get(name, ())).items():
-            share = shared / min(len(roster), len(groups[place].members))
-            if share >= 0.8 or (share > 0.5 and not said.isdisjoint(map(keyword_hash, groups[place].keywords))):
-                yield (other.ruled_at > 0, shared), other.id, -place
+                is_exact = likeness == 1 or (ever == len(group.members) and old.has_had_just(group.members))
+                is_ruled = is_exact and old.ruled_at > 0 and not old.needs_same_members
+                yield IdMatch(is_exact, is_ruled, likeness, words, -abs(nearest.end - end), old.id, -place)
 
 
 def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Track:
@@ -276,6 +289,13 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
         sorted(members - before),
         sorted(before - members),
     )
+
+
+def track_in_both(own: Track, other: Track) -> Track:
+    """For a group that the other series has shown too. Its members are compared with that only after a gap."""
+    if own.status == "new":
+        own = other if other.status == "returning" else replace(own, status=other.status)
+    return replace(own, first_seen=min(own.first_seen, other.first_seen))
 
 
 def as_first_seen(newcomers: Iterable[Known], known: Sequence[Known], end: int) -> dict[str, str]:

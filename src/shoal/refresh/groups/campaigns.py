@@ -7,10 +7,9 @@ Each is folded by itself, and they meet again under their id.
 from collections.abc import Iterable
 
 from shoal.refresh.archive.restored import SameGroups
-from shoal.refresh.archive.tracking import Known, overlaps
+from shoal.refresh.archive.tracking import Known
 from shoal.refresh.groups.folding import Folding, Unfiled
 from shoal.refresh.groups.record import GroupRecord
-from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
 
 
@@ -40,24 +39,7 @@ class BothSeries:
             own = [each for each in versions if bool(each.result.long) == is_long]
             folding.add(own, (each for each in ruled if each.is_long == is_long), oldest, newest)
         self._long.restore({id: own for id, own in self.restored.items() if id in self._long.records})
-        for each in versions:
-            if each.result.long:
-                self._take_in_parts(each.result)
 
     def erase(self, erased: Erased) -> None:
         self._periods.erase(erased)
         self._long.erase(erased)
-
-    def _take_in_parts(self, result: Result) -> None:
-        """Before a campaign was seen whole, its parts may have got several ids. They now take the campaign's.
-
-        One that has had a verdict keeps its own, and so does one that a period has shown beside another part.
-        """
-        periods = self._periods.records
-        free = [it.known for id, it in periods.items() if id not in self._long.records and not it.summary.was_ruled_on]
-        for _, id, place in sorted(overlaps(free, result.groups, result.end), reverse=True):
-            group = result.groups[-place]
-            if id in periods and id != (whole := self._same.current(group.id)):
-                is_within = periods[id].summary.size <= len(group.members)
-                if is_within and not (whole in periods and periods[whole].known.ends & periods[id].known.ends):
-                    self._periods.restore({id: whole})

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive.continuity import notes_on
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.passing import Passing, as_of_now
 from shoal.refresh.archive.restored import SameGroups
@@ -85,7 +86,8 @@ class GroupRecall:
         """Gives a numbered long result its ids and tracking. It can wait for the records, so it is never in doubt."""
         names, _ = await asyncio.to_thread(sought_by, [result], (), SameGroups({}))
         records, freeings = await self.records(head, names, ()), await self._archive.freeings(names)
-        memory = _with_records(Memory(freeings=freeings), records.values(), head, is_long=True)
+        stop_gaps = sorted((await self._archive.restored.read()).stop_gaps)
+        memory = _with_records(Memory(freeings=freeings, stop_gaps=stop_gaps), records.values(), head, is_long=True)
         settings = self._calendar.settings
         await asyncio.to_thread(memory.for_range(result.start, settings).after, result, settings, with_groups=False)
 
@@ -204,6 +206,7 @@ class GroupRecall:
         found = (await self._fold(head, records, pending)).records.values()
         memory = replace(
             replace(memory, freeings=freeings).for_range(result.end, self._calendar.settings),
+            stop_gaps=sorted(pending.same.stop_gaps),
             is_in_doubt=filed is None or not pending.versions.keys() >= set(filed.lacking(head)),
         )
         memory, end = (
@@ -234,7 +237,8 @@ class GroupRecall:
         if not (version and (result := await archive.result(version))):
             return {}
         compared = sorted({track.compared_with for track in result.tracking.values() if track.compared_with})
-        ends = {each.version: each.end for each in await together(map(archive.pointer, compared)) if each}
+        pointers = await together(archive.pointer(each) for each in compared if each < FIRST_LONG)
+        ends = {each.version: each.end for each in pointers if each}
         return await asyncio.to_thread(as_of_now, _groups_in(result, ends), same, archive.erasing)
 
 

@@ -1,6 +1,7 @@
 """One group's record, and the summary of it that the queue shows. No I/O."""
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -11,20 +12,20 @@ from shoal.refresh.archive.continuity import notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
-from shoal.refresh.groups.keys import keys_of
+from shoal.refresh.groups.keys import is_reworded, keys_of
 from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
 
 NEVER = 1 << 62  # a version
 MOST_LINKS = 16
-CAMPAIGN_SHOWN_FOR_S = 7_200  # in place of later periods; by then the next long result should have come
 COMMON_RATE = 1e-3  # a link that is in this share of everybody else's messages says nothing of a crew
 
 
 class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A standing verdict, and how the group in version `as_of` differs from the one that was ruled on.
 
-    `end` is that of the range that was ruled on, and `allowlist` a hash of the one by which `unseen` was counted.
+    `end` is that of the range that was ruled on, and `inputs` a hash of all else that the comparison went by.
+    The `lasting` changes are those of any range since the verdict, each with the end of the last that had it.
     """
 
     verdict: str
@@ -32,11 +33,24 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     at: int
     end: int
     as_of: int
-    allowlist: int
+    inputs: int
     is_outdated: bool = False
     unseen: int = 0
     has_new_link: bool = False
     has_new_script: bool = False
+    lasting: tuple[tuple[str, int], ...] = ()
+
+    def is_same_verdict(self, other: "RulingSummary") -> bool:
+        return (self.verdict, self.by, self.at, self.end) == (other.verdict, other.by, other.at, other.end)
+
+
+class Saying(NamedTuple):
+    """A group's keywords and size in the newest version of one range."""
+
+    end: int
+    version: int
+    keywords: tuple[str, ...]
+    size: int
 
 
 class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -45,6 +59,7 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     `version` is 0 if only a query has found it. The four times are the ends of the last ranges in which it came back,
     gained members, posted a new link and changed its script. `links` are its last few rare ones, of any range.
     `newest_version` is always a period's. For a long result it is the one that it expires with, which is `as_of`.
+    Only a pool has `parts`, and members `outside_parts`.
     """
 
     id: str
@@ -68,6 +83,9 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     was_ruled_on: bool = False
     ruling: RulingSummary | None = None
     as_of: int = 0
+    parts: tuple[str, ...] = ()
+    outside_parts: int = 0
+    is_in_both_series: bool = False
 
     @property
     def verdict(self) -> str | None:
@@ -82,7 +100,10 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def showing(self, group: Group, result: Result) -> "GroupSummary":
         common = {each.keyword for each in group.rates if each.background >= COMMON_RATE}
         shown = replace(self, start=result.start, score=group.score, pattern=group.pattern, rooms=tuple(group.rooms))
-        shown = replace(shown, as_of=result.long.as_of) if result.long else shown
+        if result.long:
+            track = result.tracking.get(group.id)
+            parts, outside = (track.parts, track.outside_parts or 0) if track and track.parts else ([], 0)
+            shown = replace(shown, as_of=result.long.as_of, parts=tuple(parts), outside_parts=outside)
         return shown.with_keywords(group.keywords).with_links(sorted(keys_of(group.keywords).links - common))
 
     def with_keywords(self, keywords: Iterable[str]) -> "GroupSummary":
@@ -97,13 +118,14 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     """One that `is_in_doubt` got its id while some of the past could not be read, so it may be an earlier group.
 
     A group that both periods and long results have shown has a past in each. The `other` is the one that the queue
-    does not show.
+    does not show. `sayings` are those of its last ranges but the interim ones, oldest first.
     """
 
     known: Known
     summary: GroupSummary
     is_in_doubt: bool = False
     other: "GroupRecord | None" = None
+    sayings: tuple[Saying, ...] = ()
 
     @classmethod
     def of(cls, known: Known) -> "GroupRecord":
@@ -127,14 +149,19 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         return [replace(self, other=None).knowing(self.known), other.with_ruling(self.summary.ruling)]
 
     def beside(self, periods: "GroupRecord") -> "GroupRecord":
-        """A campaign's record with that of the periods. The campaign is shown while it is the fuller picture."""
-        whole, part = (each.known.roster(max(each.known.appearances)) for each in (self, periods))
-        age_s = periods.summary.last_seen - self.summary.last_seen
-        is_current = age_s <= 0 or (age_s <= CAMPAIGN_SHOWN_FOR_S and part <= whole)
-        is_fuller = 4 * len(self.known.members) > 5 * len(part)
-        shown, other = (self, periods) if (is_current and is_fuller) or not periods.summary.version else (periods, self)
-        if shown is self and not whole <= periods.known.members.keys() and not self.known.appearances[1:]:
-            shown = replace(self, summary=replace(self.summary, grown_at=self.summary.last_seen))
+        """A campaign's record with that of the periods. This chooses the appearance that an id alone means.
+
+        A long result goes on having a group for as long as its horizon does, so it is shown only if it has news.
+        """
+        has_more = not self.known.roster(max(self.known.appearances)) <= periods.known.members.keys()
+        has_link = keys_of(self.known.keywords).links.difference(periods.summary.links, periods.known.keywords)
+        has_script = is_reworded(self.summary.script, periods.summary.script)
+        has_news = has_more or has_link or has_script or self.summary.start >= periods.summary.last_seen
+        is_shown = (has_news and self.summary.last_seen > periods.summary.last_seen) or not periods.summary.version
+        shown, other = (self, periods) if is_shown else (periods, self)
+        shown = replace(shown, summary=replace(shown.summary, parts=(), outside_parts=0, is_in_both_series=True))
+        if is_shown and has_more and not self.summary.grown_at:
+            shown = replace(shown, summary=replace(shown.summary, grown_at=self.summary.last_seen))
         rulings = filter(None, (self.summary.ruling, periods.summary.ruling))
         known = replace(shown.known, ruled_at=max(self.known.ruled_at, periods.known.ruled_at))
         return replace(shown, known=known, other=other).with_ruling(max(rulings, key=lambda it: it.at, default=None))
@@ -142,7 +169,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     @property
     def due(self) -> int:
         """Once this version has expired the record goes, or if it has had a verdict, all but its last members do."""
-        is_final = self.summary.was_ruled_on and len(self.known.appearances) == 1 and not self.other
+        is_final = self.summary.was_ruled_on and not any(it.known.appearances[1:] for it in (self, self.other) if it)
         return NEVER if is_final else self.summary.newest_version
 
     def knowing(self, known: Known) -> "GroupRecord":
@@ -160,6 +187,10 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
             was_ruled_on=bool(known.ruled_at or self.summary.ruling),
         )
         return replace(self, known=known, summary=summary)
+
+    def having_said(self, sayings: Iterable[Saying]) -> "GroupRecord":
+        by_end = {each.end: each for each in sorted((*self.sayings, *sayings))}
+        return replace(self, sayings=tuple(by_end.values())[-MOST_APPEARANCES:])
 
     def with_ruling(self, ruling: RulingSummary | None) -> "GroupRecord":
         return replace(self, summary=replace(self.summary, ruling=ruling)).knowing(self.known)
@@ -183,12 +214,13 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         ruling = max(filter(None, (older.ruling, newer.ruling)), key=lambda each: each.at, default=None)
         summary = replace(newer, links=older.links, ruling=ruling).with_links(newer.links)
         ruled_at = max(self.known.ruled_at, other.known.ruled_at)
-        return replace(self, summary=summary).knowing(replace(joined.known, ruled_at=ruled_at))
+        record = replace(self, summary=summary).having_said(other.sayings)
+        return record.knowing(replace(joined.known, ruled_at=ruled_at))
 
     def falling_back(self, found: tuple[Result, Group] | None) -> "GroupRecord | None":
         """Once the version of its last range has been dropped, it is as `found` in its newest range that is left."""
         if self.other:
-            periods, campaign = self.sides
+            periods, campaign = sorted(self.sides, key=lambda each: each.known.is_long)
             rest = periods.falling_back(found)
             return campaign.beside(rest) if rest else campaign
         if not found or found[0].long:
@@ -204,10 +236,14 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         """If its last members are all guests, it is known by its earliest."""
         if not self.summary.was_ruled_on:
             return None
+        if self.other:
+            periods, campaign = sorted(self.sides, key=lambda each: each.known.is_long)
+            return campaign._last_only().beside(periods._last_only())
+        return self._last_only()
+
+    def _last_only(self) -> "GroupRecord":
         last = self.known.last_of()
-        return replace(self, other=None).knowing(
-            last if last.members else self.known.only([min(self.known.appearances)])
-        )
+        return self.knowing(last if last.members else self.known.only([min(self.known.appearances)]))
 
     def without(self, erased: Erased) -> "GroupRecord | None":
         """None if it has nobody left."""
