@@ -77,7 +77,7 @@ def test_members_who_come_later_or_were_left_out_are_unruled_in_every_report_exp
         assert (event["verdict"], event["cover"]["ruled"]) == ("coordinated", ruled)
         assert sorted(ruled + event["cover"]["unruled"]) == event["group"]["members"]
 
-        rule(cluster, id, "coordinated")
+        rule(cluster, id, "coordinated", "--include", FIRST[0])
         assert cover(cluster)["ruled"] == BOTS and not read(cluster, "/v1/report", verdict="partial")["groups"]
         shoal("verdict", id, "--revert", *at)
         assert cover(cluster) == expected

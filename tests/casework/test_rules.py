@@ -8,7 +8,8 @@ from shoal.casework.rules.conduct import Conduct
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from tests.casework.test_kept_cases import MONTH
-from tests.casework.test_lasting_verdicts import acting, publish
+from tests.casework.test_lasting_verdicts import acting, publish, start_of
+from tests.support.campaigns import long_result
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.events import subscribed
 from tests.support.scripted import START
@@ -89,8 +90,7 @@ def crowd(cluster, period, text=RAFFLE, room=ROOMS[0], of=None):
 
 
 def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_shows_them():
-    """A long result would pool these crowds, and add a row to the queue at a time of its own."""
-    with rig(3, clock=float(START), long_every_s=0) as cluster:
+    with rig(3, clock=float(START)) as cluster:
         at, client = ("--cluster", cluster.directory), library.Client(cluster.directory)
         for period, text in enumerate((RAFFLE, f"fingers crossed everybody {LINK}")):
             ruled = client.verdict(crowd(cluster, period, text), "benign", "the raffle")
@@ -101,10 +101,11 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
 
         with subscribed(cluster) as alerts:
             hidden = [crowd(cluster, 2), crowd(cluster, 3, f"{RAFFLE} fingers crossed", ROOMS[1])]
+            (pool,) = long_result(cluster, lambda it: it["to"] == start_of(4))["groups"]
             assert client.result().by_rule == {hidden[1]: rule["id"]} and "by rule" in shoal("groups", *at).stdout
             assert [len(read(cluster, "/v1/report", verdict=it)["groups"]) for it in ("none", "hidden")] == [0, 1]
-            assert {row.id for row in client.queue(rule=rule["id"]).groups} == set(hidden)
-            assert [client.queue(verdict=it).total for it in ("open", "none", "hidden")] == [0, 0, 2]
+            assert {row.id for row in client.queue(rule=rule["id"]).groups} == {*hidden, pool["id"]}
+            assert [client.queue(verdict=it).total for it in ("open", "none", "hidden", "benign")] == [0, 0, 3, 2]
             escaped = [
                 crowd(cluster, 4, f"{RAFFLE} send wallet seed"),
                 crowd(cluster, 5, room=ROOMS[2]),
@@ -115,8 +116,10 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
             assert related[ruled.group] == ("benign", [LINK]) and alerts.taken[0]["verdict"] is None
             assert crowd(cluster, 7, of=2) == hidden[0] and not client.result().by_rule
 
-            queued = {it: {each.id for each in client.queue(verdict=it).groups} for it in ("none", "hidden")}
-            assert queued == {"none": set(escaped), "hidden": {hidden[1]}}
+            assert long_result(cluster, lambda it: it["to"] == start_of(8))["groups"][0]["id"] == pool["id"]
+            queued = {it: {each.id for each in client.queue(verdict=it).groups} for it in ("open", "none", "hidden")}
+            assert queued == {"open": set(escaped), "none": {*escaped, pool["id"]}, "hidden": {hidden[1]}}
+            assert client.queue(verdict="benign").total == 2
 
             cluster.kill("n2")
             assert "removed" in shoal("rule", "remove", rule["id"], *at).stdout

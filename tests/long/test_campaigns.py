@@ -72,7 +72,7 @@ def test_a_campaign_reaches_the_queue_and_the_webhooks_and_its_verdict_outlasts_
         assert [each["id"] for each in newest["groups"]] == [id]
 
 
-def test_a_campaign_whose_parts_show_in_periods_has_one_id_even_before_it_is_filed(tmp_path, monkeypatch):
+def test_a_campaign_whose_parts_show_in_periods_lists_them_even_before_it_is_filed(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(FILES_NO_LONG_RESULT)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     crew = crew_of("alpha", 24)
@@ -88,16 +88,18 @@ def test_a_campaign_whose_parts_show_in_periods_has_one_id_even_before_it_is_fil
         cluster.latest(lambda each: each["to"] == at(16))
         cluster.request("PATCH", "/v1/settings", json={"long_every_s": 3600})
         (campaign,) = (result := long_result(cluster, lambda each: each["to"] == at(16)))["groups"]
-        assert [(row.id, row.members) for row in client.queue(full=True).groups] == [(campaign["id"], crew)]
-        assert campaign["id"] in {
-            json.loads(cluster.request("GET", f"/v1/results/{n}"))["groups"][0]["id"] for n in (1, 3, 5, 7)
-        }
+        parts = {json.loads(cluster.request("GET", f"/v1/results/{n}"))["groups"][0]["id"] for n in (1, 3, 5, 7)}
+        pool, *rest = client.queue(full=True, sort="size").groups
+        assert (pool.id, pool.members, set(pool.parts)) == (campaign["id"], crew, parts)
+        assert {row.id: row.size for row in rest} == dict.fromkeys(parts, 6)
 
         later = play(cluster, range(16, 17), more=raid(16, crew[::4]))
-        assert [(each["id"], each["members"]) for each in cluster.latest()["groups"]] == [(campaign["id"], crew[::4])]
+        (raiders,) = cluster.latest()["groups"]
+        assert raiders["members"] == crew[::4]
         assert later["tracking"][campaign["id"]]["compared_with"] == result["version"]
-        (row,) = client.queue().groups
-        assert (row.id, row.size, row.first_seen, row.version) == (campaign["id"], 24, at(1), later["version"])
+        row, *rest = client.queue(sort="size").groups
+        assert (row.id, row.size, row.first_seen, row.version) == (campaign["id"], 24, at(16), later["version"])
+        assert {each.id for each in rest} == set(row.parts) == {*parts, raiders["id"]} and len(rest) == 5
 
 
 def test_a_benign_rule_hides_a_long_group_and_the_console_shows_the_other():

@@ -72,9 +72,11 @@ class Records:
         self.versions[long] += 1
         more = {"long": LongRun(1, 1, 1, {}, as_of=self.versions[0])} if long else {}
         result = result_of(self.versions[long], period, rosters, **more)
+        result.start -= DAY * long
         pasts = [side.known for record in self.records.values() for side in record.sides]
         own, others = ([each for each in pasts if each.is_long == series] for series in (long, not long))
-        Memory(groups=own, others=others).after(result, SETTINGS, with_groups=False)
+        Memory(groups=own, others=others, stop_gaps=list(self.restored)).after(result, SETTINGS, with_groups=False)
+        self.tracking = result.tracking
         self._fold([Unfiled(result)], [])
         return [group.id for group in result.groups]
 
@@ -87,23 +89,50 @@ class Records:
         self.records, self.restored = folding.records, self.restored | folding.restored
 
 
-def test_a_campaign_takes_the_id_that_has_a_verdict_and_no_other_verdict_is_merged_into_it():
-    records = Records()
-    ids = [records.publish(period, people(10 * period, 10 * period + 10 - period))[0] for period in (1, 2, 3)]
-    records.rule_on(ids[1])
-    records.rule_on(ids[2])
-    assert records.publish(4, people(10, 40), long=True) == [ids[1]]
-    assert records.restored == {ids[0]: ids[1]}
-    assert {id: each.summary.size for id, each in records.records.items()} == {ids[1]: 30, ids[2]: 7}
-    assert all(side.summary.was_ruled_on for side in records.records[ids[1]].sides)
+@pytest.mark.parametrize("sizes", [(10, 10, 10), (40, 6), (6, 40)])
+def test_a_pool_has_an_id_of_its_own_and_changes_nothing_about_its_parts(sizes):
+    records, crews = Records(), [people(100 * place, 100 * place + size) for place, size in enumerate(sizes)]
+    ids = [records.publish(period, crew)[0] for period, crew in enumerate(crews, 1)]
+    records.rule_on(ids[0])
+    before = dict(records.records)
+    pools = {records.publish(period, [name for crew in crews for name in crew], long=True)[0] for period in (4, 8)}
+    assert len(pools) == 1 and pools.isdisjoint(ids)
+    assert [(each.parts, each.outside_parts) for each in records.tracking.values()] == [(sorted(ids), 0)]
+    assert {id: records.records[id] for id in ids} == before and not records.restored
+    assert records.publish(9, *crews) == ids
 
 
-def test_parts_that_one_period_shows_side_by_side_keep_their_ids():
-    records = Records()
-    ids = records.publish(1, people(0, 10), people(10, 18))
-    for period in 4, 8:
-        assert records.publish(period, people(0, 30), long=True) == ids[:1]
-        assert records.publish(period + 1, people(0, 10), people(10, 18)) == ids
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_ruled_group_gives_up_its_place_in_long_results_to_a_pool_and_has_it_back_afterwards(is_slow):
+    records, crew, others = Records(), people(0, 30), people(100, 108)
+    records.publish(1, *[crew] * (not is_slow))
+    (id,) = records.publish(4, crew, long=True)
+    records.rule_on(id)
+    records.publish(5, others)
+    assert records.publish(8, [*crew, *others], long=True) != [id]
+    assert records.publish(12, crew[1:], long=True) == [id]
+
+
+def test_a_campaign_shares_the_id_of_a_group_with_two_thirds_of_its_people_and_is_not_new():
+    for size, shares in (30, True), (31, False):
+        records = Records()
+        ids = records.publish(1, people(0, 20))
+        assert (records.publish(4, people(0, size), long=True) == ids) == shares
+        assert [each.status == "new" for each in records.tracking.values()] == [not shares]
+
+
+def test_groups_that_one_period_took_for_one_have_their_own_ids_in_a_long_result():
+    records, crews = Records(), (people(0, 12), people(20, 32))
+    for id in (ids := records.publish(1, *crews)):
+        records.rule_on(id)
+    records.publish(2, [*crews[0], *crews[1]])
+    assert records.publish(4, *crews[::-1], long=True) == ids[::-1]
+
+
+def test_a_new_group_never_gets_an_id_that_leads_to_another():
+    (id,), records = Records().publish(1, people(0, 10)), Records()
+    records.restored = {id: "g-1"}
+    assert records.publish(1, people(0, 10)) != [id]
 
 
 def test_a_crowd_that_only_overlaps_a_campaign_has_another_id():
@@ -111,18 +140,19 @@ def test_a_crowd_that_only_overlaps_a_campaign_has_another_id():
     assert records.publish(4, people(0, 20), long=True) != records.publish(5, people(15, 35))
 
 
-def test_the_queue_shows_the_campaign_unless_a_period_has_news():
+def test_the_queue_shows_a_groups_last_period_unless_a_later_long_result_has_news():
     records = Records()
     records.publish(3)
     (id,) = records.publish(4, people(0, 20), long=True)
 
-    def size_after(period, roster):
-        assert records.publish(period, roster) == [id]
+    def size_after(period, roster, long=False):
+        assert records.publish(period, roster, long=long) == [id]
         return records.records[id].summary.size
 
-    assert size_after(5, people(0, 6)) == 20
+    assert size_after(8, people(0, 15)) == size_after(8, people(0, 20), long=True) == 15
+    records.publish(11)
+    assert size_after(12, people(0, 20), long=True) == 20
     summary = records.records[id].summary
-    assert [summary.version_from(oldest) for oldest in (1, 2)] == [FIRST_LONG + 1, None]
-    assert [summary.is_retained(oldest) for oldest in (2, 3)] == [True, False]
-    assert size_after(6, people(14, 21)) == 7  # one of them is new
-    assert size_after(40, people(0, 6)) == 6  # and no long result has shown it since
+    assert [summary.version_from(oldest) for oldest in (3, 4)] == [FIRST_LONG + 3, None]
+    assert [summary.is_retained(oldest) for oldest in (3, 4)] == [True, False]
+    assert size_after(13, people(4, 20)) == size_after(16, people(0, 20), long=True) == 16

@@ -90,6 +90,7 @@ class Ruling(msgspec.Struct):
     """A verdict, or with none, the withdrawal of one. `by` is the token's name, and `at` in epoch seconds.
 
     One that was `restored` is an earlier verdict, which stands again because the one after it was taken back.
+    One `needs_review` if its id was found to stand for several groups, and it is not clear which of them was meant.
     """
 
     verdict: Finding | None
@@ -100,6 +101,7 @@ class Ruling(msgspec.Struct):
     basis: Basis | UnsetType = UNSET
     restored: Reversal | UnsetType = UNSET
     member_list: MemberListSize | UnsetType = UNSET
+    needs_review: bool | UnsetType = UNSET
 
     @property
     def member_list_id(self) -> str:
@@ -324,19 +326,46 @@ def _conflict(verdicts: Verdicts) -> Conflict:
     return Conflict(f"nothing was changed: since you read it, {who or 'somebody'} {deed}, at {moment(at)}")
 
 
-def _events(old: Verdicts, new: Ruling, other_ids: list[str], first: int) -> list[Logged]:
-    """Those of one more ruling, numbered from `first`. Going back withdraws one verdict, and gives another again."""
-    deed, steps = new.restored or new, list[tuple[LoggedKind, Ruling, Ruling | None]]()
+class _Step(NamedTuple):
+    """One event of a change."""
+
+    kind: LoggedKind
+    ruling: Ruling
+    overruled: Ruling | None
+    deed: Ruling | Reversal
+
+
+def _steps(old: Verdicts, new: Ruling) -> list[_Step]:
+    """Those of one more ruling. Going back withdraws one verdict, and gives another again."""
+    deed, steps = new.restored or new, list[_Step]()
     if old.standing and (new.restored or not new.verdict):
-        steps.append(("verdict.withdrawn", old.standing, None))
+        steps.append(_Step("verdict.withdrawn", old.standing, None, deed))
     if new.verdict:
-        steps.append(("verdict.given", new, None if steps else old.standing))
+        steps.append(_Step("verdict.given", new, None if steps else old.standing, deed))
+    return steps
 
-    def logged(sequence: int, kind: LoggedKind, ruling: Ruling, overruled: Ruling | None) -> Logged:
-        change = msgspec.json.encode(VerdictChange(sequence, ruling, overruled, deed.by, deed.at, other_ids))
-        return Logged(f"{old.current_id}/verdict/{sequence}", kind, old.current_id, msgspec.Raw(change))
 
-    return [logged(sequence, *step) for sequence, step in enumerate(steps, first)]
+def _writes(
+    group: str, same: SameGroups, stored: Iterable[str], rulings: list[Ruling], steps: list[_Step], sequence: int
+) -> dict[str, bytes]:
+    """The whole past goes to the first of the group's ids that is `stored`, and its end to the rest.
+
+    That entry comes first. The events are numbered from `sequence`.
+    """
+    id, ids = same.current(group), same.ids_of(group)
+    first, *rest = sorted({VERDICTS + each for each in ids}.intersection(stored)) or [VERDICTS + group]
+    if len(rest) >= MOST_IDS:
+        raise BadDecision(f"the group has verdicts under more than {MOST_IDS} ids, too many to change")
+
+    def logged(number: int, step: _Step) -> Logged:
+        change = VerdictChange(number, step.ruling, step.overruled, step.deed.by, step.deed.at, sorted({*ids} - {id}))
+        return Logged(f"{id}/verdict/{number}", step.kind, id, msgspec.Raw(msgspec.json.encode(change)))
+
+    events = [logged(number, step) for number, step in enumerate(steps, sequence)]
+    entry = partial(_Stored, sequence=sequence + len(events) - 1 if events else UNSET)
+    pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
+    values = {key: msgspec.json.encode(entry(key.removeprefix(VERDICTS), past)) for key, past in pasts.items()}
+    return values | entries_for(events) | unfiled_marker(group, values[first])
 
 
 def _event_without(event: Logged, erased: Erased) -> Logged:
@@ -452,10 +481,58 @@ class Decisions:
         entry, value = await self._ledger.get(BASES + group), msgspec.json.encode(_LaterBasis(ruling.at, basis))
         await self._ledger.swap(BASES + group, entry.revision if entry else 0, value, unfiled_marker(group, value))
 
+    async def with_rivals(self) -> list[tuple[Verdicts, list[Ruling]]]:
+        """The groups under whose other ids older verdicts still stand, as far as any webhook knows, with those."""
+        same, found = await self._restored.read(), list[tuple[Verdicts, list[Ruling]]]()
+        entries = await self._ledger.scan(VERDICTS, VERDICTS + "~") if same.stop_gaps else {}
+        for group in sorted(set(map(same.current, same.stop_gaps))):
+            own = [entries[VERDICTS + id] for id in same.ids_of(group) if VERDICTS + id in entries]
+            if own[1:] and (verdicts := _merged(group, same, entries)).standing:
+                lasts = (msgspec.json.decode(each.value, type=_Stored).rulings[-1] for each in own)
+                if rivals := [each for each in lasts if each.verdict and each != verdicts.standing]:
+                    found.append((verdicts, sorted(rivals, key=lambda each: each.at)))
+        return found
+
+    async def join(self, verdicts: Verdicts, overruled: Ruling, member_list: MemberListSize | UnsetType) -> None:
+        """Gives every id the standing verdict, now with this list, and logs that. Raises Conflict if it has changed."""
+        ruling = replace(verdicts.rulings[-1], member_list=member_list)
+        steps = [_Step("verdict.given", ruling, overruled, ruling)]
+        await self._change(verdicts.group, verdicts.revision, lambda old: [*old.rulings[:-1], ruling], steps)
+
+    async def part(
+        self, verdicts: Verdicts, pasts: Mapping[str, list[Ruling]], same: SameGroups, parting: dict[str, bytes]
+    ) -> None:
+        """Writes the entry `parting`, after which the group's ids are as in `same`, with their `pasts` and events."""
+        joined, entries = await self._stored(verdicts.group)
+        if (old := _merged(verdicts.group, joined, entries)).revision != verdicts.revision:
+            raise _conflict(old)
+        stored = {key: entry.revision for key, entry in entries.items() if key.startswith(VERDICTS)}
+        told_of = {same.current(id) for id in (old.current_id, *(key.removeprefix(VERDICTS) for key in stored))}
+        none, writes = Ruling(None, "", "shoal", int(self._wall())), dict(parting)
+        for id in sorted({*pasts, *told_of}) if stored else ():
+            past, steps = pasts.get(id, [none]), list[_Step]()
+            if past[-1].verdict:
+                steps.append(_Step("verdict.given", past[-1], None, past[-1]))
+            elif old.standing and id in told_of:
+                steps.append(_Step("verdict.withdrawn", old.standing, None, none))
+            writes |= _writes(id, same, stored, past[-MOST_RULINGS:], steps, self._next_sequence(entries))
+        ((key, value),) = parting.items()
+        if not await self._ledger.swap(key, 0, value, writes, stored or {VERDICTS + old.current_id: 0}):
+            raise Conflict("somebody has ruled on the group meanwhile")
+
+    async def mark_unfiled(self, groups: Iterable[str]) -> None:
+        """For those whose records have been made anew."""
+        for group in groups:
+            marker = unfiled_marker(group, repr(self._wall()).encode())
+            await self._ledger.swap(next(iter(marker)), 0, b"1", marker)
+
     async def _change(
-        self, group: str, seen: int | None, change: Callable[[Verdicts], list[Ruling] | None]
+        self,
+        group: str,
+        seen: int | None,
+        change: Callable[[Verdicts], list[Ruling] | None],
+        steps: list[_Step] | None = None,
     ) -> Verdicts:
-        """One write gives the whole past to the first of the group's ids that has any, and its end to the rest."""
         while True:
             same, entries = await self._stored(group)
             old = _merged(group, same, entries)
@@ -463,18 +540,12 @@ class Decisions:
                 return old
             if seen not in (None, old.revision):
                 raise _conflict(old)
-            first, *rest = sorted(key for key in entries if key.startswith(VERDICTS)) or [VERDICTS + group]
-            if len(rest) >= MOST_IDS:
-                raise BadDecision(f"the group has verdicts under more than {MOST_IDS} ids, too many to change")
-            pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
-            other_ids, sequence = sorted({*same.ids_of(group)} - {old.current_id}), self._next_sequence(entries)
-            events = _events(old, rulings[-1], other_ids, sequence) if await self._logs_events() else []
-            stored = partial(_Stored, sequence=sequence + len(events) - 1 if events else UNSET)
-            values = {key: msgspec.json.encode(stored(key.removeprefix(VERDICTS), pasts[key])) for key in pasts}
-            also = values | entries_for(events) | unfiled_marker(group, values[first])
+            told = steps or _steps(old, rulings[-1]) if await self._logs_events() else []
+            writes = _writes(group, same, entries, rulings, told, self._next_sequence(entries))
+            first = next(iter(writes))
             expected = entries[first].revision if first in entries else 0
-            if revision := await self._ledger.swap(first, expected, values[first], also):
-                return _merged(group, same, {key: Entry(value, revision) for key, value in values.items()})
+            if revision := await self._ledger.swap(first, expected, writes[first], writes):
+                return _merged(group, same, {key: Entry(value, revision) for key, value in writes.items()})
 
     def _next_sequence(self, entries: Mapping[str, Entry]) -> int:
         """It is at least the time in milliseconds, so it still rises after a restore has undone some verdicts."""

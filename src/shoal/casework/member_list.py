@@ -7,6 +7,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
 from shoal.refresh.archive.continuity import Continuity, NameNote, notes_on
@@ -43,6 +44,11 @@ class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def names(self) -> list[str]:
         return list(dict.fromkeys(name for each in self.labels for name in (each.name, *each.other_names)))
+
+    @property
+    def identity(self) -> tuple[str, float]:
+        """The same in two lists, unless only one of them knows of a rename."""
+        return self.labels[-1].name, self.labels[-1].since
 
     def shown_again(self, label: Label) -> "ShownPerson":
         """A late alias is traced by the label of its own range, so that of the newest verdict is kept in any case."""
@@ -160,6 +166,15 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
         excepted = among(each for each in self.people if each.is_excepted)
         ruled = among(each for each in self.people if not each.is_excepted) - excepted
         return Cover(sorted(ruled), sorted(lineup.labels.keys() - ruled), sorted(excepted))
+
+    def as_known(self, id: str, basis: Basis) -> Known:
+        """The group as it was shown with the verdict that has this basis."""
+        labels = [each.labels[-1] for each in self.people if each.labels[-1].end >= basis.end]
+        notes = {each.name: NameNote(each.since, each.other_names) for each in labels if each.since or each.other_names}
+        keywords = [] if basis.rooms else list(basis.keywords)
+        group = Group(members=[each.name for each in labels], keywords=keywords, rooms=[], score=0)
+        known = Known(id, basis.end, ruled_at=basis.end).seen(group, Appearance(basis.end, basis.version or 0), notes)
+        return replace(known, is_part=bool(basis.rooms))
 
     def following(self, lineups: Sequence[Lineup]) -> "MemberList":
         """With the names that its people have in these ranges, for when the aliases that link them have expired."""

@@ -13,23 +13,26 @@ from functools import partial
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
+from shoal.casework.basis import Basis
 from shoal.casework.case import KeptCase
 from shoal.casework.case_store import UNFINISHED_S, CasePointer, CaseStore
 from shoal.casework.decisions import ChangedVerdicts, Decisions, Finding, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, MemberList
+from shoal.detector.findings import Group
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import PASSING, Once, first_done, keep_trying, or_none, together
+from shoal.runtime.tasks import PASSING, Once, few_at_a_time, first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
+from shoal.windows.store.lost import LOST
 
 MEMBER_LIST_LEVEL = (
     5  # a node of release 0.4.0 would take a member list for a case, and would drop a ruling's reference to it
 )
 LANE = 2  # its crew's first member follows renames, as it looks after the cases
 READS_AT_ONCE, MOST_CACHED = 4, 512
-PATIENCE_S, RELEASED_PATIENCE_S = 10.0, 5.0
+PATIENCE_S, BRIEF_PATIENCE_S = 10.0, 5.0
 LONGEST_PAUSE_S = 60.0
 CASE_MADE_WITHIN_S = 60
 
@@ -67,6 +70,42 @@ class MemberLists:
         if not same or await or_none(self._store.read_member_list(same[-1])) is None:
             await self._store.add_member_list(member_list, summary, ended)
 
+    async def copy_to(self, group: str, member_list: MemberList, basis: Basis) -> None:
+        """For people who have just been read from stored lists, and are to be found under this id."""
+        if (await self._calendar.refresh()).is_erasing:
+            raise RetryLater("an erasure is under way")
+        summary = KeptCase.for_member_list(
+            basis, Group(id=group, members=member_list.covered, keywords=[], rooms=[], score=0), int(self._wall())
+        )
+        await self._store.add_member_list(replace(member_list, group=group), summary, self._store.erasures_ended)
+
+    async def with_places(self, group: str) -> list[tuple[KeptCase, MemberList]]:
+        """The people of each of a group's lists and cases, with the result and the id under which they were shown."""
+        stored = [each for some in (await self._by_group([group])).values() for each in some]
+        return [(kept, await self._read(pointer)) for pointer, kept in stored if pointer.digest != LOST]
+
+    async def as_known(self, verdicts: Sequence[Verdicts] | None = None) -> list[Known]:
+        """These groups, or all that have had a verdict, as they were last ruled on, but for any that cannot be read."""
+        every, stored, found = (
+            await self._decisions.verdicts() if verdicts is None else verdicts,
+            await self._by_group(),
+            list[Known](),
+        )
+
+        async def read(id: str, ruling: Ruling | None) -> None:
+            if ruling and (basis := ruling.basis):
+                cases = (each for each in stored[id] if not each[0].member_list and each[1].is_of(basis))
+                for pointer, _ in filter(None, (self._source(ruling, stored[id]), next(cases, None))):
+                    if member_list := await or_none(self._read(pointer)):
+                        found.append(await asyncio.to_thread(member_list.as_known, id, basis))
+                        return
+
+        newest_first = sorted((it for it in every if it.group == it.current_id), key=lambda it: -it.rulings[-1].at)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(BRIEF_PATIENCE_S):
+                await few_at_a_time(lambda each: read(each.group, each.last_given), newest_first, READS_AT_ONCE)
+        return found
+
     async def to_carry_over(self, verdicts: Verdicts, verdict: Finding) -> MemberList | None:
         """The last verdict's list, if this one must take anything from it. Raises RetryLater if it cannot be read."""
         if not (last := verdicts.last_given):
@@ -82,7 +121,7 @@ class MemberLists:
         if not (before := next((each for each in verdicts.rulings[-2:-1] if each.verdict), None)):
             return changed
         with contextlib.suppress(*PASSING):
-            async with asyncio.timeout(RELEASED_PATIENCE_S):
+            async with asyncio.timeout(BRIEF_PATIENCE_S):
                 find = await self.finder([verdicts.group])
                 old = await find(verdicts.current_id, before)
                 new = await find(verdicts.current_id, now) if now and now.verdict == before.verdict else None

@@ -81,6 +81,7 @@ class Casework:
         self.member_lists = member_lists = MemberLists(
             keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, wall
         )
+        refresher.recall.stand_ins.append(member_lists.as_known)
         known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
         self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query, self.inquiry)
         self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
@@ -106,6 +107,9 @@ class Casework:
             "index the results": self._search.keep_ready,
             "drop the interim versions": self._thinning.keep_up,
             "file the verdicts": self._rulings.keep_filing,
+            "sort out verdicts when ids change": partial(
+                keep_up_with_ids, self._refresher, self.history, self.decisions, self.member_lists
+            ),
             "index the kept cases": partial(keep_indexing, self.cases, self._refresher.filing),
             **self.rules.duties(),
             **self.watches.duties(),

@@ -19,7 +19,7 @@ DAY_S = 86_400
 Tally = Literal["none", "coordinated", "watch", "benign", "hidden"]
 QueueStanding = Literal["open", Tally]
 QueueOrder = Literal["last_seen", "first_seen", "size", "score"]
-RowChange = Literal["new", "returned", "grown", "new_link", "new_script", "outdated"]
+RowChange = Literal["new", "returned", "grown", "new_link", "new_script", "outdated", "parted"]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=10**9)]
 
 
@@ -121,7 +121,7 @@ class WholeQueue(NamedTuple):
             return group.id not in self.rules and group.id not in self.resting
         changes = _since_verdict(group)
         if group.verdict == "benign":
-            return "outdated" in changes
+            return "outdated" in changes or "parted" in changes
         return any(each != "returned" or group.verdict == "watch" for each in changes)
 
     def assignee_of(self, group: GroupSummary) -> str | None:
@@ -211,6 +211,7 @@ def _since_verdict(group: GroupSummary) -> list[RowChange]:
         "grown": ruling.unseen,
         "new_link": ruling.has_new_link,
         "new_script": ruling.has_new_script,
+        "parted": ruling.needs_review,
     }
     lasting = dict(ruling.lasting)
     return [change for change, is_so in facts.items() if is_so or change in lasting]

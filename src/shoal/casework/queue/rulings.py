@@ -142,4 +142,12 @@ def _is_on_just(ruling: Ruling, summary: GroupSummary) -> bool:
 def _as_given(ruling: Ruling, summary: GroupSummary, listed: int) -> RulingSummary:
     assert ruling.verdict
     end = ruling.basis.end if ruling.basis else 0
-    return RulingSummary(ruling.verdict, ruling.by, ruling.at, end, summary.version, _inputs(summary, listed))
+    return RulingSummary(
+        ruling.verdict,
+        ruling.by,
+        ruling.at,
+        end,
+        summary.version,
+        _inputs(summary, listed),
+        needs_review=bool(ruling.needs_review),
+    )

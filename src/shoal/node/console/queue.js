@@ -13,7 +13,7 @@ import { terms } from "./terms.js";
 
 const FILTERS = ["verdict", "since", "assignee", "keyword", "room", "min_size", "sort", "rule"];
 const PAGE = 100;
-const CHANGES = { new: "new", returned: "returned", grown: "grew", new_link: "new link", new_script: "new script", outdated: "was benign" };
+const CHANGES = { new: "new", returned: "returned", grown: "grew", new_link: "new link", new_script: "new script", outdated: "was benign", parted: "was several groups" };
 
 export async function queuePage(parameters, view) {
   const filter = { ...Object.fromEntries(FILTERS.map((name) => [name, parameters.get(name)])), offset: parameters.get("offset") };

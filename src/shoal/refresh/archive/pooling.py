@@ -70,7 +70,8 @@ class Pools:
         return [each for each in self._overlaps[place] if each.is_part and each.known.id != id]
 
     def _has_strangers(self, place: int, id: str) -> bool:
-        own = _people_in(each for each in self._overlaps[place] if each.known.id == id)
+        side = id, id not in self._of_periods
+        own = _people_in(each for each in self._overlaps[place] if (each.known.id, each.known.is_long) == side)
         return any(2 * len(each.shared - own) > len(each.shared) for each in self._parts_beside(place, id))
 
 

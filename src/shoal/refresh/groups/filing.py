@@ -118,6 +118,20 @@ class Filing:
 
         await self._change(add)
 
+    async def refile(self, versions: Sequence[Unfiled], ruled: Sequence[Known], before: GroupFiles | None) -> None:
+        """Makes the records of these groups anew, from nothing else. They were read after the entry `before`."""
+
+        async def refile(change: RecordsChange) -> None:
+            if not before or change.files.erased_in != before.erased_in or (await self._calendar.refresh()).is_erasing:
+                raise RetryLater("somebody has been erased meanwhile")
+            head, same = await asyncio.gather(self._archive.fresh_head(), self._archive.restored.read())
+            folding = BothSeries((), same)
+            await asyncio.to_thread(folding.add, versions, ruled, head.oldest, head.version)
+            change.replace(await asyncio.to_thread(change.find, (), records := folding.records), {})
+            change.replace({}, records)
+
+        await self._change(refile)
+
     async def index(self, read: Callable[[GroupFiles, bool], Awaitable[Mapping[int, ShortHashes]]]) -> bool:
         """Whether `read` had any terms to add. It is told whether what an erasure has made stale can be read anew."""
 

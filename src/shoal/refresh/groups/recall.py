@@ -6,7 +6,7 @@ Nothing here waits for the records. If they cannot be read, the newest versions 
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -51,6 +51,9 @@ class Past(NamedTuple):
 class GroupRecall:
     def __init__(self, calendar: Calendar, archive: Archive, passing: Passing) -> None:
         self._calendar, self._archive, self._passing, self._store = calendar, archive, passing, archive.groups
+        self.stand_ins: list[
+            Callable[[], Awaitable[list[Known]]]
+        ] = []  # know ruled groups, if the records do not answer
 
     async def for_a_lead(self, head: Head) -> Past:
         """It runs during the analysis, and so also opens the link to the records' crew in good time."""
@@ -202,6 +205,8 @@ class GroupRecall:
             self._archive.freeings(name for group in result.groups for name in group.members),
         )
         versions = await self._read(head.newest(FEW_VERSIONS)) if pending.filed and not filed else {}
+        for stand_in in () if filed else self.stand_ins:
+            ruled = [*(await or_none(stand_in()) or ()), *ruled]
         pending = Pending(filed, pending.versions | versions, [*pending.ruled, *ruled], pending.same)
         found = (await self._fold(head, records, pending)).records.values()
         memory = replace(

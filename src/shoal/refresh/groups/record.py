@@ -39,6 +39,7 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_new_link: bool = False
     has_new_script: bool = False
     lasting: tuple[tuple[str, int], ...] = ()
+    needs_review: bool = False
 
     def is_same_verdict(self, other: "RulingSummary") -> bool:
         return (self.verdict, self.by, self.at, self.end) == (other.verdict, other.by, other.at, other.end)

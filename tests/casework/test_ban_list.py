@@ -1,0 +1,97 @@
+"""Random crews and random casework on a real node. A small model says who is covered, and every view must agree."""
+
+import csv
+import io
+import random
+
+import pytest
+
+from tests.support.campaigns import crew_of, line_of
+from tests.support.cluster import rig, wait_for
+from tests.support.desk import RAFFLE, ROOMS, Desk, ban_list, turns
+from tests.support.events import VERDICTS, subscribed
+from tests.support.scripted import START
+
+PERIODS = [*range(10), *range(9 * 96 + 1, 9 * 96 + 6)]  # all results expire in the gap
+
+
+class Model:
+    def __init__(self):
+        self.standing, self.left_out, self.crews = {}, {}, {}
+
+    def rule(self, id, verdict, shown, excepting, including):
+        """Returns those who are released."""
+        old, before = self.standing.get(id, (None, set()))
+        self.left_out[id] = self.left_out.get(id, set()) - {*including} | {*excepting}
+        self.standing[id] = verdict, ({*shown} | (before if old == verdict else set())) - self.left_out[id]
+        return before - self.standing[id][1] if old == verdict else before
+
+    def withdraw(self, id):
+        return self.standing.pop(id)[1]
+
+    def verdict_on(self, id, name):
+        verdict, people = self.standing.get(id, ("", ()))
+        return verdict if name in people else ""
+
+
+def check(cluster, desk, tool, model):
+    for source in ({}, {"long": "true"})[: 1 + bool(desk.get("results", long="true")["versions"])]:
+        report = desk.get("report", **source)
+        for group in report["groups"]:
+            id, crews = group["id"], {name[:-2] for name in group["members"]}
+            assert model.crews.get(id, crews) == crews, "an id has passed to strangers"
+            if id not in report.get("outdated", ()):
+                ruled = report.get("covers", {}).get(id, {"ruled": []})["ruled"]
+                assert ruled == [name for name in group["members"] if model.verdict_on(id, name)]
+        exported = cluster.request("GET", f"/v1/report?format=csv&version={report['version']}").decode()
+        for row in (
+            it for it in csv.DictReader(io.StringIO(exported)) if it["group"] not in report.get("outdated", ())
+        ):
+            assert row["verdict"] == model.verdict_on(row["group"], row["member"])
+    rows = desk.rows()
+    assert {id for id, row in rows.items() if row.ruled_at} == model.standing.keys()
+    for id, (verdict, people) in model.standing.items():
+        assert rows[id].verdict == verdict or "outdated" in rows[id].since_verdict
+        assert rows[id].unseen == len({*rows[id].members} - people - model.left_out[id])
+    assert not any(name.startswith("fan") for row in desk.rows(verdict="open").values() for name in row.members)
+    wait_for(lambda: ban_list(tool.taken) == model.standing, "the ban tool to have the standing lists")
+
+
+def work_on(id, shown, desk, model, rng):
+    old, out, draw = model.standing.get(id, (None,))[0], sorted(model.left_out.get(id, set()) & {*shown}), rng.random()
+    verdict = old if old and rng.random() < 0.7 else rng.choice(["coordinated", "watch", "benign"])
+    if old and draw < 0.1:
+        assert {*desk.withdraw_verdict(id).released} == model.withdraw(id)
+    elif draw < 0.4:
+        assert desk.verdict_on_all(desk.reach(id), verdict, "from the queue").ruled == [id]
+        model.rule(id, verdict, shown, (), ())
+    elif draw < 0.85:
+        excepting, including = rng.sample(sorted({*shown} - {*out}), rng.randrange(2)), out[: rng.randrange(2)]
+        released = desk.verdict(id, verdict, "alone", excepting=excepting, including=including).released
+        assert {*(released or ())} == model.rule(id, verdict, shown, excepting, including)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_reports_the_queue_exports_and_events_agree_with_a_model(seed):
+    rng, model, late = random.Random(seed), Model(), []
+    texts = {"ann": line_of("zork"), "bob": line_of("zork"), "cat": line_of("quux")}
+    first = dict.fromkeys(texts, 0)
+    with rig(1, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS) as tool:
+        (desk := Desk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
+        for period in PERIODS:
+            records = turns(period, crew_of(f"fan{period % 3}x", 15), RAFFLE, 78)
+            for place, crew in enumerate([rng.choice(["ann", "bob"]), "cat"][: rng.choice([1, 2, 2])]):
+                first[crew] += rng.randrange(4)
+                members = crew_of(crew, 99)[first[crew] :][:18]
+                stay = 11 if crew == "cat" and rng.random() < 0.25 else 18
+                records += turns(period, members[:stay], texts[crew], 26 * place)
+                records += turns(period, members[stay:], line_of("splinter"), 52)
+            rng.shuffle(records)
+            ids, late = desk.quarter(period, records[5:], late), records[:5] if period + 1 in PERIODS else []
+            for id in dict.fromkeys(id for name, id in sorted(ids.items()) if not name.startswith("fan")):
+                shown = [name for name in ids if ids[name] == id]
+                model.crews.setdefault(id, {name[:-2] for name in shown})
+                check(cluster, desk, tool, model)
+                work_on(id, shown, desk, model, rng)
+            check(cluster, desk, tool, model)
+        assert len(model.left_out) >= 3 and any(row.parts for row in desk.rows().values())

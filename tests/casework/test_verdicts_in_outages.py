@@ -1,0 +1,85 @@
+"""What becomes of verdicts while all the nodes with some of their objects are down."""
+
+import os
+import time
+
+import pytest
+
+from shoal.casework.decisions import MemberListSize, Reversal, Ruling
+from shoal.casework.ids.rulings import RuledOn, shared_out
+from tests.casework.test_queue import until_filed
+from tests.support.campaigns import crew_of, line_of
+from tests.support.cluster import rig, wait_for
+from tests.support.desk import Desk, ban_list, turns
+from tests.support.events import VERDICTS, subscribed
+from tests.support.scripted import START
+
+CREW, SCAM, BACK = crew_of("crew", 16), line_of("zork"), 9 * 96
+OUTAGES = """
+import pathlib
+from shoal.casework.member_lists import MemberLists
+from shoal.refresh.groups.store import GroupStore
+from shoal.refresh.groups.filing import Filing
+from shoal.runtime.network import RetryLater
+def failing(kind, method):
+    async def unless_down(*arguments):
+        if pathlib.Path(__file__).with_name(kind).exists():
+            raise RetryLater("its holders are down")
+        return await method(*arguments)
+    return unless_down
+GroupStore._ask, Filing._change = failing("records", GroupStore._ask), failing("records", Filing._change)
+MemberLists._read = failing("lists", MemberLists._read)
+"""
+
+
+@pytest.fixture
+def after_a_long_absence(tmp_path, monkeypatch):
+    """A crew is known only by its verdict. The files `records` and `lists` stand for outages of their holders."""
+    (tmp_path / "sitecustomize.py").write_text(OUTAGES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS) as tool:
+        id = (desk := Desk(cluster.directory)).quarter(0, turns(0, CREW[:14], SCAM))[CREW[0]]
+        desk.verdict(id, "coordinated", "a scam", excepting=CREW[5])
+        for period in BACK - 2, BACK - 1:
+            desk.quarter(period)
+        wait_for(lambda: desk.rows()[id].version is None, "its version to expire")
+        until_filed(cluster)
+        yield cluster, desk, tool, id
+
+
+def test_a_ruled_group_is_known_by_its_member_list_while_the_records_are_away(after_a_long_absence, tmp_path):
+    _, desk, _, id = after_a_long_absence
+    (tmp_path / "records").touch()
+    assert desk.quarter(BACK, turns(BACK, CREW[2:], SCAM))[CREW[2]] == id
+    assert (desk.result().tracking[id].status, desk.result().verdicts[id].verdict) == ("returning", "coordinated")
+
+
+@pytest.mark.parametrize(("verdict", "covered"), [("benign", CREW[2:]), ("coordinated", CREW)])
+def test_a_ban_tool_is_told_when_two_ids_become_one(after_a_long_absence, tmp_path, verdict, covered):
+    cluster, desk, tool, id = after_a_long_absence
+    for kind in "records", "lists":
+        (tmp_path / kind).touch()
+    assert cluster.call("GET", f"/v1/member-lists?group={id}").status == 503
+    assert (stop_gap := desk.quarter(BACK, turns(BACK, CREW[2:], SCAM))[CREW[2]]) != id
+    wait_for(lambda: time.time() > tool.distinct(1)[0]["at"] + 1, "this verdict to be the newer")
+    desk.verdict(stop_gap, verdict, "again", seen_in=desk.result())
+    for kind in "lists", "records":
+        (tmp_path / kind).unlink()
+    desk.quarter(BACK + 1)
+    wait_for(lambda: ban_list(tool.taken) == {id: (verdict, {*covered} - {CREW[5]})}, "one verdict")
+
+
+def test_the_rulings_of_parted_groups_go_with_their_people():
+    def given(verdict, on, **more):
+        return Ruling(verdict, "", "ana", 1, member_list=MemberListSize(on, 1, 0), **more)
+
+    people = {"g-a": set("abc"), "g-b": set("xyz")}
+    ruled_on = {on: RuledOn("g-a", set(on)) for on in ("abc", "xyz", "abcxyz")}
+    ours, theirs, none = given("coordinated", "abc"), given("benign", "xyz"), Ruling(None, "", "bo", 2)
+    assert shared_out([ours, theirs], ruled_on, people) == {"g-a": [ours], "g-b": [theirs]}
+    assert shared_out([ours, theirs, none], ruled_on, people) == {"g-a": [ours, none], "g-b": [theirs, none]}
+    back = given("coordinated", "abc", restored=Reversal("bo", 2))
+    assert shared_out([ours, theirs, back], ruled_on, people) == {"g-a": [ours], "g-b": [theirs, none]}
+    assert shared_out([given("watch", "abcxyz")], ruled_on, people) == {
+        "g-a": [given("watch", "abcxyz", needs_review=True)]
+    }
