@@ -4,6 +4,7 @@ import zstandard
 
 from shoal import Client
 from tests.casework.test_queue import kinds_with, rows
+from tests.support.campaigns import long_result
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.crews import names_of, posting, start_of
 from tests.support.events import subscribed
@@ -46,9 +47,20 @@ def ids_of(cluster):
     return {row["members"][0][:-2]: id for id, row in rows(cluster, full="true").items()}
 
 
+def test_a_group_that_no_other_result_has_is_forgotten_with_them():
+    with rig(1, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, long_every_s=0) as cluster:
+        for period in 0, 1:
+            live(cluster, period, straddling("brief", start_of(1)))
+        wait_for(lambda: kinds_with(cluster, "brief00") and rows(cluster), "its record")
+        cluster.close_through(start_of(7))
+        wait_for(
+            lambda: not (rows(cluster) or kinds_with(cluster, "brief00")), "the records and the index to forget it"
+        )
+
+
 def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):
-    """There are no long results, since one of those would rightly keep the crews that straddle two tiles."""
-    quick = {"window_s": EVERY_S, "every_s": EVERY_S, "long_every_s": 0}
+    """Long results also find the crews that straddle two tiles, so the rows of those then show a long result."""
+    quick = {"window_s": EVERY_S, "every_s": EVERY_S}
     with rig(4, lanes=4, clock=float(START), **quick) as cluster, subscribed(cluster) as hook:
         client = Client(cluster.directory)
         hook.answer = lambda event: (500 if "owed00" in event["group"]["members"] else 200, {})
@@ -61,10 +73,14 @@ def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):
         ids = ids_of(cluster)
         assert ids.keys() == {"plain", "ruled", "brief", "owed"}
         cluster.kill("n1")
-        for period in range(2, 7):
+        for period in range(2, 4):
+            live(cluster, period)
+        long = long_result(cluster, lambda each: each["to"] == start_of(4))["version"]
+        for period in range(4, 7):
             live(cluster, period)
 
-        wait_for(lambda: old_interims(cluster) == {ruled_in} and ids["brief"] not in rows(cluster), "the dropping")
+        wait_for(lambda: old_interims(cluster) == {ruled_in}, "the dropping")
+        wait_for(lambda: rows(cluster)[ids["brief"]]["version"] >= long, "the record to fall back")
         versions, owed_in = listed(cluster.directory), rows(cluster)[ids["owed"]]["version"]
         assert versions[owed_in]["interim"]
         assert versions[owed_in]["to"] < start_of(3) - 2 * EVERY_S
@@ -82,11 +98,13 @@ def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):
         live(cluster, 7)
         wait_for(lambda: owed_in not in listed(cluster.directory), "the last of them to go")
 
+        long_result(cluster, lambda each: each["to"] == start_of(8))
         client.erase("plain03")
         results = [zstandard.decompress(path.read_bytes()) for path in cluster.directory.glob("n*/objects/result-*")]
         assert any(b"plain04" in each for each in results)
         assert not any(b"plain03" in each or b"brief00" in each for each in results)
-        wait_for(lambda: not kinds_with(cluster, "brief00"), "the records and the index to forget the group")
+        found = read(cluster, "/v1/lookup", user="brief00")
+        assert (found["matches"], [each["group"] for each in found["campaigns"]]) == ([], [ids["brief"]])
         versions = listed(cluster.directory)
         shoal("backup", "--cluster", cluster.directory, "--out", tmp_path / "backup")
 

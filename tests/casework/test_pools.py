@@ -33,7 +33,8 @@ def test_pooled_crews_keep_their_ids_verdicts_and_claims(cluster):
         crew = desk.quarter(0, turns(0, CREW, SCAM))[CREW[0]]
         desk.verdict(crew, "coordinated", "a scam")
         desk.claim(idle := desk.quarter(1, turns(1, IDLE, SCAM))[IDLE[0]])
-        others = [desk.quarter(period, turns(period, OTHERS, SCAM)) for period in (2, 3)][0][OTHERS[0]]
+        others = desk.quarter(2, turns(2, OTHERS, SCAM))[OTHERS[0]]
+        desk.quarter(3, turns(3, OTHERS, SCAM))
         (pool,) = (long := desk.result(long=True)).groups
         assert long.tracking[pool.id].parts == sorted([crew, idle, others]) and not long.verdicts
         assert not desk.result().verdicts and desk.open_ids() == {idle, others, pool.id}
@@ -125,7 +126,8 @@ def test_crews_that_release_0_5_took_for_one_are_parted_with_their_verdicts(tmp_
             crew = desk.quarter(0, turns(0, CREW, SCAM))[CREW[0]]
             desk.verdict(crew, "coordinated", "a scam")
             idle = desk.quarter(1, turns(1, IDLE, SCAM))[IDLE[0]]
-            others = [desk.quarter(period, turns(period, OTHERS, SCAM)) for period in (2, 3)][0][OTHERS[0]]
+            others = desk.quarter(2, turns(2, OTHERS, SCAM))[OTHERS[0]]
+            desk.quarter(3, turns(3, OTHERS, SCAM))
             assert desk.quarter(4, turns(4, OTHERS, SCAM))[OTHERS[0]] == crew
             desk.verdict(crew, "benign", "they quote it", seen_in=desk.result())
             assert ban_list(tool.distinct(2)) == {crew: ("benign", set(OTHERS))}

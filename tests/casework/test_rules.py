@@ -7,6 +7,7 @@ from shoal.casework.evidence import Said
 from shoal.casework.rules.conduct import Conduct
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
+from shoal.refresh.archive.head import FIRST_LONG
 from tests.casework.test_kept_cases import MONTH
 from tests.casework.test_lasting_verdicts import acting, publish, start_of
 from tests.support.campaigns import long_result
@@ -125,7 +126,8 @@ def test_one_rule_keeps_crowds_like_those_ruled_benign_from_raising_alerts_and_s
             assert "removed" in shoal("rule", "remove", rule["id"], *at).stdout
             assert not client.result(4).by_rule
             assert crowd(cluster, 8, room=ROOMS[1], of=3) == alerts.distinct(4)[3]["group"]["id"] == hidden[1]
-        assert [(each.id, each.version) for each in client.rule(rule["id"]).hid] == [(hidden[1], 4), (hidden[0], 3)]
+        hid = [(each.id, each.version) for each in client.rule(rule["id"]).hid]
+        assert hid == [(pool["id"], FIRST_LONG), (hidden[1], 4), (hidden[0], 3)]
         assert hidden[0] in shoal("rule", "show", rule["id"], *at).stdout
 
 

@@ -8,7 +8,7 @@ import pytest
 from shoal.casework.decisions import MemberListSize, Reversal, Ruling
 from shoal.casework.ids.rulings import RuledOn, shared_out
 from tests.casework.test_queue import until_filed
-from tests.support.campaigns import crew_of, line_of
+from tests.support.campaigns import SETTINGS, crew_of, line_of, play
 from tests.support.cluster import rig, wait_for
 from tests.support.desk import Desk, ban_list, turns
 from tests.support.events import VERDICTS, subscribed
@@ -60,13 +60,35 @@ def test_a_ban_tool_is_told_when_two_ids_become_one(after_a_long_absence, tmp_pa
     for kind in "records", "lists":
         (tmp_path / kind).touch()
     assert cluster.call("GET", f"/v1/member-lists?group={id}").status == 503
-    assert (stop_gap := desk.quarter(BACK, turns(BACK, CREW[2:], SCAM))[CREW[2]]) != id
+    stop_gap = desk.quarter(BACK, turns(BACK, CREW[2:], SCAM))[CREW[2]]
+    assert stop_gap != id
     wait_for(lambda: time.time() > tool.distinct(1)[0]["at"] + 1, "this verdict to be the newer")
     desk.verdict(stop_gap, verdict, "again", seen_in=desk.result())
     for kind in "lists", "records":
         (tmp_path / kind).unlink()
     desk.quarter(BACK + 1)
     wait_for(lambda: ban_list(tool.taken) == {id: (verdict, {*covered} - {CREW[5]})}, "one verdict")
+
+
+def test_a_case_from_a_long_result_is_completed_from_a_later_one():
+    with rig(1, **SETTINGS) as cluster:
+
+        def restart_with(path, moved):
+            cluster.kill("n0")
+            path.rename(moved)
+            cluster.local.start("n0")
+
+        play(cluster, range(9), "alpha")
+        (path,) = cluster.directory.rglob(f"messages-*-{cluster.latest()['coverage']['windows'][0]['digest']}")
+        restart_with(path, aside := cluster.directory / "aside")
+        id, desk = play(cluster, range(9, 10), "alpha")["groups"][0]["id"], Desk(cluster.directory)
+        desk.verdict(id, "coordinated", "a drip")
+        wait_for(lambda: desk.get("cases"), "the case")
+        assert desk.get("case", group=id, kept="true")["evidence"]["missing"]
+        restart_with(aside, path)
+        play(cluster, range(10, 11), "alpha")
+        restart_with(path, path)  # a node looks after the cases when it starts, and then only every minute
+        wait_for(lambda: not desk.get("case", group=id, kept="true")["evidence"]["missing"], "a whole case")
 
 
 def test_the_rulings_of_parted_groups_go_with_their_people():

@@ -1,7 +1,7 @@
 """Analysts' verdicts and allowlist. They live in the ledger, and making the same change twice changes nothing."""
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence, Set
 from functools import partial
 from types import MappingProxyType
 from typing import Annotated, Literal, NamedTuple
@@ -27,7 +27,8 @@ from shoal.runtime.tasks import in_thread_if_large, together
 from shoal.runtime.terminal import moment
 from shoal.windows.erasures import Erased
 
-ALLOWLIST = "allowlist"
+ALLOWLIST, ALLOWLIST_CALLS = "allowlist", "calls/allowlist"
+MOST_CALLS = 64  # whose repeats are known for such
 VERDICTS, BASES = "verdict/", "basis/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
@@ -172,12 +173,13 @@ class VerdictChange(msgspec.Struct):
 
 
 class _Stored(msgspec.Struct):
-    """`sequence` is that of the group's last event."""
+    """`sequence` is that of the group's last event. `calls` are the keys of the last calls that changed it."""
 
     group: str
     rulings: list[Ruling]
     format: Literal[1] = 1
     sequence: int | UnsetType = UNSET
+    calls: list[str] | UnsetType = UNSET
 
 
 class _LaterBasis(msgspec.Struct):
@@ -311,6 +313,10 @@ def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdi
     return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
 
 
+def _stored_in(entries: Mapping[str, Entry]) -> list[_Stored]:
+    return [msgspec.json.decode(each.value, type=_Stored) for key, each in entries.items() if key.startswith(VERDICTS)]
+
+
 async def _all_merged(groups: Collection[str], same: SameGroups, entries: Mapping[str, Entry]) -> list[Verdicts]:
     size = sum(len(entry.value) for entry in entries.values())
     return await in_thread_if_large(size, lambda: [_merged(group, same, entries) for group in groups])
@@ -346,7 +352,13 @@ def _steps(old: Verdicts, new: Ruling) -> list[_Step]:
 
 
 def _writes(
-    group: str, same: SameGroups, stored: Iterable[str], rulings: list[Ruling], steps: list[_Step], sequence: int
+    group: str,
+    same: SameGroups,
+    stored: Iterable[str],
+    rulings: list[Ruling],
+    steps: list[_Step],
+    sequence: int,
+    calls: Sequence[str] = (),
 ) -> dict[str, bytes]:
     """The whole past goes to the first of the group's ids that is `stored`, and its end to the rest.
 
@@ -362,7 +374,9 @@ def _writes(
         return Logged(f"{id}/verdict/{number}", step.kind, id, msgspec.Raw(msgspec.json.encode(change)))
 
     events = [logged(number, step) for number, step in enumerate(steps, sequence)]
-    entry = partial(_Stored, sequence=sequence + len(events) - 1 if events else UNSET)
+    entry = partial(
+        _Stored, sequence=sequence + len(events) - 1 if events else UNSET, calls=[*calls[-MOST_CALLS:]] or UNSET
+    )
     pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
     values = {key: msgspec.json.encode(entry(key.removeprefix(VERDICTS), past)) for key, past in pasts.items()}
     return values | entries_for(events) | unfiled_marker(group, values[first])
@@ -444,10 +458,12 @@ class Decisions:
         seen: int | None = None,
         basis: Basis | None = None,
         member_list: MemberListSize | UnsetType = UNSET,
+        call: str | None = None,
     ) -> Verdicts:
         """None withdraws the standing verdict. Raises Conflict unless the revision is `seen`.
 
         Without a `basis`, the verdict has that of the last one, and covers the same people.
+        A `call` that has already made its change makes none, whoever has ruled since.
         """
         now = int(self._wall())
 
@@ -461,9 +477,9 @@ class Decisions:
             ruling = Ruling(new.verdict, new.reason, by, now, new.by, given, member_list=covered)
             return None if standing and replace(standing, at=now, restored=UNSET) == ruling else ruling
 
-        return await self._change(group, seen, lambda old: _followed_by(old, next_ruling(old)))
+        return await self._change(group, seen, lambda old: _followed_by(old, next_ruling(old)), call=call)
 
-    async def revert(self, group: str, by: str, seen: int) -> Verdicts:
+    async def revert(self, group: str, by: str, seen: int, call: str | None = None) -> Verdicts:
         """Takes back the standing verdict, so that the one which it overruled stands, if there was one."""
         now = int(self._wall())
 
@@ -474,7 +490,7 @@ class Decisions:
             ruling = replace(earlier, restored=Reversal(by, now)) if earlier else Ruling(None, "", by, now)
             return _followed_by(old, ruling)
 
-        return await self._change(group, seen, reverted)
+        return await self._change(group, seen, reverted, call=call)
 
     async def give_basis(self, group: str, ruling: Ruling, basis: Basis) -> None:
         """For a verdict from an earlier release, or one that was given while its version could not be read."""
@@ -532,16 +548,20 @@ class Decisions:
         seen: int | None,
         change: Callable[[Verdicts], list[Ruling] | None],
         steps: list[_Step] | None = None,
+        call: str | None = None,
     ) -> Verdicts:
         while True:
             same, entries = await self._stored(group)
             old = _merged(group, same, entries)
-            if (rulings := change(old)) is None:
+            calls = list(dict.fromkeys(each for stored in _stored_in(entries) for each in stored.calls or ()))
+            if call in calls or (rulings := change(old)) is None:
                 return old
             if seen not in (None, old.revision):
                 raise _conflict(old)
             told = steps or _steps(old, rulings[-1]) if await self._logs_events() else []
-            writes = _writes(group, same, entries, rulings, told, self._next_sequence(entries))
+            writes = _writes(
+                group, same, entries, rulings, told, self._next_sequence(entries), [*calls, call] if call else calls
+            )
             first = next(iter(writes))
             expected = entries[first].revision if first in entries else 0
             if revision := await self._ledger.swap(first, expected, writes[first], writes):
@@ -549,10 +569,7 @@ class Decisions:
 
     def _next_sequence(self, entries: Mapping[str, Entry]) -> int:
         """It is at least the time in milliseconds, so it still rises after a restore has undone some verdicts."""
-        own = (
-            msgspec.json.decode(each.value, type=_Stored) for key, each in entries.items() if key.startswith(VERDICTS)
-        )
-        return max([int(1000 * self._wall()), *((each.sequence or 0) + 1 for each in own)])
+        return max([int(1000 * self._wall()), *((each.sequence or 0) + 1 for each in _stored_in(entries))])
 
     async def _stored(self, group: str) -> tuple[SameGroups, dict[str, Entry]]:
         """What each of the group's ids holds at one moment."""
@@ -579,6 +596,7 @@ class Decisions:
         passed_on: Set[str] = frozenset(),
         nicks: Set[str] = frozenset(),
         meant: Mapping[str, Meant] = MappingProxyType({}),
+        call: str | None = None,
     ) -> Allowlist:
         """The names that were `passed_on` since they were listed are listed for their present holders too."""
         adding, removing = set(map(as_shown, asked.add)), set(map(as_shown, asked.remove))
@@ -598,7 +616,13 @@ class Decisions:
 
         while True:
             old, revision = await self._allowlist()
-            if (new := change(old)) == old or await self._ledger.swap(ALLOWLIST, revision, msgspec.json.encode(new)):
+            made = await self._ledger.get(ALLOWLIST_CALLS) if call else None
+            if call in (calls := msgspec.json.decode(made.value) if made else []):
+                return old
+            also = {ALLOWLIST_CALLS: msgspec.json.encode([*calls, call][-MOST_CALLS:])} if call else None
+            if (new := change(old)) == old or await self._ledger.swap(
+                ALLOWLIST, revision, msgspec.json.encode(new), also
+            ):
                 return new
 
     async def lapse(self, freed_at: Mapping[str, float]) -> None:

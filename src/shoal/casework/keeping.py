@@ -78,6 +78,7 @@ class Keeping:
         ended: int,
         *,
         waits_for_case: bool = True,
+        call: str | None = None,
     ) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
@@ -86,9 +87,9 @@ class Keeping:
         if found is None:
             if verdict.excepted or verdict.include or verdict.shown is not None:
                 raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
-            return await self._decisions.rule(id, verdict, by, seen)
+            return await self._decisions.rule(id, verdict, by, seen, call=call)
         deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
-        verdicts = await self._give(id, verdict, found, by, seen, ended)
+        verdicts = await self._give(id, verdict, found, by, seen, ended, call)
         if waits_for_case:
             await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
         else:
@@ -96,7 +97,7 @@ class Keeping:
         return verdicts
 
     async def _give(
-        self, id: str, verdict: NewVerdict, found: Found, by: str, seen: int | None, ended: int
+        self, id: str, verdict: NewVerdict, found: Found, by: str, seen: int | None, ended: int, call: str | None
     ) -> Verdicts:
         """A member list builds on the last one, so it is made again if a colleague has ruled meanwhile."""
         basis = await self._basis_of(*found)
@@ -105,7 +106,7 @@ class Keeping:
             member_list = await self._store_member_list(verdict, before, *found, ended)
             try:
                 revision = before.revision if seen is None else seen
-                return await self._decisions.rule(id, verdict, by, revision, basis, member_list)
+                return await self._decisions.rule(id, verdict, by, revision, basis, member_list, call)
             except Conflict:
                 if seen is not None:
                     raise
@@ -158,11 +159,24 @@ class Keeping:
         return MemberListSize(member_list.id, len(people) - excepted, excepted, others)
 
     async def meant_by(self, id: str) -> Found | None:
-        """The appearance that an id alone stands for, wherever it is shown or ruled on: its row's, or its kept case."""
-        if found := await self.newest(id):
-            return found
+        """The appearance that an id alone stands for, wherever it is shown or ruled on, which is that of its row."""
+        return await self.newest(id) or await self.after_expiry(id)
+
+    async def after_expiry(self, id: str) -> Found | None:
         case = await self.read(id, lambda _: True)
-        return (case.report, case.report.groups[0]) if case else None
+        return (await self.changed_since(case) or (case.report, case.report.groups[0])) if case else None
+
+    async def changed_since(self, case: CaseFile) -> Found | None:
+        """The group as its record last had it, if that differs from its verdict and no version shows it any more."""
+        head, id = await self._archive.fresh_head(), case.verdicts.current_id
+        record = (
+            (await self._recall.records(head, (), [id])).get(id) if await self._archive.groups.is_in_use() else None
+        )
+        if not record or record.summary.version_from(head.oldest) or record.summary.last_seen <= case.report.end:
+            return None
+        if not (record.summary.ruling and record.summary.ruling.has_changes):
+            return None
+        return (result := record.as_result()), result.groups[0]
 
     async def newest(self, id: str, by: float | None = None) -> Found | None:
         """The group in the newest retained range that has it; with `by`, one that had ended by then, if any has."""
@@ -251,7 +265,7 @@ class Keeping:
         if not (case and case.report.coverage.unread):
             return True
         if basis.version and is_long(basis.version):
-            return True  # it is never made again, once a later range has been
+            return await self._complete_long(id, case, ended)
         if basis.version:
             basis = replace(
                 basis, version=(await self._archive.newest_versions(basis.end, basis.end)).get(basis.end, basis.version)
@@ -260,8 +274,21 @@ class Keeping:
             await self._keep(*found, ended)
         return found is not None and not found[0].coverage.unread
 
+    async def _complete_long(self, id: str, case: CaseFile, ended: int) -> bool:
+        """An earlier long result is never made again, but the newest reads those of its windows that are retained."""
+        later = await self.read(id, lambda each: (each.version or 0) > (case.report.version or 0)) or case
+        if not (gaps := set(case.report.coverage.unread).intersection(later.report.coverage.unread)):
+            return True
+        if not (found := await self.in_version((await self._archive.long.fresh_head()).latest, id)):
+            return False
+        if filled := {gap for gap in gaps.difference(found[0].coverage.unread) if gap[1] >= found[0].start}:
+            await self._keep(*found, ended)
+        return filled == gaps
+
     def _is_retained(self, basis: Basis) -> bool:
-        return self._calendar.settings.slot(basis.start) >= self._calendar.page.readable_from
+        """A long result's evidence is from the hours that are left."""
+        first = basis.end - 1 if is_long(basis.version or 0) else basis.start
+        return self._calendar.settings.slot(first) >= self._calendar.page.readable_from
 
     async def _seen_in(self, basis: Basis, id: str) -> Found | None:
         if basis.version:

@@ -16,16 +16,16 @@ from msgspec.structs import asdict, replace
 from shoal.casework.basis import Basis
 from shoal.casework.case import KeptCase
 from shoal.casework.case_store import UNFINISHED_S, CasePointer, CaseStore
-from shoal.casework.decisions import ChangedVerdicts, Decisions, Finding, Ruling, Verdicts
+from shoal.casework.decisions import ChangedVerdicts, Conflict, Decisions, NewVerdict, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.detector.findings import Group
 from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
-from shoal.runtime.network import RetryLater
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import PASSING, Once, few_at_a_time, first_done, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.store.lost import LOST
+from shoal.windows.store.objects import Holds
 
 MEMBER_LIST_LEVEL = (
     5  # a node of release 0.4.0 would take a member list for a case, and would drop a ruling's reference to it
@@ -48,8 +48,10 @@ class MemberLists:
         archive: Archive,
         recall: GroupRecall,
         store: CaseStore,
+        network: Messenger,
         wall: Callable[[], float],
     ) -> None:
+        self._network = network
         self._calendar, self._decisions, self._archive, self._store = calendar, decisions, archive, store
         self._recall, self._wall, self._room = recall, wall, asyncio.Semaphore(READS_AT_ONCE)
         self._cache, self._reading = dict[str, MemberList](), Once[str, MemberList]()  # by the object's digest
@@ -82,7 +84,10 @@ class MemberLists:
     async def with_places(self, group: str) -> list[tuple[KeptCase, MemberList]]:
         """The people of each of a group's lists and cases, with the result and the id under which they were shown."""
         stored = [each for some in (await self._by_group([group])).values() for each in some]
-        return [(kept, await self._read(pointer)) for pointer, kept in stored if pointer.digest != LOST]
+        found = [(pointer, kept, await or_none(self._read(pointer))) for pointer, kept in stored]
+        if not all([await self._is_gone(pointer) for pointer, _, people in found if not people]):
+            raise RetryLater(f"a member list or a case of {group} cannot be read")
+        return [(kept, people) for _, kept, people in found if people]
 
     async def as_known(self, verdicts: Sequence[Verdicts] | None = None) -> list[Known]:
         """These groups, or all that have had a verdict, as they were last ruled on, but for any that cannot be read."""
@@ -106,15 +111,34 @@ class MemberLists:
                 await few_at_a_time(lambda each: read(each.group, each.last_given), newest_first, READS_AT_ONCE)
         return found
 
-    async def to_carry_over(self, verdicts: Verdicts, verdict: Finding) -> MemberList | None:
-        """The last verdict's list, if this one must take anything from it. Raises RetryLater if it cannot be read."""
+    async def to_carry_over(self, verdicts: Verdicts, verdict: NewVerdict) -> MemberList | None:
+        """The last verdict's list, if this one must take anything from it.
+
+        Raises RetryLater if it cannot be read, unless every node that could have it says that it has not.
+        """
         if not (last := verdicts.last_given):
             return None
         if not (
-            (last is verdicts.standing and last.verdict == verdict) or (last.member_list and last.member_list.excepted)
+            (last is verdicts.standing and last.verdict == verdict.verdict)
+            or (last.member_list and last.member_list.excepted)
         ):
             return None
-        return await (await self.finder([verdicts.group]))(verdicts.current_id, last)
+        try:
+            return await (await self.finder([verdicts.group]))(verdicts.current_id, last)
+        except RetryLater:
+            source = self._source(last, (await self._by_group([verdicts.group]))[verdicts.current_id])
+            if source and not await self._is_gone(source[0]):
+                raise
+        if last.member_list and last.member_list.excepted and not (verdict.excepted or verdict.include):
+            raise Conflict(
+                "nothing was changed: whom the last verdict left out is lost; leave them out or include them"
+            )
+        return None
+
+    async def _is_gone(self, pointer: CasePointer) -> bool:
+        names = {*pointer.holders, *self._calendar.placement().crews[pointer.lane]}.intersection(self._calendar.urls)
+        answers = await together(or_none(self._network.call(name, Holds([pointer.digest]))) for name in sorted(names))
+        return None not in answers and not any(answers)
 
     async def with_released(self, verdicts: Verdicts) -> ChangedVerdicts:
         changed, now = ChangedVerdicts(**asdict(verdicts)), verdicts.standing

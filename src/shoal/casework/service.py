@@ -22,6 +22,7 @@ from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
 from shoal.casework.history import History, Match, Matches
+from shoal.casework.ids.upkeep import keep_up_with_ids
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
 from shoal.casework.member_lists import MemberLists
@@ -79,7 +80,7 @@ class Casework:
         )
         self._case_search = CaseSearch(store, refresher.archive.groups)
         self.member_lists = member_lists = MemberLists(
-            keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, wall
+            keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, keeper.network, wall
         )
         refresher.recall.stand_ins.append(member_lists.as_known)
         known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
@@ -206,6 +207,14 @@ class Casework:
             report = report_of(result, Allowlist(), verdicts, group)
         return await self.case(report, origin)
 
+    async def as_last_seen(self, case: CaseFile) -> CaseFile:
+        if not (found := await self.keeping.changed_since(case)):
+            return case
+        if not (report := await self.report(found[0], found[1].id)).groups:
+            return case
+        origin = Origin(None, report.start, report.end, (), False, Filter())
+        return replace(case, origin=origin, allowlisted=[], report=report, evidence=None, messages=None, members_left=0)
+
     async def case(self, report: Report, origin: Origin) -> CaseFile:
         """Of a report's one group."""
         (group,), rooms = report.groups, origin.rooms or None
@@ -235,7 +244,7 @@ class Casework:
             messages=messages,
         )
 
-    async def change_allowlist(self, asked: AllowlistChange, by: str) -> ChangedAllowlist:
+    async def change_allowlist(self, asked: AllowlistChange, by: str, call: str | None = None) -> ChangedAllowlist:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
         old, adding, now = await self.decisions.allowlist(), set(map(as_shown, asked.add)), self._now()
         again = adding & old.users
@@ -248,7 +257,7 @@ class Casework:
             if entry.means(meant[name].held_since, math.nextafter(now, math.inf))
         }
         nicks = await self._nicks_among({*idle})
-        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant)
+        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant, call)
         notes = dict.fromkeys(set(map(as_shown, asked.remove)) - old.users, "was not on the allowlist")
         notes |= idle | await self._on_earlier_holders(meant, allowlist, idle)
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))

@@ -18,6 +18,7 @@ from shoal.runtime.terminal import note
 
 def add_arguments(parser: argparse.ArgumentParser, title: str = "which result (default: the latest version)") -> None:
     options.add_cluster(parser)
+    parser.set_defaults(last_seen=False)
     add = parser.add_argument_group(title).add_argument
     options.add_version(add, "this version")
     add("--from", dest="start", type=options.epoch, metavar="TIME", help="with --to, a query of this range")
@@ -52,6 +53,7 @@ def parameters(arguments: argparse.Namespace, **more: str | None) -> Params:
         "room": arguments.rooms,
         "allow_missing": "true" if arguments.allow_missing else None,
         "kept": "true" if arguments.kept else None,
+        "last_seen": "true" if arguments.last_seen else None,
     }
     return {name: value for name, value in (given | more).items() if value is not None}
 

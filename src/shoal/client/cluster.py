@@ -7,6 +7,7 @@ import heapq
 import io
 import math
 import random
+import secrets
 import ssl
 import time
 from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
@@ -43,6 +44,7 @@ LONG_ANSWER_S = 600.0  # for any other, such as a query or an erasure
 SLOWEST_BYTES_A_S = 1 << 15  # a body adds to the limit at this rate
 MOST_DOUBLINGS = 3  # of the limit, in case the node or the link is only slow
 _QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/results", "/v1/results/latest")
+_DECISION_PATHS = "/v1/verdicts/", "/v1/allowlist"
 _QUERY_PATHS = ("/v1/queries", "/v1/report", "/v1/evidence", "/v1/case")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 
@@ -201,6 +203,9 @@ class Cluster:
         tried: set[str] = set()
         trouble, doublings, from_aside = None, 0, None
         limit_s = (ANSWER_S if path in _QUICK_PATHS else LONG_ANSWER_S) + len(data or b"") / SLOWEST_BYTES_A_S
+        own = {PROGRESS_HEADER: "1"} if path in _QUERY_PATHS else {}
+        if method != "GET" and path.startswith(_DECISION_PATHS):  # so that a repeat undoes nothing of a colleague's
+            own["Idempotency-Key"] = secrets.token_hex(16)
         while True:
             node = self._choose(first, tried)
             if node.url in tried:
@@ -214,7 +219,7 @@ class Cluster:
                 if not is_trusted:
                     await self._while_alive(node, self._say_why_not(node))
                 async with window.turn(has_failed=trouble is not None) if window else contextlib.nullcontext():
-                    asking = self._ask(node, method, path, params, data, min(limit_s * 2**doublings, timeout_s))
+                    asking = self._ask(node, method, path, params, data, own, min(limit_s * 2**doublings, timeout_s))
                     return await self._while_alive(node, asking)
             except _Aside as aside:
                 from_aside, trouble = aside.answer, "it stands aside"
@@ -324,11 +329,18 @@ class Cluster:
         return max(QUIET_S, node.earned_patience_s, *slowest[1:])
 
     async def _ask(
-        self, node: _Node, method: str, path: str, params: Params | None, body: bytes | None, limit_s: float
+        self,
+        node: _Node,
+        method: str,
+        path: str,
+        params: Params | None,
+        body: bytes | None,
+        own_headers: dict[str, str],
+        limit_s: float,
     ) -> bytes:
         """The limit starts again with each piece of the answer."""
         url, data = node.url + path, None if body is None else io.BytesIO(body)
-        headers = self._headers | {PROGRESS_HEADER: "1"} if path in _QUERY_PATHS else self._headers
+        headers = self._headers | own_headers
         limit = asyncio.timeout(limit_s)
         try:
             async with (

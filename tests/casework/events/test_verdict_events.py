@@ -36,7 +36,7 @@ def test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_
             rule(cluster, id, "coordinated", "--except", BOTS[0])
         shoal("allow", BOTS[1], "--remove", *at)
         publish(cluster, 1, acting(1, BOTS))
-        rule(cluster, id, "benign")
+        rule(cluster, id, "benign", "--include", BOTS[0])
         for flag in ("--revert", "--undo", "--undo"):
             shoal("verdict", id, flag, *at)
         rule(cluster, id, "watch")
@@ -48,7 +48,7 @@ def test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_
             ("withdrawn", "benign", BOTS),
             ("given", "coordinated", first),
             ("withdrawn", "coordinated", first),
-            ("given", "watch", BOTS),
+            ("given", "watch", BOTS[1:]),
         ]
         assert all(sooner["sequence"] < later["sequence"] for sooner, later in pairwise(events))
         assert (events[0]["group"]["excepted"], events[0]["by"], events[0]["group"]["id"]) == (BOTS[:1], "admin", id)

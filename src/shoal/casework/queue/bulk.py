@@ -81,6 +81,12 @@ class BulkOutcome(msgspec.Struct):
     refused: dict[str, str]
 
 
+def _known(id: str, found: Found | None) -> Found:
+    if found is None:
+        raise BadDecision(f"no retained version or kept case has a group {id}")
+    return found
+
+
 class BulkRuling:
     def __init__(
         self, keeping: Keeping, decisions: Decisions, member_lists: MemberLists, cases: CaseStore, claims: Claims
@@ -93,7 +99,7 @@ class BulkRuling:
         reached = await self._reacher(ids)
 
         async def newest(id: str) -> GroupReached:
-            return await reached(id, await self._keeping.meant_by(id) or await self._kept(id))
+            return await reached(id, _known(id, await self._keeping.meant_by(id)))
 
         groups = sorted(await few_at_a_time(newest, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
         return await asyncio.to_thread(VerdictReach.of, groups)
@@ -104,7 +110,9 @@ class BulkRuling:
 
         async def rule(shown: GroupSeen) -> None:
             found = await self._keeping.in_version(shown.version, shown.id) if shown.version else None
-            now = await reached(shown.id, found := found or await self._kept(shown.id))
+            now = await reached(
+                shown.id, found := found or _known(shown.id, await self._keeping.after_expiry(shown.id))
+            )
             if now.assignee not in (None, by):
                 raise Conflict(f"{now.assignee} has claimed it")
             if now.fingerprint != shown.fingerprint:
@@ -122,11 +130,6 @@ class BulkRuling:
         refusals = dict(await few_at_a_time(refusal, {each.id: each for each in asked.groups}.values(), AT_ONCE))
         await self._claims.release(ruled := [id for id, why in refusals.items() if not why])
         return BulkOutcome(ruled, {id: why for id, why in refusals.items() if why})
-
-    async def _kept(self, id: str) -> Found:
-        if (case := await self._keeping.read(id, lambda _: True)) is None:
-            raise BadDecision(f"no retained version or kept case has a group {id}")
-        return case.report, case.report.groups[0]
 
     async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[GroupReached]]:
         verdicts = {each.group: each for each in await self._decisions.verdicts_of(ids)}

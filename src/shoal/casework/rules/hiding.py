@@ -68,7 +68,7 @@ def _key(version: int) -> str:
 
 
 async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
-    messages = await inquiry.messages(result, group, None)
+    messages = await inquiry.posts(result, group)
     return await asyncio.to_thread(Conduct, group, messages, is_long=bool(result.long))
 
 

@@ -60,11 +60,19 @@ async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
         if version := await sources.last_version_with(cluster, arguments.group):
             arguments.version = version
             return await _report(cluster, arguments)
-        if not (await sources.look_up(cluster, {"group": arguments.group})).cases:
+        if not (cases := (await sources.look_up(cluster, {"group": arguments.group})).cases):
             raise
-    note("the latest version does not have the group, so this is the case that was kept with its verdict")
-    arguments.kept = True
-    return await _report(cluster, arguments)
+    arguments.kept = arguments.last_seen = True
+    try:
+        report = await _report(cluster, arguments)
+    except Refused as refusal:
+        if refusal.status != HTTPStatus.BAD_REQUEST:  # as from a node of release 0.5.0
+            raise
+        arguments.last_seen = False
+        report = await _report(cluster, arguments)
+    what = "how it was last seen" if report.end > cases[0].end else "the case that was kept with its verdict"
+    note(f"the latest version does not have the group, so this is {what}")
+    return report
 
 
 def _describe(report: Report, evidence: Evidence | str, most_members: int | None) -> Iterator[str]:

@@ -15,11 +15,14 @@ import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink,
 import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
 
+const KEPT = "This is the case that was kept when the group was given a verdict.";
+const LAST_SEEN = "This is the group as it was last seen. That result and its messages have expired.";
+
 export async function groupPage(parameters, view) {
   const id = parameters.get("group") || "none";
   const report = await readReport(parameters, view, { group: id }).catch((error) => followDraft(id, parameters, error));
   const [group] = report.groups;
-  const list = link("groups", { ...report.source, kept: null, ...filterOf(parameters) }, titleOf(report));
+  const list = link("groups", { ...report.source, kept: null, last_seen: null, ...filterOf(parameters) }, titleOf(report));
   const rooms = report.rooms && [" · only in ", some(report.source.room, 5)];
   const back = el("p.note", list, ` · ${span(report)} UTC`, rooms);
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
@@ -58,7 +61,7 @@ export async function groupPage(parameters, view) {
     el("div.title", el("h1", id), track && badge(track.status), exports(source, () => onScreen)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
-    parameters.has("kept") && el("p.callout", "This is the case that was kept when the group was given a verdict."),
+    parameters.has("kept") && el("p.callout", parameters.has("last_seen") && !report.messages ? LAST_SEEN : KEPT),
     hasGaps(report) && wholeness(report),
     parameters.has("was") && succession(parameters.get("was"), id),
     lapse,

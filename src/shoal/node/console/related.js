@@ -5,8 +5,9 @@ import { claimControl, followedClaims } from "./claims.js";
 import { badge, el, fill, joined, link, said, some } from "./dom.js";
 import { moment } from "./format.js";
 
-/** Once its last version has expired, a group is read from its kept case. */
-export const rowLink = ({ id, version }) => link("group", { ...(version ? { version } : { kept: true }), group: id }, id);
+/** Once its last version has expired, a group is read from its kept case, unless it has changed since. */
+export const rowLink = ({ id, version, since_verdict: changes }) =>
+  link("group", { ...(version ? { version } : { kept: true, last_seen: changes?.length ? true : null }), group: id }, id);
 
 function shared({ links, sites, script }) {
   const what = links.length ? el("span", "link ", said(links[0])) : sites.length > 0 && el("span", "site ", said(sites[0]));

@@ -11,7 +11,7 @@ export const filterOf = (parameters) => Object.fromEntries(FILTERS.map((name) =>
 
 /** The report that the address names, with the `source` that names it for good. Null before the first result. */
 export async function readReport(parameters, view, more = {}) {
-  const names = ["version", "long", "from", "to", "room", "allow_missing", "kept"];
+  const names = ["version", "long", "from", "to", "room", "allow_missing", "kept", "last_seen"];
   const asked = Object.fromEntries(names.map((name) => [name, parameters.getAll(name)]));
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {

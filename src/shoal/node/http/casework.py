@@ -7,6 +7,7 @@ from functools import partial
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
+import xxhash
 from aiohttp import web
 
 from shoal.casework import exports
@@ -51,6 +52,7 @@ class ResultAsked(Filter, kw_only=True):
 
     With `long`, that is the newest long result.
     With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest.
+    With `last_seen` too, one that has changed since its verdict, and is in no version, is read as its row has it.
     """
 
     version: Number | None = None
@@ -59,6 +61,7 @@ class ResultAsked(Filter, kw_only=True):
     room: tuple[str, ...] = ()
     allow_missing: bool = False
     kept: bool = False
+    last_seen: bool = False
     long: bool = False
 
     def __post_init__(self) -> None:
@@ -219,7 +222,7 @@ async def _or_kept(
     """
     if source.kept:
         if case := await _kept(request, source, id):
-            return case
+            return await parts_of(request).casework.as_last_seen(case) if source.last_seen else case
         raise Refusal(404, f"no such case of {id} is kept; one is kept when a group is given a verdict")
     try:
         return await read()
@@ -370,6 +373,12 @@ async def _newest(request: web.Request, id: str) -> Found | None:
     return found
 
 
+def _call(request: web.Request) -> str | None:
+    """What a call has in common with its repeats, and with no other."""
+    key = request.headers.get("Idempotency-Key")
+    return xxhash.xxh3_64_hexdigest(ascii((caller(request), key)).encode()) if key else None
+
+
 async def _read_verdict(request: web.Request) -> NewVerdict:
     """The audit log passes through the ledger, so it is told only how many names were given."""
     try:
@@ -396,7 +405,9 @@ async def give_verdict(request: web.Request) -> web.Response:
     if isinstance(found, CaseFile):
         found = found.report, found.report.groups[0]
     with refusing():
-        verdicts = await casework.keeping.rule(id, verdict, found, caller(request), asked.seen, ended)
+        verdicts = await casework.keeping.rule(
+            id, verdict, found, caller(request), asked.seen, ended, call=_call(request)
+        )
     await casework.queue.claims.release([id])
     return json(await casework.member_lists.with_released(verdicts))
 
@@ -408,9 +419,9 @@ async def undo_verdict(request: web.Request) -> web.Response:
     asked = read_parameters(request, UndoAsked)
     with refusing():
         if asked.revert and asked.seen is not None:
-            verdicts = await casework.decisions.revert(id, caller(request), asked.seen)
+            verdicts = await casework.decisions.revert(id, caller(request), asked.seen, _call(request))
         else:
-            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen)
+            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen, call=_call(request))
     return json(await casework.member_lists.with_released(verdicts))
 
 
@@ -435,4 +446,4 @@ async def read_allowlist(request: web.Request) -> web.Response:
 async def change_allowlist(request: web.Request) -> web.Response:
     asked = await read_json(request, AllowlistChange)
     with refusing():
-        return json(await parts_of(request).casework.change_allowlist(asked, caller(request)))
+        return json(await parts_of(request).casework.change_allowlist(asked, caller(request), _call(request)))

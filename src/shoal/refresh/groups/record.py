@@ -13,7 +13,7 @@ from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.groups.keys import is_reworded, keys_of
-from shoal.refresh.result import Result
+from shoal.refresh.result import Coverage, Result
 from shoal.windows.erasures import Erased
 
 NEVER = 1 << 62  # a version
@@ -40,6 +40,13 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_new_script: bool = False
     lasting: tuple[tuple[str, int], ...] = ()
     needs_review: bool = False
+
+    @property
+    def has_changes(self) -> bool:
+        """Of the kinds that call for a new verdict."""
+        if self.verdict == "benign":
+            return self.is_outdated or "outdated" in dict(self.lasting)
+        return bool(self.unseen or self.has_new_link or self.has_new_script or self.lasting)
 
     def is_same_verdict(self, other: "RulingSummary") -> bool:
         return (self.verdict, self.by, self.at, self.end) == (other.verdict, other.by, other.at, other.end)
@@ -188,6 +195,27 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
             was_ruled_on=bool(known.ruled_at or self.summary.ruling),
         )
         return replace(self, known=known, summary=summary)
+
+    def as_result(self) -> Result:
+        """All that is left of its last range, once the version has expired."""
+        known, shown = self.known, self.summary
+        group = replace(
+            known.as_group(max(known.appearances)), score=shown.score, pattern=shown.pattern, rooms=list(shown.rooms)
+        )
+        notes = {name: known.notes[name] for name in group.members if name in known.notes}
+        return Result(
+            version=None,
+            start=shown.start,
+            end=shown.last_seen,
+            read_through=shown.last_seen,
+            messages=0,
+            users=0,
+            fit=0,
+            groups=[group],
+            other_names={name: list(note.names) for name, note in notes.items() if note.names},
+            held_since={name: note.since for name, note in notes.items() if note.since},
+            coverage=Coverage([], []),
+        )
 
     def having_said(self, sayings: Iterable[Saying]) -> "GroupRecord":
         by_end = {each.end: each for each in sorted((*self.sayings, *sayings))}
