@@ -37,7 +37,7 @@ def test_pooled_crews_keep_their_ids_verdicts_and_claims(cluster):
         desk.quarter(3, turns(3, OTHERS, SCAM))
         (pool,) = (long := desk.result(long=True)).groups
         assert long.tracking[pool.id].parts == sorted([crew, idle, others]) and not long.verdicts
-        assert not desk.result().verdicts and desk.open_ids() == {idle, others, pool.id}
+        assert not desk.result().verdicts and desk.open_ids() == {idle, others}
         assert list(desk.get("claims")) == [idle]
 
         assert shoal_json("group", others, *at)["report"]["groups"][0]["members"] == OTHERS

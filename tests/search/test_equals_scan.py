@@ -134,7 +134,7 @@ def wait_for_review(cluster, end):
 
 
 def test_before_any_refresh_has_measured_the_clocks():
-    with rig(2, clock=float(START), lanes=4, long_every_s=0) as cluster:
+    with rig(2, clock=float(START), lanes=4) as cluster:
         cluster.save(Chat(4).period(START))
         cluster.close_through(START + PERIOD_S - WINDOW_S)
         check(cluster, random.Random(4), cluster.names)
@@ -143,7 +143,7 @@ def test_before_any_refresh_has_measured_the_clocks():
 @pytest.mark.parametrize("seed", [1, 2])
 def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed):
     chat, rng, late = Chat(seed), random.Random(seed), []
-    with rig(4, clock=float(START), lanes=5, retain_s=4 * PERIOD_S, long_every_s=0) as cluster:
+    with rig(4, clock=float(START), lanes=5, retain_s=4 * PERIOD_S) as cluster:
 
         def next_period(start):
             records = chat.period(start)

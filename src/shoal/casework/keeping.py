@@ -131,7 +131,7 @@ class Keeping:
         lists, in_case = self._member_lists, members_shown(result, group, await self._decisions.allowlist())
         shown = in_case if verdict.shown is None else sorted(set(group.members).intersection(verdict.shown))
         try:
-            earlier = await lists.to_carry_over(before, verdict.verdict) if lists.can_store else None
+            earlier = await lists.to_carry_over(before, verdict) if lists.can_store else None
         except RetryLater as error:
             raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
         is_same = bool(before.standing and before.standing.verdict == verdict.verdict)

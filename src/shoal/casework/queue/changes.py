@@ -9,7 +9,7 @@ from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.detector.findings import Group
 from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.groups.keys import is_reworded, keys_of
-from shoal.refresh.groups.record import GroupRecord, RulingSummary, Saying
+from shoal.refresh.groups.record import GroupRecord, GroupSaying, RulingSummary
 
 
 class SinceVerdict:
@@ -23,7 +23,7 @@ class SinceVerdict:
         given = replace(given, unseen=len(self._unseen(known, last)))
         if not (basis := self._ruling.basis):
             return given
-        now = self._changes(basis, Saying(*last, tuple(known.keywords), len(known.roster(last))))
+        now = self._changes(basis, GroupSaying(*last, tuple(known.keywords), len(known.roster(last))))
         before = record.summary.ruling
         lasting = dict(before.lasting) if before and before.is_same_verdict(given) else {}
         # A long result also has all that the periods showed before the verdict.
@@ -56,7 +56,7 @@ class SinceVerdict:
         unseen = set(cover.unruled).difference(cover.excepted) if cover else known.roster(appearance)
         return unseen and unseen - self._allowlisted.among(known, appearance)
 
-    def _changes(self, basis: Basis, said: Saying) -> list[str]:
+    def _changes(self, basis: Basis, said: GroupSaying) -> list[str]:
         now, then = keys_of(said.keywords), keys_of(basis.keywords)
         group = Group(members=[], keywords=list(said.keywords), rooms=[], score=0)
         facts = {

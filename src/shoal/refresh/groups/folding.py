@@ -17,7 +17,7 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import FEW_VERSIONS, Appearance, Known, as_first_seen, published_meanwhile
 from shoal.refresh.groups.keys import is_reworded
-from shoal.refresh.groups.record import GroupRecord, GroupSummary, Saying, names_in, with_founding_names
+from shoal.refresh.groups.record import GroupRecord, GroupSaying, GroupSummary, names_in, with_founding_names
 from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
 
@@ -99,7 +99,7 @@ class Folding:
                 summary = replace(summary, returned_at=max(summary.returned_at, end))
             if not old.known.members.keys() >= set(track.joined):
                 summary = replace(summary, grown_at=max(summary.grown_at, end))
-        said = [] if result.interim else [Saying(*now, tuple(group.keywords), len(group.members))]
+        said = [] if result.interim else [GroupSaying(*now, tuple(group.keywords), len(group.members))]
         self.records[id] = replace(old, summary=summary).having_said(said).knowing(known)
 
     def _add_ruled(self, ruled: Known, oldest: int) -> None:

@@ -52,7 +52,7 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return (self.verdict, self.by, self.at, self.end) == (other.verdict, other.by, other.at, other.end)
 
 
-class Saying(NamedTuple):
+class GroupSaying(NamedTuple):
     """A group's keywords and size in the newest version of one range."""
 
     end: int
@@ -133,7 +133,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     summary: GroupSummary
     is_in_doubt: bool = False
     other: "GroupRecord | None" = None
-    sayings: tuple[Saying, ...] = ()
+    sayings: tuple[GroupSaying, ...] = ()
 
     @classmethod
     def of(cls, known: Known) -> "GroupRecord":
@@ -217,7 +217,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
             coverage=Coverage([], []),
         )
 
-    def having_said(self, sayings: Iterable[Saying]) -> "GroupRecord":
+    def having_said(self, sayings: Iterable[GroupSaying]) -> "GroupRecord":
         by_end = {each.end: each for each in sorted((*self.sayings, *sayings))}
         return replace(self, sayings=tuple(by_end.values())[-MOST_APPEARANCES:])
 
