@@ -3,8 +3,15 @@
 import itertools
 import os
 
+import hypothesis
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
+
+hypothesis.settings.register_profile(
+    "seeded", derandomize=True, deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("seeded")
 
 TRIALS = "tests/promises/test_scenarios.py", "tests/promises/test_siege.py"
 

@@ -44,7 +44,7 @@ def test_the_promises_hold(name, ledger, tmp_path):
     if commit := SCENARIOS[name].starts_on:
         require_release(commit)
     if SCENARIOS[name].needs_root and (reason := trial.cannot_isolate()):
-        pytest.skip(reason)
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
 
     outcome = trial.run(name, ledger, SEED, tmp_path, within_s=MAY_RUN_OUT_OF_TIME.get(name))
 

@@ -49,11 +49,16 @@ def seat_on_cores(cores, folder, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 
 
+class GaveUp(Exception):
+    """It is no AssertionError, or a cluster that hangs would satisfy a test that is expected to fail."""
+
+
 def wait_for(condition, what, patience_s=PATIENCE_S):
     """The first true value that `condition` gives."""
     deadline = time.monotonic() + patience_s
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"waited {patience_s} s for {what}"
+        if time.monotonic() >= deadline:
+            raise GaveUp(f"waited {patience_s} s for {what}")
         time.sleep(0.05)
     return value
 
