@@ -8,4 +8,4 @@ records, and counted the earlier one as another holder of their names.
 **Fix.** The extent of an erasure covers every part that a result or a member list links. An earlier part is left out only if its name was never freed and somebody speaks under it now,
 since that may be a stranger.
 
-**Test.** Seed 6 in `tests/erasure/test_histories.py`.
+**Test.** Seeds 6 and 18 in `tests/erasure/test_histories.py`.

@@ -103,7 +103,7 @@ def erase(cluster, name, at=None):
     return answer.json() if answer.status == 200 else None
 
 
-@pytest.mark.parametrize(("seed", "like_irc"), [(2, False), (7, False), (19, False), (5, True), (6, True)])
+@pytest.mark.parametrize(("seed", "like_irc"), [(2, False), (7, False), (19, False), (5, True), (6, True), (18, False)])
 def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed, like_irc):
     """Once aliases have lapsed, the cluster may say that it is in doubt. A time for each name then settles it."""
     (people, periods), rng = history(seed, like_irc), random.Random(seed)

@@ -221,9 +221,20 @@ class People:
         )
 
     def _parts_of(self, who: Identity, theirs: set[Mention]) -> set[Identity]:
-        """With whoever they were before an alias lapsed, unless a stranger may be speaking under that name now."""
-        earlier = {part for later, *rest in map(self.behind, theirs) if later == who for part in rest}
-        return {who, *(each for each in earlier if each.until < FAR or not self.holders.said_by(each))}
+        """With whoever they were before an alias lapsed, unless a stranger may be speaking under that name now.
+
+        Each part began under a name that an earlier one had taken. Other likenesses may come from a late alias.
+        """
+        taken = defaultdict[Identity, set[str]](set)
+        for mention in theirs:
+            member, place = mention
+            lent = (self.holders.lent_throughout(name, place.start, place.end) for name in member.names)
+            for part in (*self.behind(mention)[1:], *filter(None, lent)):
+                taken[part] |= member.names
+        labelled, names = set(map(self._labelled, theirs)), set[str]().union(*taken.values())
+        earlier = (each for each in taken if who.name in taken[each] or who in self._followed_to(each))
+        known = (each for each in earlier if each in labelled or each.name in names)
+        return {who, *(each for each in known if each.until < FAR or not self.holders.said_by(each))}
 
     def _theirs_from(self, who: Identity, theirs: set[Mention]) -> dict[str, float]:
         """By when each word was known to be theirs. What the allowlist had before that was not listed for them."""
