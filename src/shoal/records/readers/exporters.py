@@ -8,13 +8,17 @@ from dataclasses import dataclass, field
 class Exporter:
     """A row is this exporter's if it has each of the `marks`. Names that are parted by a bar are tried in turn.
 
+    Only one whose marks no other program writes has `names`, since they outrank the plain ones. `spare_text` is
+    the text of a row that has none under a plain name.
+
     `forwards` lead to the words of a row with no text of its own: what it forwards or shares, or a picture's caption.
     A row is a notice of a join, a leave or a pin if it has one of the values in `notices`.
     """
 
     marks: str
-    names: Mapping[str, str]
+    names: Mapping[str, str] = field(default_factory=dict)
     forwards: str = ""
+    spare_text: str = ""
     notices: Mapping[str, Collection[str]] = field(default_factory=dict)
 
 
@@ -22,22 +26,17 @@ _SLACK_NOTICES = {"subtype": ("channel_join", "channel_leave", "group_join", "gr
 _DISCORD_NOTICES = {
     "type": ("GuildMemberJoin", "ChannelPinnedMessage", "ThreadCreated", "RecipientAdd", "RecipientRemove")
 }
-SLACK_APP = Exporter("ts text bot_id", {"user": "user|username|bot_id"}, notices=_SLACK_NOTICES)
-SLACK = Exporter("ts text type|subtype", {"user": "user"}, "attachments.*.text", _SLACK_NOTICES)
+# An export that was flattened or cut down loses its marks, and its joins would look like a flood of one text.
+_NOTICES = {**_SLACK_NOTICES, **_DISCORD_NOTICES}
+SLACK_APP = Exporter("ts text bot_id", notices=_NOTICES)
+SLACK = Exporter("ts text type|subtype", forwards="attachments.*.text", notices=_NOTICES)
 DISCORD = Exporter(  # its API, and DiscordChatExporter
     "timestamp content author.id|author.name",
-    {"ts": "timestamp", "user": "author.id", "text": "content"},
-    "forwardedMessage.content message_snapshots.*.message.content",
-    _DISCORD_NOTICES,
+    forwards="forwardedMessage.content message_snapshots.*.message.content",
+    notices=_NOTICES,
 )
-TELEGRAM = Exporter(
-    "type date|date_unixtime from|from_id|actor|actor_id",
-    {"ts": "date_unixtime", "user": "from_id|from", "text": "text"},
-    notices={"type": ("service",)},
-)
-TELEGRAM_BOT = Exporter(
-    "message_id|id date chat.id", {"user": "from.id|from_user.id", "text": "text|caption", "room": "chat.id"}, "caption"
-)
+TELEGRAM = Exporter("type date|date_unixtime from_id|actor|actor_id", notices={"type": ("service",)})
+TELEGRAM_BOT = Exporter("message_id|id date chat.id", forwards="caption", spare_text="caption", notices=_NOTICES)
 TELETHON = Exporter(
     "_ date from_id._",
     {
@@ -53,15 +52,11 @@ MATRIX = Exporter(
 TWITCH = Exporter(
     "created_at commenter._id message.body", {"ts": "created_at", "user": "commenter._id", "text": "message.body"}
 )
-YOUTUBE = Exporter(
-    "message_id timestamp message author.id",
-    {"id": "message_id", "ts": "timestamp", "user": "author.id", "text": "message"},
-)
-ZULIP = Exporter("date_sent sender content", {"ts": "date_sent", "text": "content"})
+YOUTUBE = Exporter("message_id timestamp message author.id")
+ZULIP = Exporter("date_sent sender content")
 _ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELETHON, MATRIX, TWITCH, YOUTUBE, ZULIP)
-# An export that was flattened or cut down loses its marks, and its joins would look like a flood of one text.
-NO_EXPORTER = Exporter("", {}, notices={**_SLACK_NOTICES, **_DISCORD_NOTICES})
-OWN_RECORD = Exporter("id ts room user text", {})  # whose other fields mean nothing
+NO_EXPORTER = Exporter("", notices=_NOTICES)
+OWN_RECORD = Exporter("id ts room user text")  # whose other fields mean nothing
 
 
 def exporter_of(names: set[str]) -> Exporter:

@@ -15,12 +15,13 @@ Outcome = Fields | str  # of a row: its fields, or why it is rejected
 
 PADDING = " \t\n\v\f\r\u00a0"  # around a name, an id or a room, in any format; the parser looks for the same
 # Best first. An id outlasts a name.
+_USER_IDS = "user_id author.id author_channel_id commenter.id from_id sender_id from_user.id"
 _SHOWN_NAMES = "username author.name author commenter.name from sender.name sender user.name"
 _PLAIN_NAMES = {
     "id": "id message_id msg_id comment_id event_id",
     "ts": "ts date_unixtime timestamp origin_server_ts created_at created_utc published_at sent_at date_sent "
     "datetime date time",
-    "user": f"user user_id author.id author_channel_id commenter.id from_id sender_id {_SHOWN_NAMES} bot_id",
+    "user": f"user {_USER_IDS} {_SHOWN_NAMES} bot_id",
     "text": "text content content.body message.body message body comment",
     "room": "room channel_id room_id chat_id channel channel_name recipient_name",
     "nick": f"nick {_SHOWN_NAMES} author.username",
@@ -122,7 +123,8 @@ class Layout:
         for each, usual in _PLAIN_NAMES.items():
             is_own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
             others = [] if is_own_user else [*declared.get(each, "").split("|"), *usual.split()]
-            for name in [] if each in self.names else filter(None, [each, *others]):
+            spare = exporter.spare_text if each == "text" else ""
+            for name in [] if each in self.names else filter(None, [each, *others, spare]):
                 if (place := spelt.get(name) or spelt.get(plain(name))) and (place,) not in places.values():
                     places[each] = (place, *times[:1]) if name == "date" else (place,)
                     break

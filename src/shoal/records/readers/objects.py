@@ -23,17 +23,8 @@ _REPLIES = re.compile(
     r"|(thread|reply|child|sub|nested|all|top|toplevel|latest|recent|forum|topic)?(answers|responses|posts)(list)?"
     r"|(thread|reply|child|sub)(s|messages)?"
 )
-_WRAPPERS = (
-    "data",
-    "items",
-    "list",
-    "nodes",
-    "edges",
-    "records",
-    "results",
-    "messages",
-    "children",
-)  # as in replies.data
+# As in replies.data
+_WRAPPERS = ("data", "items", "list", "nodes", "edges", "records", "results", "messages", "children")
 _OTHERS_WORDS = re.compile("quot|referenc|reply|parent", re.IGNORECASE)
 _WORDS = ("text", "content", "caption", "body", "message", "description")
 
@@ -125,19 +116,25 @@ class ObjectReader:
             self._converter.remarks.count(self._converter.source, remark)
         return text
 
-    def _replies(self, value: dict[str, Any], thread: Fields, depth: int, level: int = 1) -> Iterator[Outcome]:
-        """Those in an array that is called replies. Any other messages inside it are named."""
+    def _replies(
+        self, value: dict[str, Any], thread: Fields, depth: int, outer_level: int = 0, wrapped: str = ""
+    ) -> Iterator[Outcome]:
+        """Those in an array that is called replies. Any other messages inside it are named.
+
+        If the value itself is called so, `wrapped` is its name, which each wrapper in it goes by too.
+        """
         for key, inner in value.items():
             if type(inner) not in (list, dict) or not inner:
                 continue
-            is_called_so = _is_called_replies(key) or (key, level) == ("messages", 1)
-            while is_called_so and type(inner) is dict and (wrapper := next(filter(inner.get, _WRAPPERS), None)):
-                inner = inner[wrapper]
+            name, level = (wrapped, outer_level) if wrapped and key.lower() in _WRAPPERS else (key, outer_level + 1)
+            is_called_so = _is_called_replies(name) or (name, level) == ("messages", 1)
             if type(inner) is dict:
                 if is_called_so and (keyed := sum(map(self.is_chat, inner.values()))):
                     self.leave_out(HELD_BY_KEY, keyed)
-                yield from self._replies(inner, thread, depth, level + 1) if level < _DEEPEST_NAMED else ()
-            elif type(inner) is list and is_called_so and depth and level <= 2 and any(map(self.is_chat, inner)):
+                if level < _DEEPEST_NAMED and depth > -_DEEPEST_NAMED:
+                    left = depth - (level == outer_level)
+                    yield from self._replies(inner, thread, left, level, name if is_called_so else "")
+            elif is_called_so and depth > 0 and level <= 2 and any(map(self.is_chat, inner)):
                 for item in (item for item in inner if type(item) is dict):
                     for outcome in self._own(item):
                         if isinstance(outcome, dict):
@@ -145,8 +142,8 @@ class ObjectReader:
                             outcome |= {name: _scalar(thread[name]) for name in given} | {NESTED: True}
                         yield outcome
                     yield from self._replies(item, thread, depth - 1)
-            elif type(inner) is list and (count := sum(map(_may_hold_text if is_called_so else self.is_chat, inner))):
-                self.leave_out(f'of "{key:.40}" inside other messages', count)
+            elif count := sum(map(_may_hold_text if is_called_so else self.is_chat, inner)):
+                self.leave_out(f'of "{name:.40}" inside other messages', count)
 
 
 def _no_message(value: dict[str, Any], shape: Shape) -> tuple[str, str] | None:

@@ -1,7 +1,8 @@
 """Tables, read by column name: CSV as RFC 4180 has it, and tables parted by tabs with or without quoting.
 
 Where a row ends depends only on the file's quotes, never on what its text looks like. The one exception is for tabs,
-which loggers write with no quoting at all: there a quote in one row is never closed by another row.
+which loggers write with no quoting at all: there a quote in one row is never closed by another row. If other
+rows show that such a table does quote its cells, a row that can be read both ways is rejected.
 """
 
 import csv
@@ -18,6 +19,7 @@ from shoal.records.readers.dates import is_time
 from shoal.records.readers.joining import joined, joined_time
 from shoal.records.readers.layout import PADDING, TIME_NAMES, Fields, Layout, Outcome, plain
 from shoal.records.readers.objects import ObjectReader
+from shoal.records.readers.quoting import Quoting
 from shoal.records.readers.rows import Converter, Row, name_cell
 
 LONGEST_ROW = 16 << 20  # characters; a quote that is not closed by then is a stray one
@@ -34,6 +36,10 @@ _QUOTED_ROWS = "that may be rows, but lie between quotes and are read as part of
 _OPEN_QUOTES = (
     "warning: FILES: read COUNT whose quote is still open at its end as it is written; "
     "if this table quotes its cells, give --quotes yes"
+)
+_TWO_READINGS = (
+    "other rows quote their cells, but the quotes from here to line {:,} may hold either a text or cells of the "
+    "table; give --quotes yes or no"
 )
 _ROW_OR_HEADER = (
     "warning: FILES: read COUNT with both a time and names of columns as a row; "
@@ -220,7 +226,7 @@ class TableReader:
             is_exact = name in self._layout.paths
             if sum(each == name if is_exact else each.lower() == name.lower() for each in header.names) > 1:
                 raise BadFile(f'{self._converter.source} has two columns named "{name.lower()}"; rename or remove one')
-        self._header = header
+        self._header, self._quoting, self._noted_to = header, Quoting(), self._number
         self._converter.tell(header.shape)
 
     def _arrived(self) -> Iterator[Row]:
@@ -257,8 +263,10 @@ class TableReader:
     def _cells(self, line: str) -> list[str]:
         header = self._header
         if '"' not in line or self._layout.quotes is False:
+            self._note_quoting([line], [])
             return header.split(line)
         cells, taken = self._quoted_row(line, header)
+        self._note_quoting([line, *taken], cells)
         if cells and (header.is_quoted or not self._is_unquoted([line, *taken], cells)):
             if taken and self._layout.quotes is None and (rows := header.rows_in([line, *taken]) - 1) > 0:
                 self._converter.leave_out(_QUOTED_ROWS, rows, "line")
@@ -273,11 +281,42 @@ class TableReader:
             self._converter.remarks.count(self._converter.source, _OPEN_QUOTES)
         return header.split(line)
 
+    def _has_two_readings(self, lines: list[str], cells: list[str]) -> bool:
+        header, width = self._header, len(self._header.names)
+        if not cells or any(cells[width:]):
+            return False
+        return bool(header.after_rows(lines)) if lines[1:] else len(cells) < width == len(header.split(lines[0]))
+
+    def _note_quoting(self, lines: list[str], cells: list[str]) -> None:
+        """Of the lines that were taken last. Each is noted once, and none that lies inside a row with two readings."""
+        if self._header.is_quoted or (first := self._number - len(lines) + 1) <= self._noted_to:
+            return
+        fitting = [] if any(cells[len(self._header.names) :]) else cells
+        self._noted_to = self._number if fitting else first
+        if not self._has_two_readings(lines, cells):
+            self._quoting.note("".join(lines), fitting)
+
+    def _shows_quoting(self) -> bool:
+        """If the rows so far leave that open, it looks ahead for one that does not."""
+        ahead, size = list[str](), 0
+        may_look = self._noted_to <= self._number
+        while may_look and self._quoting.is_open and size < LONGEST_ROW and (line := next(self._lines(), None)):
+            cells, taken = self._quoted_row(line, self._header) if '"' in line else ([], [])
+            ahead += [line, *taken]
+            size += len(line) + sum(map(len, taken))
+            if self._header.later(line) and not self._header.has_rows_time(line):
+                break
+            self._note_quoting([line, *taken], cells)
+        self._put_back(ahead)
+        return self._quoting.is_shown
+
     def _is_unquoted(self, lines: list[str], cells: list[str]) -> bool:
         """Of lines between tabs that also make one row of these cells."""
         header, width = self._header, len(self._header.names)
+        if (is_in_doubt := self._has_two_readings(lines, cells)) and self._shows_quoting():
+            raise ValueError(_TWO_READINGS.format(self._number))
         if len(lines) == 1:
-            return len(cells) < width == len(header.split(lines[0]))
+            return is_in_doubt
         if (after := header.after_rows(lines)) and after.columns != header.columns and len(cells) == width:
             self._put_back(lines[1:])
             raise self._stop("whose quote may hold a text, or end in another table; give --quotes yes or no")
