@@ -114,6 +114,12 @@ class Disk:
     def damaged(self):
         return set()
 
+    async def check_batches(self):
+        return True
+
+    async def adopt_batches(self, windows):
+        pass
+
     async def life(self):
         return await self._request(lambda: self._platter.life)
 

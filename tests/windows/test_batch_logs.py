@@ -1,6 +1,7 @@
 """A large window's batches, which go on in files of their own from level 5."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import shutil
@@ -9,6 +10,7 @@ import pytest
 
 from shoal.runtime.network import RetryLater
 from shoal.windows.store import batch_logs
+from shoal.windows.store.disk import Store
 from tests.windows.test_store import OTHER, WINDOW, read
 from tests.windows.test_store import restart as restart
 
@@ -68,6 +70,9 @@ async def test_batches_keep_their_order_over_files_pages_and_restarts(start, res
         lambda frame: frame[:5000],
         lambda frame: bytes(len(frame)),
         lambda frame: frame[:-4096] + bytes(4096),
+        lambda frame: bytes(4096) + frame[4096:],
+        lambda frame: frame[:-4096] + bytes(9000),
+        lambda frame: frame[:4096] + bytes(4096) + frame[8192:] + frame,
     ],
 )
 async def test_a_batch_that_a_power_cut_tore_is_no_damage(start, tear):
@@ -76,13 +81,12 @@ async def test_a_batch_that_a_power_cut_tore_is_no_damage(start, tear):
     assert await read(start(), WINDOW) == ([*BATCHES, b"next"], True)
 
 
-async def test_after_a_kill_only_the_last_megabyte_can_be_lost_unnoticed(start, monkeypatch):
-    monkeypatch.setattr(batch_logs, "FILE_BYTES", 16 << 20)
-    monkeypatch.setattr(batch_logs.BatchLogs, "note_all", lambda _: None)
-    store = start()
-    for batch in BATCHES * 2:
-        await store.append(WINDOW, batch)
-    assert await read(start(lambda path: os.truncate(path, 9 * FRAME_BYTES)), WINDOW) == (BATCHES + BATCHES[:9], False)
+async def test_after_a_kill_not_even_the_last_confirmed_batch_can_be_lost_unnoticed(start, tmp_path, tmp_path_factory):
+    await start().append(WINDOW, b"confirmed")
+    shutil.copytree(tmp_path, killed := tmp_path_factory.mktemp("killed"), dirs_exist_ok=True)
+    os.truncate(files(killed)[-1], 0)
+    with contextlib.closing(Store(killed)) as store:
+        assert await read(store, WINDOW) == (BATCHES, False)
 
 
 @pytest.mark.parametrize(
@@ -134,8 +138,35 @@ async def test_an_erasure_leaves_no_trace_and_moves_no_bookmark(start, tmp_path)
     assert await read(start(), WINDOW) == ([*BATCHES, b"a  line", *meanwhile], True)
 
 
-async def test_the_files_go_with_a_database_that_is_set_aside(start, restart, tmp_path):
-    await start().set_life(3)
+async def test_the_files_outlast_the_database_that_listed_them_unless_their_window_is_sealed(start, restart, tmp_path):
+    await (store := start()).set_life(3)
+    await store.append(OTHER, b"sealed" * 99_999)
     store = restart(lambda path: path.write_bytes(b"rubbish" * 9999))
+    await store.adopt_batches([WINDOW])
     await store.rewrite_batches(lambda batch: batch)
-    assert (await store.life(), store.windows(), files(tmp_path)) == (0, [], [])
+    assert (await store.life(), store.windows(), len(files(tmp_path))) == (0, [WINDOW], 2)
+    store = restart()
+    assert (await read(store, WINDOW))[0] == BATCHES[2:]
+    await store.discard(WINDOW)
+    assert files(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        os.unlink,
+        overwrite(100, b"rotten"),
+        lambda path: os.truncate(path, FRAME_BYTES),
+        lambda path: (path.parents[1] / "appends-1.db").unlink(),
+        lambda path: overwrite(100_000, b"rotten")(path.parents[1] / "appends-1.db"),
+    ],
+)
+async def test_a_check_finds_what_was_lost_under_a_running_node_and_so_does_its_next_life(start, tmp_path, damage):
+    await (store := start()).set_life(3)
+    assert await store.check_batches() and not store.damaged()
+    damage(files(tmp_path)[-1])
+    async with asyncio.timeout(60):
+        while not store.damaged():
+            await store.check_batches()
+    store = start()
+    assert (await store.life(), (await read(store, WINDOW))[1]) == (3, False)

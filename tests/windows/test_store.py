@@ -17,6 +17,7 @@ import pytest
 from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import FILE_NAME
+from shoal.windows.store.database_image import image_of, log_of
 from shoal.windows.store.disk import Store
 from shoal.windows.store.interface import Copy
 
@@ -128,6 +129,7 @@ async def test_a_file_damaged_past_reading_is_set_aside(tmp_path, restart, keep)
 
 async def test_a_file_damaged_while_in_use_never_passes_for_whole(tmp_path, restart):
     store, batches = restart(), [bytes([number]) * (1 << 20) for number in range(24)]  # more than SQLite caches
+    await store.set_life(7)
     for batch in batches:
         await store.append(WINDOW, batch)
     for path in tmp_path.glob(FILE_NAME + "*"):
@@ -137,6 +139,23 @@ async def test_a_file_damaged_while_in_use_never_passes_for_whole(tmp_path, rest
         await read(store, WINDOW)
     await store.append(WINDOW, b"later")
     assert await read(store, WINDOW) == ([b"later"], False)
+    store = restart()
+    assert (await store.life(), await read(store, WINDOW)) == (7, ([b"later"], False))
+
+
+async def test_one_damaged_page_costs_only_the_batches_on_it(tmp_path, restart):
+    store, batches = restart(), [b"batch %04d " % number * 90 for number in range(300)]
+    await asyncio.gather(*(store.append(window, batch) for window in (WINDOW, OTHER) for batch in batches))
+    store, path = restart(), tmp_path / FILE_NAME
+    with path.open("r+b") as file:
+        file.seek(file.read().index(batches[150]) // 16384 * 16384)
+        file.write(b"\xa5" * 16384)
+    async with asyncio.timeout(60):
+        while not store.damaged():
+            await store.check_batches()
+    left, is_whole = await read(store := restart(), WINDOW)
+    assert len(left) > 280 and set(left) < set(batches) and not is_whole
+    assert await read(store, OTHER) == (batches, True)
 
 
 async def test_a_nearly_full_disk_refuses_batches_but_still_takes_seals(tmp_path, restart, monkeypatch):
@@ -363,3 +382,16 @@ async def test_looking_at_the_times_of_many_objects_makes_no_path_for_each(tmp_p
     await store.look_again()
     assert store.copies().unreadable == {"001f"}
     assert len(joined) < 10
+
+
+async def test_the_image_of_a_database_has_the_commits_in_its_log_and_no_torn_one(tmp_path, restart, monkeypatch):
+    monkeypatch.setattr("shoal.windows.store.appends.SCRUB_AFTER_S", 3600)
+    store, copy = restart(), tmp_path / "copy"
+    for number in range(5):
+        await store.append(WINDOW, bytes([number]) * 40_000)
+    shutil.copy(tmp_path / FILE_NAME, copy)
+    log_of(copy).write_bytes(log_of(tmp_path / FILE_NAME).read_bytes()[:-4] + b"torn")
+    with contextlib.closing(image_of(copy)) as image:
+        assert image.execute("SELECT COUNT(*), integrity_check FROM batches, pragma_integrity_check").fetchall() == [
+            (4, "ok")
+        ]

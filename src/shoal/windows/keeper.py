@@ -140,6 +140,7 @@ class Keeper:
         liveness = self.liveness
         return {
             "catch up": self._catch_up,
+            "looking for stray batches": self.member.adopt_stray_batches,
             "make up for its absences": self.member.make_up_for_absences,
             "cover for absent mates": self.member.cover_for_absent_mates,
             "follow the calendar": self.calendar.follow,
@@ -175,10 +176,13 @@ class Keeper:
 
     async def lack(self) -> Lack:
         """By this node's page and catalogs, which the caller has brought up to date."""
+        can_read = await self.disk.check_batches()
         windows = self.member.windows_behind()  # first, so that a window which seals meanwhile is in one count
         copies = await self.storage.lacking()
         if self.name in self.calendar.page.away:
             return Lack(copies, self.view.why_away)
+        if not can_read:
+            return Lack(copies, "unable to read unsealed windows")
         if windows != 0:
             return Lack(copies, "catching up on unsealed windows")
         return Lack(copies, None if self.storage.scrubber.has_read_all.is_set() else "checking stored objects")

@@ -238,6 +238,12 @@ class CrewMember:
                 return
             await asyncio.sleep(SEALS_POLL_S)
 
+    async def adopt_stray_batches(self) -> None:
+        """A disk that has lost its list of batches may still have the batches, and they may be the last copy."""
+        crewed = self._calendar.crewed_by(self._name, self._page_at_start.alias_floor)
+        adopt = partial(self._disk.adopt_batches, list(filter(self._is_unsealed, crewed)))
+        await keep_trying(adopt, "look for stray batches")
+
     async def cover_for_absent_mates(self) -> None:
         await self._knows_its_past.wait()
         await self._absences.run()

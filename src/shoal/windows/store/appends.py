@@ -9,11 +9,10 @@ import logging
 import math
 import queue
 import shutil
-import sqlite3
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Collection, Generator
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,13 +20,21 @@ from typing import Any, TypeVar
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
+from shoal.windows.store.batch_database import (
+    NEXT_ROW,
+    PAGE_BYTES,
+    BatchDatabase,
+    Listing,
+    life_in,
+    listing_of,
+    may_be_damage,
+)
 from shoal.windows.store.batch_logs import LOGGED_LEVEL, BatchLogs, checksum
 from shoal.windows.store.interface import Batches, Bookmark
 
 FILE_NAME = "appends-1.db"  # the number is the format's version
 MOST_QUEUED_BYTES = min(256 << 20, memory_limit() // 16)
 MOST_RESERVE_BYTES = 256 << 20
-PAGE_BYTES = 16384
 READ_BYTES = 4 << 20  # appends wait while a page of batches is read
 REWRITE_BYTES = 1 << 20
 LEAST_LOGGED_BYTES = 256 << 10  # of a window. For less, a file of its own would cost more than it saves
@@ -36,28 +43,19 @@ SHRINK_PAGES, SHRINK_STEPS = 16, 256
 SHRINK_RETRY_S = 1.0
 WRITE_RETRY_S = 3.0
 SCRUB_AFTER_S = 3.0  # by then the slot's other windows have gone too
-DAMAGED_KEPT_S = 3600  # for an operator to look at; nothing reads it, and it holds messages
-_NOT_DAMAGE = {
-    sqlite3.SQLITE_BUSY,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_PERM,
-    sqlite3.SQLITE_PROTOCOL,
-    sqlite3.SQLITE_READONLY,
-    sqlite3.SQLITE_TOOBIG,
-}
+DAMAGED_KEPT_S = 3600  # for an operator to look at; its sound batches are in the new file
 
 T = TypeVar("T")
 _Request = tuple[Callable[[], Any], asyncio.Future[Any], int]
 log = logging.getLogger(__name__)
 
 
-def _is_damage(error: Exception) -> bool:
-    """A full or failing disk leaves the file sound. Every other error means that its contents are wrong."""
-    if isinstance(error, OSError | MemoryError | OverflowError):
-        return False
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _NOT_DAMAGE
+def _only_reading(work: Callable[[], T]) -> T | RetryLater:
+    """A log that cannot be read fails no other request."""
+    try:
+        return work()
+    except OSError as error:
+        return RetryLater(f"the disk failed: {error}")
 
 
 class Appends:
@@ -68,16 +66,19 @@ class Appends:
         self._shrink_at, self.sharers = 0.0, 1
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
-        self._written = Counter[Window]()  # touched only by the thread
+        self._written = Counter[Window]()  # into the database itself; touched only by the thread
         self._uncommitted: list[Window] = []
         self._busy_since: float | None = None
         self._is_failing, self._tried_at = False, -math.inf
-        self._db: sqlite3.Connection | None = None
+        self._database = BatchDatabase(self._path, self._reserve_bytes)
+        self._connection = self._database.connection
         self._logs, self.sizes = BatchLogs(folder, self._connection), Counter[Window]()
         self.level: Callable[[], int] = lambda: 0  # the cluster's format level, once the node knows it
-        for window, batches, size in self._list():
-            self._written[window] += batches
-            self.sizes[window] += size
+        self._is_listed = self._has_adopted = False
+        try:
+            self.sizes.update(self._list())
+        except Exception as error:
+            self._recover_from(error)
         self._thread = threading.Thread(target=self._serve, name="appends", daemon=True)
         self._thread.start()
         self._scrubbing: asyncio.TimerHandle | None = None
@@ -90,7 +91,7 @@ class Appends:
             else:
                 values = *window, checksum(window, batch), batch
                 self._connection().execute("INSERT INTO batches VALUES (?, ?, ?, ?)", values)
-            self._uncommitted.append(window)
+                self._uncommitted.append(window)
 
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise RetryLater("the disk is too far behind")
@@ -117,12 +118,30 @@ class Appends:
             at = Bookmark(last, after.batches + len(sound), is_damaged)
             if size >= READ_BYTES:
                 return Batches(sound, False, at, at)
-            expected = self._written[window] + self._uncommitted.count(window)
-            if is_damaged:
+            is_short = at.batches < self._written[window] + self._uncommitted.count(window) + self._logs.count(window)
+            if is_damaged or (is_short and not after.row):
                 self.damaged |= {window}
-            return Batches(sound, not is_damaged and at.batches >= expected, None, at)
+            return Batches(sound, not (is_damaged or is_short), None, at)
 
-        return self._request(select)
+        return self._request(partial(_only_reading, select))
+
+    def touched(self) -> asyncio.Future[set[Window]]:
+        """The windows whose files another program has plainly changed, but for those that are known to be damaged."""
+        return self._request(partial(_only_reading, lambda: self._logs.touched() - self.damaged))
+
+    def reopen(self) -> asyncio.Future[None]:
+        """An open database reads from its cache, and goes on in a file that has been deleted."""
+
+        def close() -> None:
+            self._commit()
+            self._database.close()
+
+        return self._request(close)
+
+    async def adopt(self, windows: Collection[Window]) -> None:
+        self.sizes.update(await self._request(partial(self._logs.adopt, windows)))
+        self._has_adopted = True
+        self._scrub_soon()
 
     def _rows(self, window: Window, after: int) -> Generator[tuple[int, bytes], None, None]:
         """The window's later batches, each with its row. A damaged one is empty."""
@@ -137,10 +156,16 @@ class Appends:
         yield from enumerate(self._logs.batches(window, first - FIRST_LOGGED_ROW), first)
 
     def life(self) -> asyncio.Future[int]:
-        return self._request(lambda: self._connection().execute("PRAGMA user_version").fetchall()[0][0])
+        return self._request(lambda: life_in(self._connection()))
 
-    def set_life(self, number: int) -> asyncio.Future[object]:
-        return self._request(lambda: self._connection().execute(f"PRAGMA user_version = {number:d}").fetchall())
+    def set_life(self, number: int) -> asyncio.Future[None]:
+        def write() -> None:
+            self._logs.note_all()
+            self._connection().execute(f"PRAGMA user_version = {number:d}").fetchall()
+            self._commit()
+            self._database.life = number
+
+        return self._request(write)
 
     async def discard(self, window: Window) -> None:
         def delete() -> None:
@@ -159,13 +184,9 @@ class Appends:
         """Changes every batch, a page at a time, and leaves no trace of the old ones. A damaged one is emptied."""
 
         def rewrite_page(after: int) -> int | None:
-            query = (
-                "SELECT rowid, lane, slot, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
-                "WHERE rowid > ? ORDER BY rowid LIMIT 1"
-            )
             db, size = self._connection(), 0
             while size < REWRITE_BYTES:
-                if not (found := db.execute(query, (after,)).fetchall()):
+                if not (found := db.execute(NEXT_ROW, (after,)).fetchall()):
                     return None
                 after, lane, slot, stored, batch = found[0]
                 is_sound = batch and stored == checksum(Window(lane, slot), batch)
@@ -179,7 +200,7 @@ class Appends:
             row: int | None = 0
             while row is not None:
                 row = await self._request(partial(step, row))
-        await self._request(partial(self._scrub, damaged_kept_s=-math.inf))
+        await self._request(partial(self._scrub, is_erasing=True))
 
     def is_full(self) -> bool:
         """Looks afresh, since there may have been no batch since room was made or taken."""
@@ -200,7 +221,7 @@ class Appends:
 
     def _try_writing(self) -> None:
         db = self._connection()
-        db.executescript(f"PRAGMA user_version = {db.execute('PRAGMA user_version').fetchall()[0][0]:d}")
+        db.executescript(f"PRAGMA user_version = {life_in(db):d}")
         self._is_failing = False
 
     def close(self) -> None:
@@ -209,7 +230,7 @@ class Appends:
         self._requests.put(None)
         self._thread.join(2)
 
-    def _request(self, work: Callable[[], T], size: int = 0) -> asyncio.Future[T]:
+    def _request(self, work: Callable[[], T | RetryLater], size: int = 0) -> asyncio.Future[T]:
         future: asyncio.Future[T] = self._loop.create_future()
         self._queued_bytes += size
         self._requests.put((work, future, size))
@@ -231,13 +252,11 @@ class Appends:
 
         self._scrubbing = self._scrubbing or self._loop.call_later(SCRUB_AFTER_S, scrub)
 
-    def _scrub(self, damaged_kept_s: float = DAMAGED_KEPT_S) -> None:
+    def _scrub(self, is_erasing: bool = False) -> None:
         """Discarded batches stay readable in free pages and in the log, until both are cut off the files."""
-        damaged = self._path.with_suffix(".damaged")
-        with contextlib.suppress(OSError):
-            if damaged.stat().st_mtime < time.time() - damaged_kept_s:
-                damaged.unlink()
-        self._logs.remove_unlisted()
+        self._database.remove_set_aside(-math.inf if is_erasing else DAMAGED_KEPT_S)
+        if self._has_adopted or is_erasing:
+            self._logs.remove_unlisted()
         if self._has_room(0):
             self._connection().executescript("PRAGMA incremental_vacuum; PRAGMA wal_checkpoint(TRUNCATE);")
         else:
@@ -256,70 +275,52 @@ class Appends:
                 break
         self._shrink_at = 0.0
 
-    def _list(self) -> list[tuple[Window, int, int]]:
-        """Each window, with its number of batches and their bytes."""
+    def _list(self) -> Counter[Window]:
+        """Gives each window's bytes. Until this has worked, every request tries it first."""
         try:
-            query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
-            rows = self._connection().execute(query).fetchall()
-            found = [(Window(int(lane), int(slot)), batches, int(size)) for lane, slot, batches, size in rows]
-            return found + self._logs.find()
-        except (sqlite3.Error, ValueError, TypeError) as error:
-            if not _is_damage(error) and self._logs.has_files():  # they would pass for files that are not listed
-                raise OSError(f"{self._path} cannot be read: {error}") from error
-            self._recover_from(error)
-            return []
+            listing = listing_of(self._connection())
+        except Exception as error:
+            if not may_be_damage(error) or self._database.replace_if_damaged(None) is None:
+                raise
+            listing = listing_of(self._connection())
+        listing.sizes.update(self._logs.find(listing.logs))
+        self._written, self._database.life, self._is_listed = listing.batches, listing.life, True
+        return listing.sizes
 
-    def _connection(self) -> sqlite3.Connection:
-        if self._db is None:
-            self._db = sqlite3.connect(self._path, check_same_thread=False)
-            if not self._path.stat().st_size:  # these write, which a full disk would refuse
-                self._db.executescript(f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;")
-            log_pages = min(1000, self._reserve_bytes // 8 // PAGE_BYTES + 1)  # a checkpoint must fit in the reserve
-            self._db.executescript(
-                f"""
-                PRAGMA locking_mode = EXCLUSIVE;
-                PRAGMA journal_mode = WAL;
-                PRAGMA synchronous = FULL;
-                PRAGMA fullfsync = ON;
-                PRAGMA secure_delete = ON;
-                PRAGMA wal_autocheckpoint = {log_pages};
-                PRAGMA journal_size_limit = 33554432;
-                CREATE TABLE IF NOT EXISTS batches (lane INTEGER, slot INTEGER, checksum BLOB, batch BLOB);
-                CREATE INDEX IF NOT EXISTS by_window ON batches (lane, slot);
-                """
-            )
-        return self._db
+    def _commit(self) -> None:
+        self._logs.commit()
+        self._connection().commit()
+        self._written.update(self._uncommitted)
+        self._uncommitted.clear()
 
     def _recover_from(self, error: Exception) -> None:
-        """Closing rolls back. A damaged file is set aside: the crew has the other copies, and this node won't vouch."""
+        """Closing rolls back. Unless the file is proven damaged, the next request simply tries it again."""
         self._logs.roll_back()
-        if self._db is not None:
-            self._db.close()
-            self._db = None
-        if _is_damage(error):
-            log.error("%s is damaged (%s), so it is set aside and a new one started.", self._path, error)
-            self.damaged = self.damaged.union(self._written)
-            self._logs.forget_all()
-            with contextlib.suppress(OSError):
-                self._path.replace(self._path.with_suffix(".damaged"))
-                Path(f"{self._path}-wal").unlink()
-        else:
-            log.warning("Cannot use %s: %s", self._path, error)
-            self._is_failing = True
+        self._database.close()
+        self._uncommitted.clear()
+        if self._is_listed and may_be_damage(error):
+            known = Listing(self._database.life, self._written, Counter(), self._logs.rows())
+            try:
+                if (short := self._database.replace_if_damaged(known)) is not None:
+                    self.damaged |= short
+                    return
+            except Exception as cause:
+                error = cause
+        log.warning("Cannot use %s: %s", self._path, error)
+        self._is_failing = True
 
     def _serve(self) -> None:
         while request := self._requests.get():
             group = [request]
             while not self._requests.empty() and (request := self._requests.get()):
                 group.append(request)
-            self._uncommitted.clear()
             self._busy_since = time.monotonic()
             outcomes: list[Any]
             try:
+                if not self._is_listed:
+                    self._loop.call_soon_threadsafe(self.sizes.update, self._list())
                 outcomes = [work() for work, _, _ in group]
-                self._logs.commit()
-                self._connection().commit()
-                self._written.update(self._uncommitted)
+                self._commit()
             except Exception as error:  # if this thread ended, every later request would wait for ever
                 self._recover_from(error)
                 outcomes = [RetryLater(f"the disk failed: {error}") for _ in group]
@@ -327,10 +328,7 @@ class Appends:
             self._loop.call_soon_threadsafe(self._answer, group, outcomes)
             if request is None:
                 break
-        if self._db is not None:
-            with contextlib.suppress(sqlite3.Error), self._db:
-                self._logs.note_all()
-            self._db.close()
+        self._database.close()
 
     def _answer(self, group: list[_Request], outcomes: list[Any]) -> None:
         for (_, future, size), outcome in zip(group, outcomes, strict=True):

@@ -1,8 +1,10 @@
 """The batches of a large window, in files that are only appended to. SQLite would write each byte four times.
 
-The database lists the files. It notes how many batches each has after every megabyte, and when the node stops. Beyond
-that count, a wrong frame at a file's end is taken to have been torn by a power cut, as one at the end of SQLite's own
-log is. Any other loss is damage, and reads as an empty batch. Only the appends' thread uses this.
+The database lists the files. A batch is confirmed only once its file has been synced, and the database has then noted
+how many it has. So whatever is wrong within that count is damage, and reads as an empty batch. Whatever is wrong beyond
+it was never confirmed, however a power cut has torn it. See journal/read-errors-are-not-damage.md.
+
+A file that cannot be read raises OSError, and is tried again the next time. Only the appends' thread uses this.
 """
 
 import contextlib
@@ -10,11 +12,12 @@ import fcntl
 import os
 import sqlite3
 import struct
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, chain
 from pathlib import Path
+from typing import NamedTuple
 
 import xxhash
 
@@ -24,10 +27,19 @@ from shoal.windows.settings import Window
 FOLDER_NAME = "appends-logs-1"  # the number is the format's version
 LOGGED_LEVEL = 5
 FILE_BYTES = 16 << 20  # appends wait while an erasure writes one again
-MOST_UNNOTED_BYTES = 1 << 20
-_TABLE = "CREATE TABLE IF NOT EXISTS logs (number INTEGER PRIMARY KEY AUTOINCREMENT, lane, slot, batches)"
+LOGS_TABLE = "CREATE TABLE IF NOT EXISTS logs (number INTEGER PRIMARY KEY AUTOINCREMENT, lane, slot, batches)"
+NOTE_LOG = "INSERT OR REPLACE INTO logs VALUES (?, ?, ?, ?)"
 _SIZE = struct.Struct("<I")
 _HEAD = struct.Struct("<II8s")  # a batch's size, the size's hash, and the batch's checksum
+
+
+class LogRow(NamedTuple):
+    """What the database has of a file."""
+
+    number: int
+    lane: int
+    slot: int
+    batches: int
 
 
 def checksum(window: Window, batch: bytes) -> bytes:
@@ -38,41 +50,55 @@ def _head(window: Window, batch: bytes) -> bytes:
     return _HEAD.pack(len(batch), xxhash.xxh32_intdigest(_SIZE.pack(len(batch))), checksum(window, batch))
 
 
+def _size_in(head: bytes) -> int | None:
+    is_sound = len(head) == _HEAD.size and _HEAD.unpack(head)[1] == xxhash.xxh32_intdigest(head[: _SIZE.size])
+    return _HEAD.unpack(head)[0] if is_sound else None
+
+
 @dataclass(eq=False)
 class _Log:
-    """Frame i lies from `bounds[i]` to `bounds[i + 1]`. Nothing is added after a restart or a write that failed."""
+    """Frame i lies from `bounds[i]` to `bounds[i + 1]`. Until the file `is_scanned`, only their number is known.
+
+    Nothing is added after a restart or a write that failed. `read_as` is the file's state when it was last checked.
+    """
 
     window: Window
     path: Path
     bounds: list[int] = field(default_factory=lambda: [0])
     takes_more: bool = False
-    noted_bytes: int = 0
+    is_scanned: bool = False
+    read_as: tuple[int, int] | None = None
+
+    @property
+    def count(self) -> int:
+        return len(self.bounds) - 1
+
+    @property
+    def row(self) -> LogRow:
+        return LogRow(int(self.path.name), *self.window, self.count)
 
     def scan(self) -> None:
-        """Finds the frames by their heads. If damage hides some, one empty frame stands for them."""
-        try:
-            with self.path.open("rb", buffering=0) as file:
-                os.fsync(file.fileno())  # the last life may have ended before this
-                end = os.fstat(file.fileno()).st_size
-                while len(head := file.read(_HEAD.size)) == _HEAD.size:
-                    size, hashed, _ = _HEAD.unpack(head)
-                    if hashed != xxhash.xxh32_intdigest(head[: _SIZE.size]):
-                        self.bounds += self.bounds[-1:] * bool((head + file.read()).strip(b"\0"))
-                        return
-                    self.bounds.append(file.seek(size, os.SEEK_CUR))
-        except OSError:
-            self.bounds.append(self.bounds[-1])
+        """Finds the frames by their heads. Sound ones beyond the count stay, since release 0.5.0 noted them late."""
+        if self.is_scanned:
             return
-        if self.bounds[-1] >= end > 0:
-            last = self.path.read_bytes()[self.bounds[-2] :]
-            if last[: _HEAD.size] != _head(self.window, last[_HEAD.size :]):
-                self.bounds.pop()
+        bounds = [0]
+        try:
+            with self.path.open("rb") as file:
+                os.fsync(file.fileno())  # the last life may have ended before this
+                while (size := _size_in(head := file.read(_HEAD.size))) is not None:
+                    if len(bounds) > self.count and head != _head(self.window, file.read(size)):
+                        break
+                    bounds.append(file.seek(bounds[-1] + _HEAD.size + size))
+        except FileNotFoundError:
+            self.bounds = [0] * max(len(self.bounds), 2)
+        else:
+            self.bounds, self.is_scanned = bounds + bounds[-1:] * (len(self.bounds) - len(bounds)), True
 
     def batches(self, first: int = 0) -> Iterator[bytes]:
         try:
-            file = self.path.open("rb", buffering=0)
+            file = self.path.open("rb")  # without a buffer, a read that fails half-way would just be short
         except FileNotFoundError:
-            yield from [b""] * (len(self.bounds) - 1 - first)
+            yield from [b""] * (self.count - first)
             return
         with file:
             for start, stop in zip(self.bounds[first:], self.bounds[first + 1 :], strict=False):
@@ -80,30 +106,61 @@ class _Log:
                 head, batch = file.read(_HEAD.size), file.read(max(stop - start - _HEAD.size, 0))
                 yield batch if head == _head(self.window, batch) else b""
 
+    def was_touched(self) -> bool:
+        """Whether another program has plainly been at the file since this was last asked."""
+        try:
+            stat = self.path.stat()
+        except FileNotFoundError:
+            return True
+        before, self.read_as = self.read_as, (self.bounds[-1], stat.st_mtime_ns)
+        is_rewritten = before is not None and before[0] == self.bounds[-1] and before != self.read_as
+        return is_rewritten or stat.st_size < self.bounds[-1] or not self.is_scanned
+
 
 class BatchLogs:
     """`nbytes` is what they all take."""
 
     def __init__(self, folder: Path, connection: Callable[[], sqlite3.Connection]) -> None:
-        self._folder, self._connection, self.nbytes = folder / FOLDER_NAME, connection, 0
+        self._folder, self._connection, self.nbytes, self._last_number = folder / FOLDER_NAME, connection, 0, 0
         self._of_window = defaultdict[Window, list[_Log]](list)
         self._unsynced: dict[_Log, tuple[int, int]] = {}  # its descriptor, and how many of its bounds are synced
+        self._has_table = False
 
     def __contains__(self, window: Window) -> bool:
         return window in self._of_window
 
-    def find(self) -> list[tuple[Window, int, int]]:
-        """At the start. Gives each window, with its number of batches and their bytes."""
-        db, found = self._connection(), []
-        if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'logs'").fetchall():
-            for number, lane, slot, batches in db.execute("SELECT * FROM logs ORDER BY number").fetchall():
-                (log := self._list(Window(int(lane), int(slot)), number)).scan()
-                log.bounds += log.bounds[-1:] * (len(log.bounds) <= batches)
-        for window, logs in self._of_window.items():
-            count = sum(len(log.bounds) - 1 for log in logs)
-            found.append((window, count, max(sum(log.bounds[-1] for log in logs) - count * _HEAD.size, 0)))
+    def find(self, rows: Collection[LogRow]) -> Counter[Window]:
+        """At the start. Gives about how many bytes each window has."""
+        numbers = [int(path.name) for path in self._files() if path.name.isdecimal()]
+        self._last_number, sizes = max([0, *numbers, *(row.number for row in rows)]), Counter[Window]()
+        for number, lane, slot, batches in rows:
+            log = self._list(_Log(Window(lane, slot), self._folder / str(number), [0] * (batches + 1)))
+            with contextlib.suppress(OSError):  # whoever needs its batches tries again
+                log.scan()
+            sizes[log.window] += max(log.bounds[-1] - log.count * _HEAD.size, 0)
         self._count_bytes()
-        return found
+        return sizes
+
+    def adopt(self, windows: Collection[Window]) -> Counter[Window]:
+        """Lists the files of these windows that the database has lost, and gives their bytes.
+
+        A checksum is seeded by its window, so any sound frame tells whose file it is.
+        """
+        self.commit()
+        sizes = Counter[Window]()
+        for path in sorted(path for path in self._unlisted() if path.name.isdecimal()):
+            owners, count = list[Window](), 0
+            with path.open("rb") as file:
+                while not owners and (size := _size_in(head := file.read(_HEAD.size))) is not None:
+                    batch, count = file.read(size), count + 1
+                    owners = [window for window in windows if head == _head(window, batch)]
+            for window in owners[:1]:
+                (log := _Log(window, path, [0] * (count + 1))).scan()
+                self._note([log])
+                self._connection().commit()
+                sizes[window] += self._list(log).bounds[-1]
+        self._count_bytes()
+        return sizes
 
     def append(self, window: Window, batch: bytes) -> None:
         log = self._of_window[window][-1] if window in self else None
@@ -119,97 +176,111 @@ class BatchLogs:
         self.nbytes += size
 
     def commit(self) -> None:
+        """The database's own commit must follow."""
         for descriptor, _ in self._unsynced.values():
             if to_the_medium := getattr(fcntl, "F_FULLFSYNC", None):
                 fcntl.fcntl(descriptor, to_the_medium)
             else:
                 os.fsync(descriptor)
+        synced = list(self._unsynced)
         while self._unsynced:
-            log, (descriptor, _) = self._unsynced.popitem()
-            os.close(descriptor)
-            if log.bounds[-1] >= min(log.noted_bytes + MOST_UNNOTED_BYTES, FILE_BYTES):
-                self._note(log)
+            os.close(self._unsynced.popitem()[1][0])
+        self._note(synced)
 
     def note_all(self) -> None:
-        """Between commits, and before the database's."""
-        for log in chain.from_iterable(self._of_window.values()):
-            if log.bounds[-1] != log.noted_bytes:
-                self._note(log)
+        """For a new life, which counts on the sound frames that it has found beyond the last one's notes."""
+        self.commit()
+        self._note(list(self._all()))
 
-    def _note(self, log: _Log) -> None:
-        values = len(log.bounds) - 1, int(log.path.name)
-        self._connection().execute("UPDATE logs SET batches = ? WHERE number = ?", values)
-        log.noted_bytes = log.bounds[-1]
+    def _note(self, logs: Collection[_Log]) -> None:
+        if logs:
+            self._database().executemany(NOTE_LOG, [log.row for log in logs])
+
+    def _database(self) -> sqlite3.Connection:
+        if not self._has_table:
+            self._connection().execute(LOGS_TABLE)
+            self._has_table = True
+        return self._connection()
 
     def roll_back(self) -> None:
+        self._has_table = False
         while self._unsynced:
             log, (descriptor, synced) = self._unsynced.popitem()
             log.bounds, log.takes_more = log.bounds[:synced], False
             with contextlib.suppress(OSError), open(descriptor, "wb") as file:
                 file.truncate(log.bounds[-1])
 
+    def rows(self) -> list[LogRow]:
+        return [log.row for log in self._all()]
+
+    def count(self, window: Window) -> int:
+        return sum(log.count for log in self._of_window.get(window, ()))
+
+    def touched(self) -> set[Window]:
+        return {log.window for log in self._all() if log.was_touched()}
+
     def batches(self, window: Window, first: int) -> Iterator[bytes]:
         """From the one with this number on."""
         for log in self._of_window.get(window, ()):
-            if first < (count := len(log.bounds) - 1):
+            log.scan()
+            if first < log.count:
                 yield from log.batches(first)
-            first = max(first - count, 0)
+            first = max(first - log.count, 0)
 
     def discard(self, window: Window) -> None:
         if window in self:
-            with (db := self._connection()):
+            self.commit()
+            with (db := self._database()):
                 db.execute("DELETE FROM logs WHERE lane = ? AND slot = ?", window)
             for log in self._of_window.pop(window):
                 log.path.unlink(missing_ok=True)
             self._count_bytes()
 
-    def forget_all(self) -> None:
-        """The database that listed them has been set aside."""
-        self._of_window.clear()
-        self._count_bytes()
-
     def rewrite_one(self, change: Callable[[bytes], bytes], after: int) -> int | None:
         """Changes the batches of the next file after the one with this number, and gives its own, if there is one."""
-        later = (log for logs in self._of_window.values() for log in logs if int(log.path.name) > after)
-        if (log := min(later, key=lambda log: int(log.path.name), default=None)) is None:
+        later = (log for log in self._all() if log.row.number > after)
+        if (log := min(later, key=lambda log: log.row, default=None)) is None:
             return None
         self.commit()
+        log.scan()
         old = list(log.batches())
         new = [batch and change(batch) for batch in old]
         if new != old or not all(old) or (log.path.exists() and log.path.stat().st_size != log.bounds[-1]):
-            bounds = [0, *accumulate(_HEAD.size + len(batch) for batch in new)]
             make_folder(self._folder)
-            try:
-                write_whole(log.path, b"".join(part for batch in new for part in (_head(log.window, batch), batch)))
-            finally:
-                if log.path.stat().st_size == bounds[-1]:  # it may have failed only after the new file took its place
-                    log.bounds = bounds
-        return int(log.path.name)
-
-    def has_files(self) -> bool:
-        return any(self._folder.glob("*"))
+            took_more, log.takes_more, log.is_scanned = log.takes_more, False, False  # a failure may leave either file
+            write_whole(log.path, b"".join(part for batch in new for part in (_head(log.window, batch), batch)))
+            log.bounds = [0, *accumulate(_HEAD.size + len(batch) for batch in new)]
+            log.takes_more, log.is_scanned = took_more, True
+        return log.row.number
 
     def remove_unlisted(self) -> None:
         """Those that a stop or a failure has left behind."""
-        for path in set(self._folder.glob("*")).difference(
-            log.path for logs in self._of_window.values() for log in logs
-        ):
+        for path in self._unlisted():
             path.unlink(missing_ok=True)
 
-    def _create(self, window: Window) -> _Log:
-        """The file is there before it is listed."""
-        make_folder(self._folder)
-        with (db := self._connection()):
-            db.execute(_TABLE)
-            number = db.execute("INSERT INTO logs VALUES (NULL, ?, ?, 0)", window).lastrowid or 0
-            (self._folder / str(number)).write_bytes(b"")
-            sync(self._folder)
-        (log := self._list(window, number)).takes_more = True
-        return log
+    def _unlisted(self) -> set[Path]:
+        return set(self._files()).difference(log.path for log in self._all())
 
-    def _list(self, window: Window, number: int) -> _Log:
-        self._of_window[window].append(log := _Log(window, self._folder / str(number)))
+    def _files(self) -> list[Path]:
+        try:
+            return list(self._folder.iterdir())
+        except FileNotFoundError:
+            return []
+
+    def _all(self) -> Iterable[_Log]:
+        return chain.from_iterable(self._of_window.values())
+
+    def _create(self, window: Window) -> _Log:
+        """The database lists it with its first batch."""
+        make_folder(self._folder)
+        self._last_number += 1
+        (path := self._folder / str(self._last_number)).touch(exist_ok=False)
+        sync(self._folder)
+        return self._list(_Log(window, path, takes_more=True, is_scanned=True))
+
+    def _list(self, log: _Log) -> _Log:
+        self._of_window[log.window].append(log)
         return log
 
     def _count_bytes(self) -> None:
-        self.nbytes = sum(log.bounds[-1] for logs in self._of_window.values() for log in logs)
+        self.nbytes = sum(log.bounds[-1] for log in self._all())

@@ -1,11 +1,12 @@
 """A node's real disk: the appends, and the files of its objects."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 
 from shoal.runtime.syncing import sync
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
+from shoal.windows.store.batch_checks import BatchChecker
 from shoal.windows.store.files import ObjectFiles
 from shoal.windows.store.interface import START, Batches, Bookmark
 
@@ -16,6 +17,7 @@ class Store(ObjectFiles):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self._appends = Appends(folder)
+        self._checker = BatchChecker(self._appends)
         for each in (folder, folder.parent):  # the last life may have ended before one of these syncs
             sync(each)
 
@@ -43,6 +45,13 @@ class Store(ObjectFiles):
 
     def damaged(self) -> set[Window]:
         return set(self._appends.damaged)
+
+    async def check_batches(self) -> bool:
+        await self._checker.check()
+        return self._checker.can_read
+
+    async def adopt_batches(self, windows: Collection[Window]) -> None:
+        await self._appends.adopt(windows)
 
     async def life(self) -> int:
         return await self._appends.life()

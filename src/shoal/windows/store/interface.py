@@ -2,7 +2,7 @@
 
 import bisect
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, ValuesView
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence, ValuesView
 from typing import IO, NamedTuple, Protocol
 
 from shoal.windows.settings import Window
@@ -149,6 +149,12 @@ class Disk(Protocol):
 
     def damaged(self) -> set[Window]:
         """The windows that are known to have lost batches since the node started."""
+
+    async def check_batches(self) -> bool:
+        """Reads them again for a moment, so that `damaged` is up to date. False while some cannot be read."""
+
+    async def adopt_batches(self, windows: Collection[Window]) -> None:
+        """Takes back the batches of these windows that are in no listing, and lets go of any other such."""
 
     async def life(self) -> int:
         """The number that was last set, or 0. It is lost whenever the batches are."""
