@@ -221,3 +221,57 @@ def test_no_seal_lacks_an_acknowledged_record_however_many_disks_are_lost():
         print("seed", seed)
         perform_with_loss(partial(script, seed=seed))
     assert set(sealed) == {True, False}
+
+
+def test_a_disk_that_dies_under_a_running_node_gives_the_survivor_its_proof_too():
+    async def script(stage):
+        await stage.save_without(stage.b, stage.record())
+        stage.blame(stage.c)
+        stage.c.full = 1
+        await asyncio.sleep(12)
+        assert await stage.save(stage.record())
+        await asyncio.gather(lose(stage, stage.a, 1), lose(stage, stage.c, 1))
+        stage.c.full = 0
+        await asyncio.gather(stage.restart(stage.a), stage.restart(stage.c))
+        await asyncio.sleep(5)
+        await stage.close(through=stage.b)
+        await asyncio.sleep(30)
+        assert stage.history.seals[WINDOW].records == 2
+
+    perform(script)
+
+
+def test_a_record_that_is_sent_again_is_not_acknowledged_into_a_window_that_can_never_be_sealed():
+    async def script(stage):
+        record = stage.record()
+        assert await stage.save(record)
+        await asyncio.sleep(5)
+        assert await stage.save(record)
+        await empty_together(stage, stage.a, stage.c)
+        await asyncio.sleep(5)
+        assert not await stage.save(record)
+
+    perform_with_loss(script)
+
+
+@pytest.mark.parametrize("saved_before", [0, 1, 60])
+def test_two_old_images_seal_nothing_if_the_third_member_was_down(saved_before):
+    async def script(stage):
+        stage.blame(stage.c)
+        stage.world.stop(stage.c)
+        await asyncio.sleep(12)
+        for _ in range(saved_before):
+            assert await stage.save(stage.record())
+        images = {machine: machine.platter.snapshot() for machine in (stage.a, stage.b)}
+        assert await stage.save(stage.record())
+        await asyncio.sleep(3 if saved_before > 1 else 0)
+        for machine, image in images.items():
+            stage.blame(machine, spoiled=True)
+            stage.world.stop(machine)
+            machine.platter = image
+        await asyncio.gather(*map(stage.restart, (stage.a, stage.b, stage.c)))
+        await stage.close(through=stage.outsider)
+        await asyncio.sleep(40)
+        assert WINDOW not in stage.history.seals
+
+    perform_with_loss(script)

@@ -44,17 +44,16 @@ def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zon
     away = data.draw(st.sets(st.sampled_from(names)))
     present = {zone_of[name] for name in names if name != drained and name not in away}
     assume(len(present & set(zones)) != 2 or present <= set(zones))
-    sizes = sorted(Counter(zone_of[name] for name in names if name != drained and name not in away).values())
-    assume(len(sizes) != 2 or not present <= set(zones) or sizes[1] <= 5 * sizes[0])  # the next test has those
     for crew in Placement(roster, sorted(away)).crews:
         assert len(set(crew) - {drained}) == 3
         assert len({zone_of[name] for name in crew if name not in away}) == min(len(present), 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is held to the limit for nodes that name no zone")
 def test_the_smaller_of_two_named_zones_takes_up_to_four_times_its_share():
     members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate("aaaaaab")]
     assert all("n6" in crew for crew in Placement(Roster.founded(members, 12).spanning_zones(), ()).crews)
+    beside_the_last_release = Placement(Roster.founded(members, 12).spanning_zones(5), ())
+    assert not all("n6" in crew for crew in beside_the_last_release.crews)
 
 
 @pytest.mark.parametrize("zones", [[*"ababab", ""], [*"ab" * 50, "c"], [*"a" * 50, "b", "c"]])

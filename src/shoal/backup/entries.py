@@ -34,7 +34,7 @@ NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
     roster = Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each()
-    return Placement(roster.spanning_zones(), ())
+    return Placement(roster.spanning_zones(backup.page.level), ())
 
 
 def restored_level(backup: Backup, erasures: Sequence[Erasure]) -> int:
@@ -89,12 +89,12 @@ def _skipping(head: H, wall: float, first: int = 0) -> H:
 
 
 def _head(backup: Backup) -> Head:
-    """Without messages no range can be made again, so nothing is left to do."""
+    """Without messages no range can be made again, so nothing is left to do. The aliases still need the clocks."""
     old, done = backup.head, backup.head.done
     head = replace(old, lead="", claimed_for=0)
     if not backup.has_messages:
         head = Head(version=old.version, oldest=old.oldest, latest=old.latest, skipped=old.skipped)
-        head = replace(head, done=done, reviewed=done, rechecked=done)
+        head = replace(head, done=done, reviewed=done, rechecked=done, clocks=old.clocks, has_clocks=old.has_clocks)
     return head
 
 

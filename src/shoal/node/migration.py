@@ -31,13 +31,13 @@ async def migrate(
         await asyncio.sleep(POLL_S)
     if calendar.page.level < LEAST_LEVEL:
         await calendar.update(lambda page: replace(page, level=max(page.level, LEAST_LEVEL)))
-    if _migrated(calendar.roster) != calendar.roster:
+    if _migrated(calendar.roster).spanning_zones(calendar.page.level) != calendar.roster:
         await calendar.update_roster(_migrated)
 
 
 def _migrated(roster: Roster) -> Roster:
-    """Release 0.1.0 gave no lane to a node that it added, and none before 0.4.0 chose crews by zone."""
-    return (roster.with_a_lane_each() if roster.arrivals else roster).spanning_zones()
+    """Release 0.1.0 gave no lane to a node that it added."""
+    return roster.with_a_lane_each() if roster.arrivals else roster
 
 
 async def _reason_to_wait(calendar: Calendar, ledger: Ledger, tls: ssl.SSLContext | None) -> str | None:

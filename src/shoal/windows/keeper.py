@@ -140,7 +140,8 @@ class Keeper:
         liveness = self.liveness
         return {
             "catch up": self._catch_up,
-            "looking for stray batches": self.member.adopt_stray_batches,
+            "look for stray batches": self.member.adopt_stray_batches,
+            "note its disk's progress": self.member.keep_noting_progress,
             "make up for its absences": self.member.make_up_for_absences,
             "cover for absent mates": self.member.cover_for_absent_mates,
             "follow the calendar": self.calendar.follow,

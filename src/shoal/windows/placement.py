@@ -10,11 +10,13 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.runtime.grid import Grid
+from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
 MOST_SHARES = 4  # times an even share of the copies, that a small zone's nodes may be given
 MOST_SHARES_UNNAMED = 2  # where they name no zone beside two named ones, and so may well be in one of those
+SMALL_ZONES_LEVEL = 6  # every node must work out the same crews
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -22,6 +24,7 @@ class Roster(msgspec.Struct, frozen=True):
 
     `arrivals` repeats a name for each time that it was added or moved, so that a process can tell that its name has
     been elsewhere even after it has come back. Unless it `spans_zones`, a crew is three neighbours in the ring.
+    Unless it `spans_small_zones`, the smaller of two named zones is held to the limit for nodes that name none.
     """
 
     members: tuple[Member, ...]
@@ -29,16 +32,19 @@ class Roster(msgspec.Struct, frozen=True):
     draining: tuple[str, ...] = ()
     arrivals: tuple[str, ...] = ()
     spans_zones: bool = False
+    spans_small_zones: bool = False
 
     @classmethod
     def founded(cls, founders: Sequence[Member], lanes: int) -> "Roster":
         ring = tuple(zones_in_turn(founders))
         return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
 
-    def spanning_zones(self) -> "Roster":
+    def spanning_zones(self, level: int = NEWEST_LEVEL) -> "Roster":
         """With crews chosen by zone, if any nodes share one."""
         zones = {zone_key(member) for member in self.members}
-        return replace(self, spans_zones=True) if len(zones) < len(self.members) else self
+        if len(zones) == len(self.members):
+            return self
+        return replace(self, spans_zones=True, spans_small_zones=level >= SMALL_ZONES_LEVEL)
 
     def joined_by(self, member: Member) -> "Roster":
         """A known name moves to its new address. A new one takes a share of the lanes, or gets a lane of its own."""
@@ -52,7 +58,8 @@ class Roster(msgspec.Struct, frozen=True):
         ring = list(members.values())
         if len(ring) > len(self.members):  # a new order makes repair move many copies, so it must spread them better
             ring = min(ring, zones_in_turn(ring), key=_crew_mates_in_one_zone)
-        return Roster(tuple(ring), tuple(homes), draining, arrivals, self.spans_zones).with_a_lane_each()
+        joined = replace(self, members=tuple(ring), homes=tuple(homes), draining=draining, arrivals=arrivals)
+        return joined.with_a_lane_each()
 
     def with_a_lane_each(self) -> "Roster":
         """Adds a lane for each staying member that is home to none. No lane is ever taken away."""
@@ -79,13 +86,14 @@ def zone_key(member: Member) -> tuple[str, str]:
     return member.zone, "" if member.zone else member.name
 
 
-def zones_to_span(members: Sequence[Member]) -> int:
+def zones_to_span(members: Sequence[Member], with_small: bool = True) -> int:
     """Three, unless there are fewer, or the nodes outside the largest are too few to take a copy of everything."""
     sizes = sorted(Counter(map(zone_key, members)).values(), reverse=True)
-    most_shares = MOST_SHARES if len({member.zone for member in members} - {""}) != 2 else MOST_SHARES_UNNAMED
+    has_two_named = len({member.zone for member in members} - {""}) == 2
 
     def is_bearable(zones: int) -> bool:
         """Outside the `large` largest zones, the nodes share all but `large` of the copies that are kept apart."""
+        most_shares = MOST_SHARES_UNNAMED if has_two_named and (zones > 2 or not with_small) else MOST_SHARES
         outside = ((zones - large, sum(sizes[large:])) for large in range(1, zones))
         return all(copies * len(members) <= most_shares * CREW_SIZE * nodes for copies, nodes in outside)
 
@@ -125,7 +133,8 @@ class Placement:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
         self._zones = {member.name: zone_key(member) for member in roster.members}
         passed_over = {*away, *roster.draining}
-        self._zones_to_span = zones_to_span([member for member in roster.members if member.name not in passed_over])
+        present = [member for member in roster.members if member.name not in passed_over]
+        self._zones_to_span = zones_to_span(present, roster.spans_small_zones)
         by_home = {home: self._crew_from(home, passed_over) for home in roster.homes}
         self.crews = [by_home[home] for home in roster.homes]
 

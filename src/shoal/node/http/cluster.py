@@ -84,6 +84,7 @@ async def finish_upgrade(request: web.Request) -> web.Response:
     if parts.keeper.calendar.page.level < keyring.LEVEL:
         await parts.keeper.ledger.swap(PLAIN_HISTORY, 0, b"1")
     page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
+    await parts.keeper.calendar.update_roster(lambda roster: roster)  # the new level may spread crews better
     await parts.eraser.until_purged()
     return json(upgrade.described(page.level, nodes))
 

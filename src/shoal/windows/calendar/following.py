@@ -55,7 +55,7 @@ class Calendar:
             first = settings.slot(now)
             floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
-            roster = _encode_roster(Roster.founded(founders, settings.lanes).spanning_zones())
+            roster = _encode_roster(Roster.founded(founders, settings.lanes).spanning_zones(page.level))
             await self._ledger.swap(KEY, 0, encode_page(page), {roster_key(0): roster})
         await self.refresh()
 
@@ -181,7 +181,7 @@ class Calendar:
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
             page = await self.refresh()
-            if (roster := change(self._rosters[page.roster]).spanning_zones()) == self._rosters[page.roster]:
+            if (roster := change(self._rosters[page.roster]).spanning_zones(page.level)) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
             standings, notes = page.standings.of_only(names), page.notes.of_only(names)

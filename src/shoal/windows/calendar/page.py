@@ -49,8 +49,8 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return replace(self, standings=self.standings.listing_slow(name, is_slow, nodes))
 
     def with_absences(self, names: Iterable[str]) -> "Page":
-        """Notes an absence, in a new epoch, for each of these nodes that is still away and has none."""
-        new = sorted(set(names).intersection(self.away).difference(self.notes.absences))
+        """Notes an absence, in a new epoch, for each of these nodes that is still unusable and has none."""
+        new = sorted(set(names).intersection(self.unusable).difference(self.notes.absences))
         begun = Absence(self.epoch + 1, self.last_used)
         notes = replace(self.notes, absences=self.notes.absences | dict.fromkeys(new, begun))
         return replace(self, epoch=begun.epoch, notes=notes) if new else self

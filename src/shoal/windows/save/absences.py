@@ -3,13 +3,15 @@
 Without the absent mate, a restarted disk cannot be told from an old one that has lost what only those two confirmed.
 So the calendar notes the absence and begins an epoch, and the absent node confirms nothing until it has struck the
 note out. Each of the other two then copies the window from the other. While the note stands, it has every
-acknowledged record: an earlier one was on it or was copied, and a later one needs its confirmation.
+acknowledged record: an earlier one was on it or was copied, and a later one needs its confirmation. A node whose
+disk is full or has died is absent in the same way, although it answers.
 
 A node that returns with an emptied disk may need just that proof. So it leaves the note standing for the slots that
 were open at its start until it has caught up, and for closed ones until they are sealed.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from shoal.runtime.tasks import Once, first_done, keep_trying, or_none
@@ -18,6 +20,7 @@ from shoal.windows.calendar.absence_notes import Absence
 from shoal.windows.settings import Window
 
 SETTLE_S = 2.0  # a node that was wrongly marked away has removed the mark by then
+NOTE_FULL_EVERY_S = 15.0  # a node that can write again strikes its note out some seconds before it is unlisted
 
 
 class Absences:
@@ -28,6 +31,7 @@ class Absences:
         copy: Callable[[str, Window, int], Awaitable[bool | None]],
         is_unsealed: Callable[[Window], bool],
         absent_through: Callable[[Page], int | None],
+        can_write: Callable[[], bool],
     ) -> None:
         """`copy` takes a window's batches from a mate that has seen an epoch, and says whether that mate vouched.
 
@@ -37,7 +41,7 @@ class Absences:
         self._is_unsealed, self._absent_through = is_unsealed, absent_through
         self._copied: dict[tuple[Window, Absence], bool | None] = {}
         self._closed_with_all = set[Window]()  # nothing that a mate does later can add to these
-        self._returning = Once[None, Page]()
+        self._returning, self._can_write, self._noted_at = Once[None, Page](), can_write, dict[str, float]()
 
     def is_enough(self, window: Window) -> bool:
         """Whether this member, if it vouches, has every record that was acknowledged up to the page that it knows."""
@@ -55,11 +59,13 @@ class Absences:
         """While it is marked away, its mates would only note the absence again, each time in a new epoch."""
         if self._name in page.away or self._name not in page.notes:
             return page
+        if self._name in page.unusable and not self._can_write():
+            return page
         return page.with_return(self._name, self._absent_through(page))
 
     async def run(self) -> None:
         while True:
-            await self._calendar.until(lambda page: page.away or self._returned(page) is not page)
+            await self._calendar.until(lambda page: page.unusable or self._returned(page) is not page)
             await keep_trying(self.end_own, "note this node's return")
             await keep_trying(self._cover, "copy windows for an absent mate")
 
@@ -69,6 +75,7 @@ class Absences:
         unnoted = away.difference(calendar.page.notes.absences)
         if any(name in unnoted for each in windows for name in self._mates(each)):
             await calendar.update(lambda page: page.with_absences(away))
+            self._noted_at |= dict.fromkeys(unnoted, asyncio.get_running_loop().time())
         self._closed_with_all = set(filter(self._is_unsealed, self._closed_with_all))
         self._copied = {
             (window, absence): vouched
@@ -82,12 +89,14 @@ class Absences:
                     self._copied[window, absence] = await or_none(self._copy(third, window, absence.epoch))
 
     async def _staying_away(self) -> set[str]:
-        away = set(self._calendar.page.away) - {self._name}
+        page, since = self._calendar.page, asyncio.get_running_loop().time() - NOTE_FULL_EVERY_S
+        full = () if self._name in page.standings.full else page.standings.full  # it could copy nothing
+        away = {*page.away, *(name for name in full if self._noted_at.get(name, -math.inf) < since)} - {self._name}
 
         async def follow() -> None:
             while True:
                 await self._calendar.changed.after(self._calendar.changed.count)
-                away.intersection_update(self._calendar.page.away)
+                away.intersection_update(self._calendar.page.unusable)
 
         await first_done(follow(), asyncio.sleep(SETTLE_S))
         return away

@@ -14,6 +14,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.placement import quorum
 from shoal.windows.save.absences import Absences
 from shoal.windows.save.lineage import Lineage
+from shoal.windows.save.progress import Progress
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Window
@@ -94,7 +95,10 @@ class CrewMember:
         self._caught_up, self._lost = set[Window](), set[Window]()
         self._doubted, self._missed = set[Window](), set[Window]()  # from before its start, and while it was away
         self._is_catching_up, self._has_had_time = True, asyncio.Event()  # for the catch-up, which is usually brief
-        self._absences = Absences(name, calendar, self._copy_from, self._is_unsealed, self._absent_through)
+        self._absences = Absences(
+            name, calendar, self._copy_from, self._is_unsealed, self._absent_through, disk.can_write
+        )
+        self._progress = Progress(calendar, self._lineage)
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:
@@ -114,9 +118,11 @@ class CrewMember:
         page = self._calendar.page
         if slot <= page.closed or call.window in self._lost:
             return None
-        is_barred = self._is_barred(call.window, page)
+        is_barred, crew = self._is_barred(call.window, page), self._calendar.crew(call.window)
         await self._disk.append(call.window, batch)  # queued with no wait since the check: before any later read
         self.on_append()
+        if self._has_begun and any(name in page.unusable or self._network.is_down(name) for name in crew):
+            await self._progress.note()
         if self._name in page.notes.absences:
             raise RetryLater(f"{self._name} is marked away")
         return None if is_barred else page.epoch
@@ -237,6 +243,9 @@ class CrewMember:
             if not self._lineage.has_blanks:
                 return
             await asyncio.sleep(SEALS_POLL_S)
+
+    async def keep_noting_progress(self) -> None:
+        await self._progress.run()
 
     async def adopt_stray_batches(self) -> None:
         """A disk that has lost its list of batches may still have the batches, and they may be the last copy."""

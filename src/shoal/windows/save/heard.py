@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 from shoal.identity.relays import LEAST_NAME_BYTES, MOST_NAME_BYTES
+from shoal.windows.calendar import Page
 
 MOST_REMEMBERED = 50_000
 MOST_SLOT_BYTES = 4 * MOST_NAME_BYTES  # more than a result lists, so one whose relays were cut here is capped too
@@ -18,13 +19,20 @@ class HeardRelays:
     def __init__(self) -> None:
         self._saved: set[Sighted] = set()
         self._named: set[tuple[int, str]] = set()
-        self._bytes = Counter[int]()
+        self._bytes, self._epoch = Counter[int](), 0
 
-    def news(self, sighted: Sequence[Sighted], count_lines: Callable[[], dict[str | None, int]]) -> list[Sighted]:
-        """`count_lines` says how many lines of the request name each relay."""
+    def news(
+        self, sighted: Sequence[Sighted], count_lines: Callable[[], dict[str | None, int]], page: Page
+    ) -> list[Sighted]:
+        """`count_lines` says how many lines of the request name each relay.
+
+        The window that has a name may be lost. So a later one names its own relays, and so does a new epoch.
+        """
+        if page.epoch != self._epoch:
+            self._saved, self._epoch = set(), page.epoch
         if max(len(self._saved), len(self._named)) > MOST_REMEMBERED:
             self._saved, self._named, self._bytes = set(), set(), Counter()
-        news = [each for each in sighted if each not in self._saved]
+        news = [each for each in sighted if each[1] <= page.closed or each not in self._saved]
         if strangers := {(slot, relay) for _, slot, relay in news} - self._named:
             lines = count_lines()
             for slot, relay in sorted(strangers, key=lambda each: (-lines[each[1]], each)):

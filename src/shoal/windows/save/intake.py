@@ -106,7 +106,10 @@ class Intake:
         def count_lines() -> dict[str | None, int]:
             return {parsed.relay_names[place]: lines for place, lines in counts_of(parsed.rows["relay"]).items()}
 
-        heard, notes = self._heard.news(sighted, count_lines), defaultdict[tuple[int, int], list[bytes]](list)
+        heard, notes = (
+            self._heard.news(sighted, count_lines, self._calendar.page),
+            defaultdict[tuple[int, int], list[bytes]](list),
+        )
         for lane, slot, relay in heard:
             notes[lane, slot].append(encode(Heard(relay, float(slot * settings.window_s))))
         for row, stamp in self._sampler.stamps(parsed) if level < SIGHTED_LEVEL else ():

@@ -2,12 +2,14 @@
 
 The ledger and the disk both count a node's lives. A disk that is behind the ledger is not the one that the last life
 wrote to, so it says nothing about what that life confirmed. A node with no entry has never confirmed anything.
+The count also advances within a life, as progress.py explains.
 
 The machine with the last life's disk may still be running, with links that its peers opened before the address moved.
 So the new one first counts its rebuild in the calendar, and the old one sees that before any later epoch or slot.
 A copy of a disk is not behind the ledger, so the same goes for any start that cannot show that the last life has ended.
 """
 
+import asyncio
 from collections.abc import Iterable
 from functools import partial
 
@@ -21,6 +23,7 @@ from shoal.windows.seal.seals import as_runs
 from shoal.windows.store.interface import Disk
 
 LIVES = "life/"
+STRIDE = 1000  # of a new life, so that it is ahead of an earlier one that still runs and advances
 
 
 class Life(msgspec.Struct, frozen=True):
@@ -59,6 +62,7 @@ class Lineage:
     def __init__(self, name: str, ledger: Ledger, disk: Disk) -> None:
         self._key, self._ledger, self._disk = LIVES + name, ledger, disk
         self._life, self._is_emptied, self.is_first = Life(), False, False
+        self._writing = asyncio.Lock()
 
     @property
     def has_blanks(self) -> bool:
@@ -73,7 +77,7 @@ class Lineage:
         last = msgspec.json.decode(entry.value, type=Life) if entry else Life()
         self._is_emptied, self.is_first = on_disk < last.number, entry is None
         blank = as_runs(list(start.opened_in(start.alias_floor, 1 << 62))) if self._is_emptied else last.blank
-        self._life = Life(max(last.number, on_disk) + 1, blank)
+        self._life = Life(max(last.number, on_disk) + STRIDE, blank)
 
     async def begin(self) -> None:
         """In such an order that a stop between the two writes changes nothing that the next life will find."""
@@ -84,10 +88,18 @@ class Lineage:
 
     async def keep_blank(self, slots: Iterable[int]) -> None:
         """The others have been copied from mates that had them whole, or sealed."""
-        life = Life(self._life.number, as_runs(sorted(filter(self.is_blank, set(slots)))))
-        if life != self._life:
-            await self._write(life)
-            self._life = life
+        blank = as_runs(sorted(filter(self.is_blank, set(slots))))
+        if blank != self._life.blank:
+            async with self._writing:
+                await self._write(life := replace(self._life, blank=blank))
+                self._life = life
+
+    async def advance(self) -> None:
+        """Afterwards every earlier image of this disk is behind the ledger."""
+        async with self._writing:
+            await self._disk.set_life(number := self._life.number + 1)
+            self._life = replace(self._life, number=number)
+            await self._write(self._life)
 
     async def _write(self, life: Life) -> None:
         """Never over a later life's entry."""

@@ -19,6 +19,8 @@ from shoal.windows.save.crew import Append
 from shoal.windows.save.tallies import SlotTallies
 from shoal.windows.settings import Window
 
+CONFIRMED_FOR_S = 1.0  # no two disks are rebuilt as quickly
+
 
 class Save(Call[Unsaved]):
     traffic = "ingest"
@@ -51,6 +53,7 @@ class Owner:
             SaveInReserve: lambda call: self._save_batch(call.parcels, call.token),
         }
         self._calendar, self._network, self._tallies = calendar, network, tallies
+        self._confirmed_at = dict[Window, float]()  # when the last batch that its crew confirmed was sent
 
     async def _save_batch(self, parcels: Parcels, token: str = "") -> Unsaved:
         outcomes = await together(self._save(window, records, token) for window, records in parcels.items())
@@ -61,8 +64,9 @@ class Owner:
         if window.slot <= self._calendar.page.closed:
             return "closed"
         fresh, refused = await self._tallies.admit(window, records, token)
-        if not fresh:
-            return refused
+        now = asyncio.get_running_loop().time()
+        if not fresh and now < self._confirmed_at.get(window, now) + CONFIRMED_FOR_S:
+            return refused  # or else an empty batch asks whether the crew has lost the earlier copies
         if window.slot <= self._calendar.page.closed:
             return "closed"
         crew = self._calendar.crew(window)
@@ -72,7 +76,14 @@ class Owner:
             with contextlib.suppress(*PASSING):
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
+                    self._note_confirmed(window, now)
                     for each in fresh:
                         await each.note_saved()
                     return refused
         return "closed" if None in epochs else "unknown"
+
+    def _note_confirmed(self, window: Window, sent_at: float) -> None:
+        if window not in self._confirmed_at:
+            closed = self._calendar.page.closed
+            self._confirmed_at = {each: at for each, at in self._confirmed_at.items() if each.slot > closed}
+        self._confirmed_at[window] = sent_at

@@ -46,7 +46,7 @@ async def _gather(union: Union, window: Window, calendar: Calendar, network: Mes
             after, has_answer = testimony.more, True
         if after is not None and after is not START:
             raise RetryLater(f"{name} broke off its answer")
-    if not has_answer:
+    if not has_answer and not set(crew).issubset(calendar.page.away):  # the list of unsealed windows names those
         raise RetryLater(f"none of {', '.join(crew)} answered")
 
 
