@@ -88,3 +88,18 @@ def test_what_one_survivor_cannot_prove_whole_stays_missing_and_can_be_salvaged_
         assert shoal_json("expiry", "--give-up", END - 1, *where)["given_up"] is None
         assert "waits for no uncounted range" in shoal("expiry", "--give-up", END + 900, *where).stdout
         assert len(client.salvage()) == len(left), "nothing expires before its time"
+
+
+def test_salvage_passes_over_a_crew_that_is_all_away_and_gives_late_lines_their_relays():
+    with rig(7, clock=START, lanes=7, window_s=450) as cluster:
+        cluster.save(chatter(100, START, START + 450))
+        cluster.close_through(START + 450)
+        cluster.messages(START, START + 450)
+        cluster.save([sighting(f"late{n}", START + 9, f"user{n}") for n in range(100)])
+        for name in "n2", "n3", "n4":
+            cluster.kill(name)
+        cluster.close_through(END)
+        cluster.latest()
+        assert any(len(each["away"]) == 3 for each in cluster.call("GET", "/v1/expiry").json()["unsealed"])
+        lines = api.Client(cluster.directory).salvage()
+        assert lines and all("relay" in each for each in lines)

@@ -87,3 +87,15 @@ async def test_nobody_asks_after_the_numbers_that_a_restore_has_skipped():
     asked, head = [], Head(oldest=1, version=300_000_002, skipped=((3, 300_000_000),))
     await Passing(None, Unreadable(), None)._newest_memory(head, None)
     assert asked == [1, 2, 300_000_001]
+
+
+def test_a_restore_without_messages_keeps_the_clocks_by_which_its_aliases_are_read(tmp_path):
+    ahead = {"r1": 0, "r2": 0, "r3": 0, "fast": 200}
+    with rig(1, clock=START) as old:
+        old.save([each | {"relay": relay, "ts": each["ts"] + ahead[relay]} for each in chatter(200) for relay in ahead])
+        old.close_through(END)
+        assert "fast" in old.latest()["coverage"]["wrong_clocks"]
+        shoal("backup", "--out", tmp_path, "--cluster", old.directory)
+    backup = BackupFolder(tmp_path).read()
+    planted = entries.restored_entries(backup, entries.placement_of(backup, backup.roster.members), [], START)
+    assert msgspec.json.decode(planted["head"], type=Head).clocks == backup.head.clocks != ()

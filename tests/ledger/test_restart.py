@@ -1,9 +1,12 @@
 """The restart rule, against every order in which members can act."""
 
 import itertools
+from pathlib import Path
+
+import pytest
 
 from shoal.ledger.etcd.restart import Step, Waiting, all_blank, is_lost, quorum, without_quorum
-from shoal.ledger.etcd.wal import Position
+from shoal.ledger.etcd.wal import Position, log_position
 
 DISKS = [None, Position(0, 0), Position(1, 3), Position(2, 9), Position(2, 10), Position(3, 8)]
 
@@ -54,3 +57,15 @@ def test_no_member_goes_on_without_one_that_may_serve_or_that_has_a_longer_log()
     for report in (Waiting(None), Waiting(Position(0, 0))):
         assert is_lost(report, own, is_voter=True)
     assert [is_lost(Waiting(own, failures=1), own, is_voter) for is_voter in (False, True)] == [True, False]
+
+
+@pytest.mark.parametrize("call", ["open", "iterdir"])
+def test_a_log_that_cannot_be_read_passes_for_neither_blank_nor_short(tmp_path, monkeypatch, call):
+    def refuse(*_):
+        raise PermissionError
+
+    (tmp_path / "member/wal").mkdir(parents=True)
+    (tmp_path / "member/wal/0-0.wal").touch()
+    with monkeypatch.context() as failing, pytest.raises(PermissionError):
+        failing.setattr(Path, call, refuse)
+        log_position(tmp_path)

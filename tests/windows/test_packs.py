@@ -11,6 +11,7 @@ import pytest
 import zstandard
 
 from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import or_none
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.files import ObjectFiles
 from shoal.windows.store.interface import MANY_BYTES, Copy
@@ -84,7 +85,8 @@ async def test_a_pack_that_cannot_be_rewritten_loses_nothing(disk, tmp_path, mon
         (lambda content: content[:-1], set(SLOTS[1:])),
         (lambda content: content[: -len(BLOBS[100])], set(SLOTS[1:])),
         (lambda content: content + b"more", set(SLOTS)),
-        (lambda content: content[:20] + b"\xff" + content[21:], set()),
+        (lambda content: content[:20] + b"\xff" + content[21:], set(SLOTS[:-1])),
+        (lambda content: content[:5] + b"\xff" + content[6:], set(SLOTS)),
         (lambda content: b"", set()),
     ],
 )
@@ -155,3 +157,11 @@ async def test_asking_for_an_object_that_is_being_cut_off_casts_no_doubt_on_its_
     assert await disk.get_many(DIGESTS[-1:]) == [None]
     await cutting
     assert list(filter(disk.has, DIGESTS)) == DIGESTS[:10]
+
+
+async def test_packing_keeps_what_is_sound_under_a_damaged_table(disk, tmp_path):
+    only_file(tmp_path).write_bytes(b"rot" + only_file(tmp_path).read_bytes()[3:])
+    (tmp_path / "unfinished").rmdir()
+    for _ in range(2):
+        await or_none(Packer(disk).repack(7, SLOTS, COPIES[:10]))
+    assert await held(tmp_path) == [set(SLOTS[-10:])] * 2

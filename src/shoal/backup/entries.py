@@ -6,10 +6,8 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from shoal.access import leavers
 from shoal.backup.folder import RESTORES, Backup, Restore
-from shoal.ledger.etcd.dropping import HISTORY_KEY
-from shoal.ledger.mark import LAST_WRITES, MARKS
+from shoal.node.stores import keys_that_are
 from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead
 from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.series import H
@@ -17,17 +15,14 @@ from shoal.refresh.groups.files import GROUPS
 from shoal.windows.calendar import Outage, Page, entries_of, roster_key
 from shoal.windows.calendar.absence_notes import AbsenceNotes
 from shoal.windows.calendar.openings import Openings, Span
-from shoal.windows.calendar.stored import BLOCKS
 from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
 from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
-from shoal.windows.view import ROLL
 
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 
@@ -47,8 +42,8 @@ def restored_entries(
 ) -> dict[str, bytes]:
     """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
     old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
-    of_old_hosts = "roster/", leavers.PREFIX, HISTORY_KEY, LIVES, ROLL, BLOCKS, MARKS, LAST_WRITES
-    entries = {key: value for key, value in old.items() if not key.startswith(of_old_hosts)}
+    dropped = keys_that_are("dropped")
+    entries = {key: value for key, value in old.items() if not key.startswith(dropped)}
     lacking = set(backup.lacking)
     for key in (key for key in old if key.startswith(MANIFESTS)):
         listed = msgspec.json.decode(old[key], type=ManifestList)

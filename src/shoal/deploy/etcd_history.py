@@ -19,6 +19,7 @@ from shoal.ledger.etcd import wal
 from shoal.ledger.etcd.dropping import HISTORY_KEY, HistoryDrop
 from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.ledger.rewriting import rewrite_entries
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import keep_trying, together
 
 FILLER = bytes(64 << 10)  # etcd keeps its last 5,000 writes in memory, so larger ones could take too much of it
@@ -41,17 +42,24 @@ async def keep_dropping_history(config: EtcdConfig, peers: Peers) -> NoReturn:
         await ledger.close()
 
 
+async def _may_have(folder: Path, index: int) -> bool:
+    try:
+        return await asyncio.to_thread(wal.may_have, folder, index)
+    except OSError as error:
+        raise RetryLater(f"the log cannot be read: {error}") from error
+
+
 async def _drop(ledger: EtcdLedger, config: EtcdConfig, asked: HistoryDrop) -> None:
     folder, status = Path(config.dir), await ledger.status(config.me.client_url)
     member, index = status.header.member_id, min(asked.index, status.index)  # a restored ledger counts from 1 again
-    is_logged = await asyncio.to_thread(wal.may_have, folder, index)
+    is_logged = await _may_have(folder, index)
     if member not in asked.defragmented and (is_logged or member not in asked.done):
         await ledger.defragment(config.me.client_url)
     while is_logged:
         filler = b"" if wal.has_segment_after(folder, index) else FILLER
         await together(ledger.log_only(filler) for _ in range(FILLERS_AT_ONCE))
         if wal.remove_released(folder):
-            is_logged = await asyncio.to_thread(wal.may_have, folder, index)
+            is_logged = await _may_have(folder, index)
 
     def noted(_: str, value: bytes) -> bytes:
         now = msgspec.json.decode(value, type=HistoryDrop)

@@ -22,7 +22,7 @@ class LastCopy:
         """Call it often. If this member must go on alone, it gives the end of the log for which that holds."""
         if time.monotonic() >= max(self._next_look, ledger_answered_at + SILENT_AFTER_S) and self._config.others:
             self._next_look = time.monotonic() + LOOK_EVERY_S
-            with contextlib.suppress(*TROUBLE):
+            with contextlib.suppress(*TROUBLE, OSError):
                 return await self._look(has_served)
         return None
 

@@ -19,7 +19,7 @@ from shoal.deploy.etcd_peers import ANSWER_S, TROUBLE, Peers, reporting
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
-from shoal.ledger.etcd.wal import commit_through, log_position
+from shoal.ledger.etcd.wal import Position, commit_through, log_position
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
@@ -89,7 +89,7 @@ class Supervisor:
     async def _keep_running(self) -> None:
         failures, pause_s = 0, 0.0
         while True:
-            self._state = Waiting(log_position(Path(self._config.dir)), failures)
+            self._state = Waiting(await self._position(), failures)
             async with reporting(self._config, lambda: self._state) as self._called:
                 await asyncio.sleep(pause_s)  # long enough for the others to hear of a failure
                 while not (argv := await self._prepare()):
@@ -100,6 +100,17 @@ class Supervisor:
             failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             pause_s = RESTART_S
+
+    async def _position(self) -> Position | None:
+        """A log that cannot be read may be the longest. So the member stays silent, unless the others do without it."""
+        while True:
+            try:
+                return log_position(Path(self._config.dir))
+            except OSError as error:
+                self._say(f"waiting: this member's log cannot be read: {error.strerror}")
+            if await self._member_with_quorum(await self._peers.reports()):
+                return Position(0, 0)
+            await asyncio.sleep(POLL_S)
 
     async def _run(self, argv: list[str]) -> tuple[subprocess.Popen[bytes], bool]:
         """Waits for etcd to end, and says whether it ever served."""

@@ -40,7 +40,7 @@ class _Record(NamedTuple):
 
 
 def log_position(data_dir: Path) -> Position | None:
-    """None when there is no log, and (0, 0) when there is one that cannot be read."""
+    """None when there is no log, and (0, 0) when there is one that is damaged. Raises OSError if it cannot tell."""
     segments = _segments(data_dir)[::-1]
     reached = Position(0, 0)
     for segment in segments:
@@ -130,11 +130,19 @@ def _is_locked(segment: Path) -> bool:
 
 
 def _segments(data_dir: Path) -> list[Path]:
-    return sorted(data_dir.glob("member/wal/*.wal"))
+    return _files_in(data_dir / "member/wal", ".wal")
 
 
 def _last_snapshot(data_dir: Path) -> int:
-    return max(map(_index_in, data_dir.glob("member/snap/*.snap")), default=0)
+    return max(map(_index_in, _files_in(data_dir / "member/snap", ".snap")), default=0)
+
+
+def _files_in(folder: Path, suffix: str) -> list[Path]:
+    """`glob` would take a folder that it may not read for an empty one."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.suffix == suffix)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 def _index_in(path: Path) -> int:
@@ -142,8 +150,8 @@ def _index_in(path: Path) -> int:
 
 
 def _records(segment: Path) -> Iterator[_Record]:
-    """Ends at the unused, torn or damaged part."""
-    with suppress(OSError), segment.open("rb") as file:
+    """Ends at the unused, torn or damaged part. A read that fails raises OSError."""
+    with suppress(FileNotFoundError), segment.open("rb") as file:
         size = segment.stat().st_size
         while 0 < (length := int.from_bytes((frame := file.read(8))[:7], "little")) <= size and len(frame) == 8:
             numbers, data = _fields(file.read(length + (frame[7] & 7))[:length])

@@ -9,6 +9,7 @@ import logging
 import math
 import queue
 import shutil
+import sqlite3
 import threading
 import time
 from collections import Counter
@@ -71,7 +72,6 @@ class Appends:
         self._busy_since: float | None = None
         self._is_failing, self._tried_at = False, -math.inf
         self._database = BatchDatabase(self._path, self._reserve_bytes)
-        self._connection = self._database.connection
         self._logs, self.sizes = BatchLogs(folder, self._connection), Counter[Window]()
         self.level: Callable[[], int] = lambda: 0  # the cluster's format level, once the node knows it
         self._is_listed = self._has_adopted = False
@@ -286,6 +286,9 @@ class Appends:
         listing.sizes.update(self._logs.find(listing.logs))
         self._written, self._database.life, self._is_listed = listing.batches, listing.life, True
         return listing.sizes
+
+    def _connection(self) -> sqlite3.Connection:
+        return self._database.connection()
 
     def _commit(self) -> None:
         self._logs.commit()

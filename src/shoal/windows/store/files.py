@@ -50,7 +50,12 @@ class ObjectFiles:
         self._writers = ThreadPoolExecutor()  # of their own, or on a slow disk all other work would wait behind syncs
 
     def scratch(self) -> IO[bytes]:
-        return tempfile.TemporaryFile(dir=self._unfinished)
+        return tempfile.TemporaryFile(dir=self._made_unfinished())
+
+    def _made_unfinished(self) -> Path:
+        """It is nearly always empty, so a cleaner may have removed it."""
+        self._unfinished.mkdir(exist_ok=True)
+        return self._unfinished
 
     def copies(self) -> FileListing:
         return self._files
@@ -258,7 +263,7 @@ class ObjectFiles:
 
     def _write(self, copy: Copy, blob: bytes) -> None:
         path = self._path(copy)
-        descriptor, temporary = tempfile.mkstemp(dir=self._unfinished)
+        descriptor, temporary = tempfile.mkstemp(dir=self._made_unfinished())
         try:
             with open(descriptor, "wb") as file:
                 file.write(blob)

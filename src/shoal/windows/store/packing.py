@@ -9,7 +9,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy, Disk, PackMember
-from shoal.windows.store.packs import PACK, PackTable, packed
+from shoal.windows.store.packs import PACK, PackTable, packed, rescued
 
 SMALL_PACK_BYTES = 2 << 20  # those of one manifest are merged
 
@@ -45,16 +45,19 @@ class Packer:
     async def mend(self, pack: Copy) -> bool:
         """Replaces a damaged pack by one of its sound members. False if it is not damaged after all."""
         async with self._one_at_a_time:
-            if (blob := await self._disk.get(pack.digest)) is None:
-                return False
-            sound = await in_thread_if_large(len(blob), partial(sound_members, pack, blob))
-            if self.is_whole(pack, sound, len(blob)):
-                return False  # it was only being cut short
-            log.error("Pack %s is damaged, so some of its objects will be fetched again.", pack.digest)
-            self._disk.copies().doubt(pack.digest)
-            if not sound or await self.add([(each.copy, blob[each.start : each.stop]) for each in sound]) != pack:
-                await self._disk.remove(pack.digest)
-            return True
+            return await self._mend(pack)
+
+    async def _mend(self, pack: Copy) -> bool:
+        if (blob := await self._disk.get(pack.digest)) is None:
+            return False
+        if self.is_whole(pack, await in_thread_if_large(len(blob), partial(sound_members, pack, blob)), len(blob)):
+            return False  # it was only being cut short
+        log.error("Pack %s is damaged, so some of its objects will be fetched again.", pack.digest)
+        self._disk.copies().doubt(pack.digest)
+        sound = await in_thread_if_large(len(blob), partial(rescued, pack, blob))
+        if not sound or await self.add(sound) != pack:
+            await self._disk.remove(pack.digest)
+        return True
 
     def is_whole(self, pack: Copy, sound: list[PackMember], size: int) -> bool:
         return bool(sound) and len(sound) == self._disk.count_in(pack) and sound[-1].stop == size
@@ -90,7 +93,8 @@ class Packer:
 
     async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
         """Cuts off the members after the last that is wanted, and returns the rest."""
-        members = await self._disk.members(pack)
+        if not (members := await self._disk.members(pack)) and await self._mend(pack):
+            raise RetryLater("a pack's table was damaged")
         count = max((place for place, each in enumerate(members, 1) if each.copy.digest in wanted), default=0)
         if not count:
             await self._disk.remove(pack.digest)

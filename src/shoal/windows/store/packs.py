@@ -41,6 +41,19 @@ def packed(objects: Sequence[tuple[Copy, bytes]]) -> tuple[Copy, bytes]:
     return name, b"".join((table, *(blob for _, blob in objects)))
 
 
+def rescued(pack: Copy, blob: bytes) -> list[tuple[Copy, bytes]]:
+    """The objects that match their digests, even if the table is damaged. Each row is a check on itself."""
+    found, at, table_end, whole = list[tuple[Copy, bytes]](), _HEAD.size, len(blob), memoryview(blob)
+    while at + _ROW.size <= table_end:
+        digest, start, stop, slot, kind = _ROW.unpack_from(blob, at)
+        is_likely = at < start < stop <= len(blob) and slot >= pack.serial and kind < len(PACKED_KINDS)
+        if is_likely and digest_of(whole[start:stop]) == digest.hex():
+            found.append((Copy(PACKED_KINDS[kind], pack.lane, slot, digest.hex()), blob[start:stop]))
+            table_end = min(table_end, start)
+        at += _ROW.size
+    return found
+
+
 class PackTable:
     """The members that a pack's file still has. It has none if its table is damaged."""
 
