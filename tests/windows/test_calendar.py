@@ -129,3 +129,15 @@ def test_slots_sealed_in_any_order_stay_opened_and_the_others_keep_their_crews(s
         assert crews == {each: aways[each] for each in opened if each not in sealed}
         assert page.openings.last_before() == max(aways, default=None)
     assert page.openings.past.first_block and page.openings.past.blocks
+
+
+def test_on_one_machine_no_long_stop_counts_towards_a_messages_life():
+    day, page = 86_400, Page(settings=Settings(lanes=1, retain_s=86_400), first=0, closed=0, floor=0, clock=None)
+    stops = page.downtime.with_outage(day, 3 * day).with_outage(3 * day + 1000, 5 * day)
+    page = replace(page, downtime=replace(stops, had_one_clock=True))
+    assert [page.aged_to(5 * day + ran_s) for ran_s in (0, 500, day - 1000, day)] == [
+        day + 1000,
+        day + 1500,
+        4 * day,
+        6 * day,
+    ]

@@ -17,7 +17,7 @@ from shoal.windows.calendar.absence_notes import AbsenceNotes
 from shoal.windows.calendar.openings import Openings, Span
 from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.erasures import DUE, Erasure, number_at
-from shoal.windows.levels import LEAST_LEVEL, NEWEST_LEVEL
+from shoal.windows.levels import LEAST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
@@ -25,6 +25,7 @@ from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
 
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
+LATER_ERASURES_LEVEL = 5
 
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
@@ -33,8 +34,8 @@ def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
 
 
 def restored_level(backup: Backup, erasures: Sequence[Erasure]) -> int:
-    """The backup's own, so that its upgrade can still go back. But the last release may misread later erasures."""
-    return NEWEST_LEVEL if erasures else max(backup.page.level, LEAST_LEVEL)
+    """The backup's own, so that its upgrade can still go back. But release 0.4.0 may misread later erasures."""
+    return max(backup.page.level, LATER_ERASURES_LEVEL if erasures else LEAST_LEVEL)
 
 
 def restored_entries(

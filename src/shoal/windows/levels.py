@@ -3,16 +3,13 @@
 A release writes nothing that the one before it cannot read, until `shoal upgrade --finish` raises the level. So code
 that writes a new format first checks the calendar's `level`. The level is stored as the calendar's `format`, which
 every release checks before it reads or writes anything else.
-
-    level 4: release 0.4.0
-    level 5: release 0.5.0
-    level 6: release 0.6.0
 """
 
 from shoal.runtime.errors import Unsafe
 
 LEAST_LEVEL = 4  # no node serves below it; see node/migration.py
 NEWEST_LEVEL = 6
+RELEASE_OF_LEVEL = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0"}
 
 
 class ReleaseTooOld(Unsafe):

@@ -13,7 +13,7 @@ from shoal.cli.commands.init import require_hosts, say_next_steps
 from shoal.deploy.hosts import parse_host, read_hosts
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, moment, note
-from shoal.windows.levels import NEWEST_LEVEL
+from shoal.windows.levels import NEWEST_LEVEL, RELEASE_OF_LEVEL
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -54,10 +54,11 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         nodes = arguments.nodes or len(backup.roster.members)
         restore_here(latest, folder, arguments.dir, nodes, backup.is_on_etcd and not old_hosts(backup))
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
-    if restored_level(backup, latest.erasures) < NEWEST_LEVEL:
-        note("Release 0.4.0 can start it too, until you run `shoal upgrade --finish`.")
-    elif backup.page.level < NEWEST_LEVEL:
-        note("Only this release can start it. To go back, restore with the old one, and erase those people again.")
+    level = restored_level(backup, latest.erasures)
+    if level > restored_level(backup, ()):
+        note("Its own release cannot start it. To go back, restore with that one, and erase those people again.")
+    elif level < NEWEST_LEVEL:
+        note(f"Release {RELEASE_OF_LEVEL[level]} can start it too, until you run `shoal upgrade --finish`.")
     _say_what_came_along(latest, was_read, arguments.dir)
     if not (backup.has_messages or backup.has_aliases):
         note("This backup has no aliases, so whoever was renamed before it counts as a new person.")

@@ -48,7 +48,9 @@ async def salvage(request: web.Request) -> web.StreamResponse:
     async def pieces() -> AsyncIterator[bytes]:
         for window in await expiry.unsealed_windows(head, page, keeper.seals):
             if window.slot in slots:
-                async for piece in salvaged(window, keeper.calendar, keeper.network, keeper.disk):
+                async for piece in salvaged(
+                    window, keeper.calendar, keeper.network, keeper.disk, keeper.seals, keeper.objects
+                ):
                     yield piece
 
     with request.app[ROOMS].listings.share() as take:

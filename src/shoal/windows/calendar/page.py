@@ -162,11 +162,14 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
     def aged_to(self, now: int) -> int:
         """The time by which messages expire. A long outage that only one clock has seen may be that clock's error.
 
-        So it counts only once the messages from before it have had their whole life without it.
+        So a message has its whole life in the time between such outages.
         """
-        doubted = self.downtime.outages.overlapping(now - self.timing.retain_s) if self.downtime.had_one_clock else ()
-        least_s = self.least_leap_s
-        return min([now, *(start + max(now - end, 0) for start, end in doubted if end - start > least_s)])
+        skipped_s, doubted = 0, list(self.downtime.outages.overlapping(stop=now)) if self.downtime.had_one_clock else []
+        for start, end in reversed(doubted):
+            if end <= now - skipped_s - self.timing.retain_s:
+                break
+            skipped_s += min(end, now) - start if end - start > self.least_leap_s else 0
+        return now - skipped_s
 
     @property
     def readable_from(self) -> int:

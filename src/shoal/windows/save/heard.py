@@ -26,7 +26,7 @@ class HeardRelays:
     ) -> list[Sighted]:
         """`count_lines` says how many lines of the request name each relay.
 
-        The window that has a name may be lost. So a later one names its own relays, and so does a new epoch.
+        The window that has a name may be lost. So it is offered again with late records, and in a new epoch.
         """
         if page.epoch != self._epoch:
             self._saved, self._epoch = set(), page.epoch
