@@ -56,7 +56,7 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
         note(f"{restored}, with {counted(nodes, 'node')}. Start it with: shoal up --dir {arguments.dir}")
     level = restored_level(backup, latest.erasures)
     if level > restored_level(backup, ()):
-        note("Its own release cannot start it. To go back, restore with that one, and erase those people again.")
+        note("Only this release and 0.5.0 can start it. To go back, restore with the old one, and erase again.")
     elif level < NEWEST_LEVEL:
         note(f"Release {RELEASE_OF_LEVEL[level]} can start it too, until you run `shoal upgrade --finish`.")
     _say_what_came_along(latest, was_read, arguments.dir)
