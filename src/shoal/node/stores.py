@@ -9,7 +9,7 @@ Restore = Literal["kept", "rewritten", "dropped"]
 Erasure = Literal["names nobody", "rewritten", "deleted", "hashes stay"]
 
 
-class Kind(NamedTuple):
+class Stock(NamedTuple):
     """`patterns` are as the shell's. `ends` says what keeps the store from growing for ever."""
 
     patterns: str
@@ -19,41 +19,41 @@ class Kind(NamedTuple):
 
 
 KEYS = (
-    Kind("calendar head long due restores", "rewritten", "names nobody", "bounded"),
-    Kind("key plain-history purged", "rewritten", "names nobody", "bounded"),
-    Kind("roster/* past/*", "dropped", "names nobody", "when no retained slot needs it"),
-    Kind("life/* roll* mark/* wrote/* history access/certificate/*", "dropped", "names nobody", "a few for a node"),
-    Kind("heartbeat", "kept", "names nobody", "bounded"),
-    Kind("seal/* manifests/* folded/*", "rewritten", "names nobody", "at the aliases' floor"),
-    Kind("result/* range/* casualties/*", "rewritten", "names nobody", "with its version"),
-    Kind("hid hid-long hid/*", "kept", "names nobody", "with its version"),
-    Kind("groups unfiled/* ruled", "rewritten", "names nobody", "bounded, or once filed"),
-    Kind("restored/*", "kept", "names nobody", "never"),
-    Kind("verdict/* basis/* ruled/* allowlist rules watches", "kept", "rewritten", "when an analyst says so"),
-    Kind("case/* cases", "rewritten", "rewritten", "never"),
-    Kind("claims watching webhooks", "kept", "names nobody", "bounded"),
-    Kind("webhook/* unsent/*", "kept", "rewritten", "once sent"),
-    Kind("freed freed/*", "kept", "hashes stay", "once nothing has the name"),
-    Kind("access/table access/stamp", "rewritten", "names nobody", "bounded"),
-    Kind("audit/loose/* audit/part/*", "rewritten", "rewritten", "after a million events"),
-    Kind("erasure/* late-names/* late-freeings/* leftovers", "kept", "hashes stay", "once its times have expired"),
+    Stock("calendar head long due restores", "rewritten", "names nobody", "bounded"),
+    Stock("key plain-history purged", "rewritten", "names nobody", "bounded"),
+    Stock("roster/* past/*", "dropped", "names nobody", "when no retained slot needs it"),
+    Stock("life/* roll* mark/* wrote/* history access/certificate/*", "dropped", "names nobody", "a few for a node"),
+    Stock("heartbeat", "kept", "names nobody", "bounded"),
+    Stock("seal/* manifests/* folded/*", "rewritten", "names nobody", "at the aliases' floor"),
+    Stock("result/* range/* casualties/*", "rewritten", "names nobody", "with its version"),
+    Stock("hid hid-long hid/*", "kept", "names nobody", "with its version"),
+    Stock("groups unfiled/* ruled", "rewritten", "names nobody", "bounded, or once filed"),
+    Stock("restored/*", "kept", "names nobody", "never"),
+    Stock("verdict/* basis/* ruled/* allowlist rules watches", "kept", "rewritten", "when an analyst says so"),
+    Stock("case/* cases", "rewritten", "rewritten", "never"),
+    Stock("claims watching webhooks", "kept", "names nobody", "bounded"),
+    Stock("webhook/* unsent/*", "kept", "rewritten", "once sent"),
+    Stock("freed freed/*", "kept", "hashes stay", "once nothing has the name"),
+    Stock("access/table access/stamp", "rewritten", "names nobody", "bounded"),
+    Stock("audit/loose/* audit/part/*", "rewritten", "rewritten", "after a million events"),
+    Stock("erasure/* late-names/* late-freeings/* leftovers", "kept", "hashes stay", "once its times have expired"),
 )
 """The ledger's. It sees to their copies, so draining and repair do not concern them."""
 
 FILES = (
-    Kind("appends-1.db appends-1.db-wal appends-logs-1/*", "dropped", "rewritten", "once the window is sealed"),
-    Kind("appends-1.damaged appends-1.draft", "dropped", "deleted", "after an hour"),
-    Kind("objects/messages-* objects/late-* objects/aliases-*", "kept", "rewritten", "at the floors"),
-    Kind("objects/manifest-* objects/pack-*", "rewritten", "rewritten", "at the floors"),
-    Kind("objects/result-* objects/long-*", "kept", "rewritten", "with its version"),
-    Kind("objects/groups-* objects/index-*", "kept", "rewritten", "with its versions, unless it is ruled on"),
-    Kind("objects/case-* objects/members-*", "kept", "rewritten", "once it is forgotten or unused"),
-    Kind("objects/audit-*", "kept", "rewritten", "after a million events"),
-    Kind("derived/* sightings/*", "dropped", "deleted", "at the floors"),
-    Kind("unfinished/* *.draft", "dropped", "deleted", "at the next start or write"),
-    Kind("ledger-key", "dropped", "rewritten", "never"),
-    Kind("ledger-mark ledger-write ledger-revision lock lock-place erased", "dropped", "names nobody", "bounded"),
-    Kind("watermarks.json relays.json revoked-certificates", "dropped", "names nobody", "bounded"),
+    Stock("appends-1.db appends-1.db-wal appends-logs-1/*", "dropped", "rewritten", "once the window is sealed"),
+    Stock("appends-1.damaged appends-1.draft", "dropped", "deleted", "after an hour"),
+    Stock("objects/messages-* objects/late-* objects/aliases-*", "kept", "rewritten", "at the floors"),
+    Stock("objects/manifest-* objects/pack-*", "rewritten", "rewritten", "at the floors"),
+    Stock("objects/result-* objects/long-*", "kept", "rewritten", "with its version"),
+    Stock("objects/groups-* objects/index-*", "kept", "rewritten", "with its versions, unless it is ruled on"),
+    Stock("objects/case-* objects/members-*", "kept", "rewritten", "once it is forgotten or unused"),
+    Stock("objects/audit-*", "kept", "rewritten", "after a million events"),
+    Stock("derived/* sightings/*", "dropped", "deleted", "at the floors"),
+    Stock("unfinished/* *.draft", "dropped", "deleted", "at the next start or write"),
+    Stock("ledger-key", "dropped", "rewritten", "never"),
+    Stock("ledger-mark ledger-write ledger-revision lock lock-place erased", "dropped", "names nobody", "bounded"),
+    Stock("watermarks.json relays.json revoked-certificates", "dropped", "names nobody", "bounded"),
 )
 """In a node's folder. Repair and draining move the objects, a crew copies its batches, and peers give the key."""
 

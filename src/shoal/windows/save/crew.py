@@ -14,7 +14,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.placement import quorum
 from shoal.windows.save.absences import Absences
 from shoal.windows.save.lineage import Lineage
-from shoal.windows.save.progress import Progress
+from shoal.windows.save.progress import DiskProgress
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Window
@@ -98,7 +98,7 @@ class CrewMember:
         self._absences = Absences(
             name, calendar, self._copy_from, self._is_unsealed, self._absent_through, disk.can_write
         )
-        self._progress = Progress(calendar, self._lineage)
+        self._progress = DiskProgress(calendar, self._lineage)
         self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
 
     async def append(self, call: Append) -> int | None:

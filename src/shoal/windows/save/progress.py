@@ -16,7 +16,7 @@ PATIENCE_S = 0.25  # open windows take records without the ledger
 WRITES_IN_A_ROW, WRITES_A_SECOND = 48, 3  # of all a cluster's nodes together
 
 
-class Progress:
+class DiskProgress:
     def __init__(self, calendar: Calendar, lineage: Lineage) -> None:
         self._calendar, self._lineage, self._now = calendar, lineage, asyncio.get_running_loop().time
         self._wanted, self._changed, self._noted = Signal(), Signal(), 0

@@ -25,7 +25,7 @@ from shoal.windows.store.batch_database import (
     NEXT_ROW,
     PAGE_BYTES,
     BatchDatabase,
-    Listing,
+    BatchListing,
     life_in,
     listing_of,
     may_be_damage,
@@ -302,7 +302,7 @@ class Appends:
         self._database.close()
         self._uncommitted.clear()
         if self._is_listed and may_be_damage(error):
-            known = Listing(self._database.life, self._written, Counter(), self._logs.rows())
+            known = BatchListing(self._database.life, self._written, Counter(), self._logs.rows())
             try:
                 if (short := self._database.replace_if_damaged(known)) is not None:
                     self.damaged |= short

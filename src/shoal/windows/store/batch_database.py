@@ -43,7 +43,7 @@ _WRONG_CONTENTS = sqlite3.Error, ValueError, TypeError
 log = logging.getLogger(__name__)
 
 
-class Listing(NamedTuple):
+class BatchListing(NamedTuple):
     """`batches` counts each window's in the database itself, and `sizes` their bytes."""
 
     life: int
@@ -52,8 +52,8 @@ class Listing(NamedTuple):
     logs: list[LogRow]
 
 
-def listing_of(db: sqlite3.Connection) -> Listing:
-    listing = Listing(life_in(db), Counter(), Counter(), _logs_in(db))
+def listing_of(db: sqlite3.Connection) -> BatchListing:
+    listing = BatchListing(life_in(db), Counter(), Counter(), _logs_in(db))
     query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
     for lane, slot, batches, size in db.execute(query).fetchall():
         listing.batches[window := Window(int(lane), int(slot))] = batches
@@ -119,7 +119,7 @@ class BatchDatabase:
             if self._set_aside.stat().st_ctime < time.time() - kept_s:
                 self._set_aside.unlink()
 
-    def replace_if_damaged(self, known: Listing | None) -> set[Window] | None:
+    def replace_if_damaged(self, known: BatchListing | None) -> set[Window] | None:
         """Gives the windows that have lost batches, or None if the file is sound. Raises OSError if it cannot tell.
 
         Unless it is `known` what the file should have, the new one counts no life, and so passes for an emptied disk.
@@ -151,7 +151,7 @@ class BatchDatabase:
         return None if finding == "ok" else " ".join(finding.split())
 
 
-def _salvage(image: sqlite3.Connection, new: sqlite3.Connection, known: Listing | None) -> set[Window]:
+def _salvage(image: sqlite3.Connection, new: sqlite3.Connection, known: BatchListing | None) -> set[Window]:
     """Each window that is now short gets an empty batch, which every later life reads as damage."""
     logs, kept = list[LogRow](), Counter[Window]()
     with contextlib.suppress(*_WRONG_CONTENTS):
