@@ -4,6 +4,9 @@
 
 **Cause.** For any time before the retained aliases, the erasure assumed that the name had changed hands since.
 
-**Fix.** It assumes so only if the request would be in doubt without a time, or if no result of 0.5.0 or later has the person at that time. Otherwise a freeing would have been noted.
+**Fix.** A backup without messages has had the aliases since format level 5, so a time within their retention is no longer taken for an old one.
 
-**Test.** The last in `tests/erasure/test_kept_members.py`.
+Our first fix also trusted the noted freeings for older times. A model that tested it showed that a name can pass on by a rename with no freeing, which is not noted, and the erasure then
+destroyed the next holder's messages. So an older time still spares whoever has the name now.
+
+**Test.** The last in `tests/erasure/test_restored.py`, and the last in `tests/erasure/test_kept_members.py`.

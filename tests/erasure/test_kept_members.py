@@ -63,12 +63,13 @@ def test_a_rename_that_only_the_member_list_remembers_leads_to_the_case(typed):
         wait_for(lambda: not files_with(cluster.directory, "bot0x9", "zebulon"), "both names to leave every file")
 
 
-def test_a_time_from_an_old_result_and_a_name_with_spaces_around_it_both_find_what_they_say_now():
+def test_an_old_time_spares_whoever_has_the_name_now_and_spaces_around_a_name_do_not_hide_it():
     with rig(1, clock=START, retain_s=1800) as cluster:
         where = "--cluster", cluster.directory
         period(cluster, 0, {})
+        publish(cluster, START + 900, rename(START + 1000, "zed", "bot0x3"))
         speakers = much_later(cluster, START + 7200, "bot0x3", " Ann ")
         assert speakers() == {"bot0x3", "ann"}
         shoal("erase", "bot0x3", "--at", START + 450, *where)
         shoal("erase", " Ann ", *where)
-        assert speakers() == set()
+        assert speakers() == {"bot0x3"}

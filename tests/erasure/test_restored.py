@@ -1,8 +1,8 @@
 """An erasure that a restore brings along takes the person as the backup knows them."""
 
 from tests.cluster.test_backup import restored
-from tests.erasure.test_finding import much_later, publish, rename
-from tests.support.cluster import rig, shoal
+from tests.erasure.test_finding import BOT, acting, much_later, publish, rename
+from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
 
 
@@ -19,3 +19,31 @@ def test_it_follows_aliases_that_had_expired_when_it_was_made_but_not_those_of_a
             shoal("erase", name, "--cluster", old.directory)
     with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3) as new:
         assert sorted(each["id"] for each in new.messages(START, END)) == ["cy", "dee"]
+
+
+def test_one_name_in_common_destroys_nothing_more_but_two_are_the_same_person(tmp_path):
+    def day(start, user):
+        away = [{"ts": start + 100, "user": f"{user}_away", "same_as": user}]
+        return [*away, sighting(f"{user}{start}", start + 50, user), sighting(user, start + 200, f"{user}_away")]
+
+    with rig(1, clock=START, retain_s=1800) as old:
+        moved = [sighting("alice", START + 50, "alice"), *rename(START + 100, "alice", "guest")]
+        publish(old, START, [*day(START, "ann"), *day(START, "bob"), *moved])
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        much_later(old, START + 7200, "guest", "bob")
+        old.save(day(START + 9000, "ann"))
+        for name in ("ann", "bob", "guest"):
+            shoal("erase", name, "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        assert sorted(each["id"] for each in new.messages(START, END)) == ["alice", "bob"]
+        wait_for(lambda: "(erased 2)" in str(new.status()["troubles"]), "status to ask about the one in doubt")
+
+
+def test_a_time_from_before_a_restore_without_messages_still_means_the_person(tmp_path):
+    with rig(1, clock=START) as old:
+        publish(old, START, acting(START))
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        new.close_through(END + 900)
+        new.save([sighting("since", END + 1000, BOT)])
+        assert shoal_json("erase", BOT, "--at", START + 450, "--cluster", new.directory)["messages"] == 1

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
@@ -68,18 +68,26 @@ def extent_of(
     )
 
 
-def joined(first: Erasure, more: Erasure) -> Erasure:
-    """The first, with the further names that the other knows the same person by. It is still known for the first."""
-    if not (new := set(more.names).difference(first.names)):
-        return first
+def joined(first: Erasure, more: Erasure, until: float) -> Erasure:
+    """The first, with the further names and times at which the other knew the same person `until` then."""
+    new, shared, gaps = set(more.names).difference(first.names), dict(first.shared), dict(first.gaps)
+    for name in set(more.names) - new:
+        held = more.shared.get(name) or _without(
+            [(-FAR, more.left.get(name, FAR))] * (name in more.own), more.gaps.get(name, ())
+        )
+        held = _without(held, [(until, FAR)])
+        if name in shared:
+            shared[name] = [*shared[name], *held]
+        elif name in gaps:
+            gaps[name] = _without(gaps[name], held)
     as_founder = [(math.nextafter(since, math.inf), until, True) for since, until in more.tenures]
     members = more.members | {more.founder: [*more.members.get(more.founder, ()), *as_founder]}
     return replace(
         first,
         own=first.own | (more.own & new),
-        shared=first.shared | {name: more.shared[name] for name in new & more.shared.keys()},
+        shared=shared | {name: more.shared[name] for name in new & more.shared.keys()},
         left=first.left | {name: more.left[name] for name in new & more.left.keys()},
-        gaps=first.gaps | {name: more.gaps[name] for name in new & more.gaps.keys()},
+        gaps=gaps | {name: more.gaps[name] for name in new & more.gaps.keys()},
         aliases=first.aliases | more.aliases,
         members=first.members | {label: [*runs, *first.members.get(label, ())] for label, runs in members.items()},
         shown=first.shown | more.shown,
@@ -89,6 +97,13 @@ def joined(first: Erasure, more: Erasure) -> Erasure:
         also=first.also | more.also,
         but=first.but | more.but,
     )
+
+
+def _without(stretches: list[Stretch], holes: Iterable[Stretch]) -> list[Stretch]:
+    for since, until in holes:
+        parts = (part for start, end in stretches for part in ((start, min(end, since)), (max(start, until), end)))
+        stretches = [(start, end) for start, end in parts if start < end]
+    return stretches
 
 
 def _copies_of(theirs: Set[Alias], own: Set[str], holders: WhoSpoke) -> set[Alias]:

@@ -111,7 +111,7 @@ class Finder:
         if asked.at is None and doubt:
             raise InDoubt(f"nothing was erased: {doubt}")
         is_old = asked.at is not None and asked.at < aliases_since < who.until and people.holders.said_by(who)
-        if is_old and (doubt or not await asyncio.to_thread(people.is_followed_since, who, asked.at or 0)):
+        if is_old and (doubt or not self._has_aliases_from(asked.at or 0, people)):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
             people = await search.all_of(who := who._replace(until=aliases_since))
         allowlist = await self._casework.decisions.allowlist()
@@ -128,16 +128,32 @@ class Finder:
         )
         return Subject(erasure, names, spared, len(unlisted), len(erasure.still_listed))
 
+    def _has_aliases_from(self, ts: float, people: People) -> bool:
+        """A restore without messages still has them, unless its backup was of an earlier format."""
+        return ts >= max(self._calendar.page.alias_floor * self._calendar.settings.window_s, people.older_until)
+
     async def find_again(self, erasure: Erasure) -> Erasure:
-        """For one that a restore has brought along. The backup may link names that the old cluster had forgotten."""
+        """For one that a restore has brought along. The backup may link names that the old cluster had forgotten.
+
+        A name may have changed hands between the backup's last alias and the first that the erasure knew. So if that
+        took somebody's messages, one name in common is too little. Status then tells of what is left.
+        """
         survey, reader = self.new_survey(), MentionReader(self._archive, self._casework.cases)
         names = await survey.spelt(hashes := set(erasure.names)) | await reader.spelt(hashes)
-        people = await _Search(survey, reader, self._ledger).about(names)
-        held = (Request(name, ts) for name in sorted(names) for ts in people.last_held(name, erasure))
-        for asked in held:
+        people, backup_end = await _Search(survey, reader, self._ledger).about(names), self._backup_end
+        for asked in (Request(name, ts) for name in sorted(names) for ts in people.last_held(name, erasure)):
             with contextlib.suppress(InDoubt, TooLarge):
-                return joined(erasure, (await self.find(asked, erasure.number, erasure.until)).erasure)
+                more = (await self.find(asked, erasure.number, erasure.until)).erasure
+                if erasure.since <= backup_end or not erasure.messages or len(hashes.intersection(more.names)) > 1:
+                    return joined(erasure, more, backup_end)
         return erasure
+
+    @property
+    def _backup_end(self) -> int:
+        """A restored cluster takes no record before its erasures are made, and lists the time since as an outage."""
+        page = self._calendar.page
+        last = max(page.downtime.outages.overlapping(page.closed_through - page.settings.window_s), default=None)
+        return last[0] if last else page.closed_through
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""

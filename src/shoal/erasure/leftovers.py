@@ -13,7 +13,7 @@ from shoal.erasure.late_names import read_late_names
 from shoal.identity.holders import Identity
 from shoal.ledger.interface import Ledger
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import LATE_RENAMES_LEVEL
+from shoal.windows.erasures import DUE, LATE_RENAMES_LEVEL
 
 LEFTOVERS = "leftovers"
 
@@ -54,7 +54,7 @@ class LeftoverSearch:
             self._due = 2 * page.closed - self._changed_in + 1
 
     async def _found(self, late: frozenset[int]) -> list[Leftover]:
-        if not late:
+        if not (late or await self._ledger.get(DUE)):  # a backup's aliases are as late ones to a later erasure
             return []
         erasures, survey, found = self._calendar.erased.each, self._new_survey(), list[Leftover]()
         holders = await survey.including({each.stand_in for each in erasures}, with_messages=False)

@@ -21,7 +21,7 @@ from shoal.runtime.tasks import in_thread_if_large, or_none, paced, together
 from shoal.windows.store.lost import LOST
 
 READS_AT_ONCE = 4
-UNNOTING_RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
+OLDER_RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
 LISTED = -1  # in place of the version, where only a member list is left. That knows only the range's end
 
 Trail = list[tuple[str, int]]  # one person's labels, each with its range's end
@@ -63,12 +63,12 @@ class Mentions:
         self._places = defaultdict[Mentioned, list[Place]](list)
         self._by_word, self._freeings = defaultdict[str, list[Mentioned]](list), set[tuple[str, float]]()
         self._by_founder, self._followed = dict[str, list[Mention]](), defaultdict[str, list[Trail]](list)
-        self.unnoted_until = 0  # the end of the last result of a release that did not note every freeing
+        self.older_until = 0  # the end of the last result of a release whose backups had aliases only with messages
 
     def add(self, result: Result, members: Iterable[Mentioned]) -> None:
         self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items() if ts)
-        if result.release in UNNOTING_RELEASES:
-            self.unnoted_until = max(self.unnoted_until, result.end)
+        if result.release in OLDER_RELEASES:
+            self.older_until = max(self.older_until, result.end)
         for member in members:
             self._add(member, Place(result.start, result.end, result.version or 0))
 

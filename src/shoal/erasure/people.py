@@ -27,6 +27,7 @@ class People:
 
     def __init__(self, holders: WhoSpoke, mentions: Mentions, since: int, aliases_since: int) -> None:
         self.holders, self._mentions, self._since, self._aliases_since = holders, mentions, since, aliases_since
+        self.older_until = mentions.older_until
         self._continued = dict[Identity, Identity | None]()
         self._by_range = dict[str, dict[tuple[int, int], list[Mention]]]()
 
@@ -191,11 +192,6 @@ class People:
             f"else; give the time {max(each.ts for each in said)!r} to erase both, or {max(old) - JUST_BEFORE_S:.3f} "
             "to erase only the older"
         )
-
-    def is_followed_since(self, who: Identity, ts: float) -> bool:
-        """Whether a result from that time has them, so that any later freeing of their name was noted."""
-        is_noted = ts >= self._mentions.unnoted_until
-        return is_noted and any(each.place.start <= ts < each.place.end for each in self.mentions_of(who))
 
     def erasure_of(self, who: Identity, typed: str, number: int, now: float, listed: Mapping[str, float]) -> Erasure:
         """`listed` has the allowlist's names that may mean accounts, each with the time at which it was listed."""
