@@ -99,3 +99,12 @@ def test_a_restore_without_messages_keeps_the_clocks_by_which_its_aliases_are_re
     backup = BackupFolder(tmp_path).read()
     planted = entries.restored_entries(backup, entries.placement_of(backup, backup.roster.members), [], START)
     assert msgspec.json.decode(planted["head"], type=Head).clocks == backup.head.clocks != ()
+
+
+def test_a_restore_names_the_release_that_can_start_it_too(tmp_path):
+    with rig(1, clock=START) as old:
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+    backup = (folder := BackupFolder(tmp_path / "backup")).read()
+    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=5))
+    folder.finish(backup)
+    assert "0.5.0 can start it too" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr

@@ -254,6 +254,16 @@ def test_a_record_that_is_sent_again_is_not_acknowledged_into_a_window_that_can_
     perform_with_loss(script)
 
 
+async def put_back(stage, images):
+    for machine, image in images.items():
+        stage.blame(machine, spoiled=True)
+        stage.world.stop(machine)
+        machine.platter = image
+    await asyncio.gather(*map(stage.restart, (stage.a, stage.b, stage.c)))
+    await stage.close(through=stage.outsider)
+    await asyncio.sleep(40)
+
+
 @pytest.mark.parametrize("saved_before", [0, 1, 60])
 def test_two_old_images_seal_nothing_if_the_third_member_was_down(saved_before):
     async def script(stage):
@@ -265,13 +275,20 @@ def test_two_old_images_seal_nothing_if_the_third_member_was_down(saved_before):
         images = {machine: machine.platter.snapshot() for machine in (stage.a, stage.b)}
         assert await stage.save(stage.record())
         await asyncio.sleep(3 if saved_before > 1 else 0)
-        for machine, image in images.items():
-            stage.blame(machine, spoiled=True)
-            stage.world.stop(machine)
-            machine.platter = image
-        await asyncio.gather(*map(stage.restart, (stage.a, stage.b, stage.c)))
-        await stage.close(through=stage.outsider)
-        await asyncio.sleep(40)
+        await put_back(stage, images)
         assert WINDOW not in stage.history.seals
 
     perform_with_loss(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a write to the ledger for each batch would show it")
+def test_two_old_images_seal_nothing_if_the_third_member_only_missed_a_batch():
+    async def script(stage):
+        images = {machine: machine.platter.snapshot() for machine in (stage.a, stage.b)}
+        await stage.save_without(stage.c, stage.record())
+        await put_back(stage, images)
+
+    try:
+        perform_with_loss(script)
+    except Violation as violation:
+        assert promises.NOT_IN_SEAL not in str(violation)
