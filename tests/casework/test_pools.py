@@ -48,6 +48,22 @@ def test_pooled_crews_keep_their_ids_verdicts_and_claims(cluster):
         assert ban_list(tool.distinct(2)) == {crew: ("coordinated", set(CREW)), others: ("benign", set(OTHERS))}
 
 
+def test_whoever_is_left_out_of_a_part_stays_out_of_its_pool_and_the_other_way_round(cluster):
+    desk, crews = Desk(cluster.directory), (CREW, CREW, OTHERS, OTHERS)
+    crew, *_, others = [desk.quarter(at, turns(at, members, SCAM))[members[0]] for at, members in enumerate(crews)]
+    (pool,) = (each.id for each in desk.result(long=True).groups)
+    desk.verdict(crew, "coordinated", "a scam", excepting=CREW[0])
+    assert desk.reach(pool).groups[0].excepted == CREW[:1]
+    desk.verdict(pool, "coordinated", "one scam", excepting=OTHERS[0])
+    assert desk.result(long=True).covers[pool].excepted == [CREW[0], OTHERS[0]]
+    wait_for(lambda: desk.reach(others).groups[0].excepted, "the pool to be filed")
+    desk.verdict(others, "coordinated", "a scam")
+    assert desk.result().covers[others].excepted == OTHERS[:1]
+    for including in CREW[:1], ():
+        desk.verdict(pool, "coordinated", "he is one of them", including=including)
+        assert desk.result(long=True).covers[pool].excepted == OTHERS[:1]
+
+
 def test_a_pool_of_ruled_crews_needs_nobody_until_it_has_other_people(cluster):
     desk = Desk(cluster.directory)
     with subscribed(cluster, "campaign.new") as alerts:

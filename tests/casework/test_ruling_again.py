@@ -37,6 +37,9 @@ def test_earlier_members_stay_covered_and_an_absent_bystander_stays_out(cluster)
         assert desk.verdict(id, "watch", "in doubt", including="bystander").released == CREW[1:]
         assert ban_list(tool.distinct(5)) == {id: ("watch", {*CREW[8:], "bystander"})}
 
+        desk.erase("bystander")
+        assert ban_list(tool.distinct(6)) == {id: ("watch", set(CREW[8:]))}
+
 
 def test_a_call_whose_answer_was_lost_does_not_overrule_a_colleague(cluster, monkeypatch):
     id = (desk := Desk(cluster.directory)).quarter(0, turns(0, CREW, SCAM))[CREW[0]]

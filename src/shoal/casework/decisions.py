@@ -509,7 +509,9 @@ class Decisions:
                     found.append((verdicts, sorted(rivals, key=lambda each: each.at)))
         return found
 
-    async def join(self, verdicts: Verdicts, overruled: Ruling, member_list: MemberListSize | UnsetType) -> None:
+    async def restate(
+        self, verdicts: Verdicts, member_list: MemberListSize | UnsetType, overruled: Ruling | None = None
+    ) -> None:
         """Gives every id the standing verdict, now with this list, and logs that. Raises Conflict if it has changed."""
         ruling = replace(verdicts.rulings[-1], member_list=member_list)
         steps = [_Step("verdict.given", ruling, overruled, ruling)]

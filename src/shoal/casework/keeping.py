@@ -11,13 +11,14 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
+from shoal.casework.bystanders import Bystanders
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
 from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVerdict, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
-from shoal.casework.member_list import MemberList
+from shoal.casework.member_list import Lineup, MemberList, ShownPerson
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
 from shoal.casework.rules.hiding import conduct_of
@@ -65,6 +66,7 @@ class Keeping:
         self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
         self._calendar, self._case_of, self._query, self._inquiry = calendar, case_of, query, inquiry
         self._member_lists, self._wall, self._recall, self._filing = member_lists, wall, recall, filing
+        self.bystanders = Bystanders(archive, decisions, member_lists)
         self._dealt_with, self._one_case = set[Hashable](), asyncio.Lock()
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
@@ -114,7 +116,7 @@ class Keeping:
     async def _basis_of(self, result: Result, group: Group) -> Basis:
         """A long result may list only a group's link, where a period lists the words beside it too."""
         if result.long:
-            with contextlib.suppress(NotRetained, *PASSING):
+            with contextlib.suppress(NotRetained, TimeoutError, *PASSING):
                 conduct = await asyncio.wait_for(conduct_of(self._inquiry, result, group), ANSWER_WITHIN_S)
                 return Basis.of(result, replace(group, keywords=conduct.keywords))
         return Basis.of(result, group)
@@ -136,6 +138,9 @@ class Keeping:
             raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
         is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
         carried = carried_over(earlier, is_same_verdict=is_same)
+        if nearby := await self.bystanders.among(result, group, earlier.people if earlier else ()):
+            labels = Lineup.in_result(result, replace(group, members=sorted(nearby))).labels
+            carried += [ShownPerson((label,), is_excepted=True) for label in labels.values()]
         people = await asyncio.to_thread(people_meant, verdict, shown, result, group, carried)
         excepted, others = sum(each.is_excepted for each in people), max(len(people) - len(shown), 0)
         needs_member_list = bool(excepted or others) or set(shown) != set(in_case)

@@ -16,6 +16,7 @@ from shoal.casework.case_index import keep_indexing
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions, Meant
+from shoal.casework.events.erasures import tell_of_erasures
 from shoal.casework.events.log import EVENTS_LEVEL, EventLog
 from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.excerpts import Excerpts
@@ -114,6 +115,9 @@ class Casework:
             "index the kept cases": partial(keep_indexing, self.cases, self._refresher.filing),
             **self.rules.duties(),
             **self.watches.duties(),
+            "tell ban tools of erasures": partial(
+                tell_of_erasures, self._name, self._calendar, self.webhooks, self.decisions, self.member_lists
+            ),
             "keep the cases": partial(self.keeping.keep_up, self._name),
             "follow the renames of ruled members": partial(self.member_lists.keep_up, self._name),
             "note which names were freed": partial(self._freeings.keep_up, self._name),

@@ -26,4 +26,4 @@ async def _join(verdicts: Verdicts, rivals: list[Ruling], decisions: Decisions, 
             await member_lists.copy_to(id, whole, standing.basis)
             excepted, earlier = sum(each.is_excepted for each in whole.people), len(people) - len(own.people)
             size = MemberListSize(whole.id, len(people) - excepted, excepted, earlier + (size.earlier if size else 0))
-    await decisions.join(verdicts, rivals[-1], size)
+    await decisions.restate(verdicts, size, rivals[-1])

@@ -48,6 +48,10 @@ class Parting:
         newest_first = sorted(joins, key=lambda each: -each.version)
         own_until = {id: each.version for each in newest_first for id in (each.id, each.onto)}
         versions, lists = await self._versions_of(group), await self._member_lists.with_places(group)
+        if newest_first[-1].version >= self._archive.head.oldest and not any(
+            is_long(it[-1]) for it in versions.values()
+        ):
+            return  # no long result has had it
         people = {id: await self._people(id, versions[id], until) for id, until in own_until.items()}
         of_periods = {id for id, some in people.items() if some}
         for kept, member_list in lists:

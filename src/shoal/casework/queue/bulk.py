@@ -117,7 +117,9 @@ class BulkRuling:
                 raise Conflict(f"{now.assignee} has claimed it")
             if now.fingerprint != shown.fingerprint:
                 raise Conflict("its members have changed since they were shown")
-            verdict = NewVerdict(asked.verdict, asked.reason, asked.by, now.excepted, [*now.members, *now.excepted])
+            verdict = NewVerdict(
+                asked.verdict, asked.reason, asked.by, now.excepted, [*now.members, *now.excepted], now.members
+            )
             await self._keeping.rule(shown.id, verdict, found, by, shown.seen, ended, waits_for_case=False)
 
         async def refusal(shown: GroupSeen) -> tuple[str, str | None]:
@@ -145,11 +147,12 @@ class BulkRuling:
                 member_list = await find(own.current_id, last)
             elif ruling:
                 member_list = await or_none(find(own.current_id, ruling))
+            nearby = await self._keeping.bystanders.among(result, group, member_list.people if member_list else ())
 
             def described() -> GroupReached:
                 shown = set(members_shown(result, group, allowlist))
                 lineup = Lineup.in_result(result, group)
-                left_out = member_list.cover(lineup).excepted if member_list else ()
+                left_out = nearby.union(member_list.cover(lineup).excepted if member_list else ())
                 covered = (
                     [each for each in member_list.people if not each.is_excepted] if member_list and ruling else []
                 )
