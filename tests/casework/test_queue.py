@@ -244,7 +244,7 @@ def test_results_go_on_without_a_third_of_the_nodes_that_has_every_record():
         wait_for(lambda: sum(each["state"] == "down" for each in cluster.status()["nodes"]) == 3, "their absence")
 
         meanwhile = publish(cluster, late + 4, posting(late + 4, "same"), posting(late + 4, "scam", SCAM))
-        assert meanwhile["same"] == ids["same"] and meanwhile["scam"] != ids["scam"]
+        assert meanwhile == ids
         assert cluster.call("GET", "/v1/queue").status == 503
         assert [each["group"] for each in read(cluster, "/v1/lookup", user="same00")["matches"]] == [ids["same"]] * 2
 

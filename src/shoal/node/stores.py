@@ -31,7 +31,7 @@ KEYS = (
     Stock("restored/*", "kept", "names nobody", "never"),
     Stock("verdict/* basis/* ruled/* allowlist rules watches", "kept", "rewritten", "when an analyst says so"),
     Stock("case/* cases", "rewritten", "rewritten", "never"),
-    Stock("claims watching webhooks", "kept", "names nobody", "bounded"),
+    Stock("calls/* claims watching webhooks", "kept", "names nobody", "bounded"),
     Stock("webhook/* unsent/*", "kept", "rewritten", "once sent"),
     Stock("freed freed/*", "kept", "hashes stay", "once nothing has the name"),
     Stock("access/table access/stamp", "rewritten", "names nobody", "bounded"),
