@@ -97,7 +97,7 @@ class Client:
     ) -> Sent:
         """Returns once each line is saved, or named on standard error as rejected. Sending again is safe.
 
-        Each relay then counts as delivered up to its latest record, or up to `complete_to` if that is later.
+        Each relay then counts as delivered for the time that its records cover, or for all before `complete_to`.
         """
         before = _epoch(complete_to)
         with _as_files(source) as paths:

@@ -250,3 +250,17 @@ def test_the_servers_password_follows_a_list_that_does_not_ask_for_tls(sts):
 def test_a_server_that_does_not_know_capabilities_is_not_waited_for(answer):
     with pytest.raises(CommandError, match="msgid"):
         hear(Session("irc.test:6667", Login("me", "secret"), [], {}), answer)
+
+
+def test_a_listener_does_not_hear_all_while_it_is_out_of_a_room_in_use(session):
+    hear(session, ":s CAP * ACK :message-tags")
+    assert session.rooms.next_request().command == "LIST"
+    for lines, hears_all in [
+        ([":s 322 me #a 2 :", ":s 322 me #b 2 :", ":s 323 me :end", ":me!i@h JOIN #a"], False),
+        ([":me!i@h JOIN #b"], True),
+        ([":op!i@h KICK #b me :out"], False),
+        ([":me!i@h JOIN #b"], True),
+        ([":s 322 me #new 1 :"], False),
+    ]:
+        hear(session, *lines)
+        assert session.hears_all == hears_all, lines

@@ -4,7 +4,7 @@ from functools import reduce
 import pytest
 
 from shoal.refresh import delivery
-from shoal.refresh.delivery import Vouched
+from shoal.refresh.delivery import Vouched, VouchingSource
 
 
 @pytest.mark.parametrize(
@@ -38,3 +38,13 @@ def test_what_is_forgotten_for_want_of_room_never_makes_a_relay_complete():
     late = Vouched(((0, 9e9),), {n: (n, n + 1) for n in range(1000)}).joined(Vouched())
     assert len(late.late) == delivery.MOST_LATE
     assert {late.delivery("r", n, n + 1, n).state for n in range(1000)} == {"behind"}
+
+
+@pytest.mark.parametrize(
+    ("since", "started", "ended_at", "state"),
+    [(500, 30, -1, "complete"), (500, 15, -1, "behind"), (0, 30, -1, "behind"), (0, 15, 500, "complete")],
+)
+def test_a_stopped_source_counts_until_it_is_ended_or_another_takes_its_place(since, started, ended_at, state):
+    old = VouchingSource(((0, 500),), 0, 500, started=10, heard_at=20, ended_at=ended_at)
+    new = VouchingSource(((since, 900),), since, 900, started, heard_at=40)
+    assert Vouched(sources={"old": old, "new": new}).delivery("r", 0, 900, 0).state == state

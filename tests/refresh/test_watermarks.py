@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from shoal.records.parse import parse
 from shoal.records.question import Question
 from shoal.refresh import watermarks
+from shoal.refresh.delivery import Vouched
 from shoal.refresh.lead.failures import uncounted
 from shoal.refresh.watermarks import WatermarkBoard
 from shoal.refresh.work.plan import Job
@@ -44,13 +45,15 @@ class Nodes:
         async def run_job(job):
             if meanwhile:
                 await meanwhile
-            self.was_read.clear()
-            await self.was_read.wait()
+            if kind != "query":
+                self.was_read.clear()
+                await self.was_read.wait()
             result = uncounted(END, SETTINGS)
             result.read_through, result.coverage.windows = job.read_through, []  # so that none is missing
             return result
 
-        result = await self.lead.around(run_job)(Job(Question(START, END), read_through, kind))
+        around = await self.lead.as_of_now() if kind == "query" else self.lead.around
+        result = await around(run_job)(Job(Question(START, END), read_through, kind))
         return {each.relay: (each.state, each.gaps) for each in result.coverage.delivery}
 
 
@@ -60,10 +63,10 @@ async def test_a_watermark_counts_after_the_close_but_not_for_late_records_that_
     nodes, complete = Nodes(), ("complete", ())
 
     async def after_the_close():
-        await nodes.entry.vouch([("repeats", (0, END - 2))])
+        await nodes.entry.vouch([("repeats", Vouched(((0, END - 2),)))])
         lines = json_lines(sighting("1", END - 5, relay=relay) for relay in ("held", "repeats"))
         await nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
-        await nodes.entry.vouch((relay, (0, END)) for relay in ("held", "repeats", "prompt"))
+        await nodes.entry.vouch((relay, Vouched(((0, END),))) for relay in ("held", "repeats", "prompt"))
 
     first = await nodes.states("refresh", END, after_the_close())
     assert first == {"held": ("behind", ((END - 150, END),)), "prompt": complete, "repeats": complete}
@@ -80,6 +83,27 @@ async def test_late_records_are_known_once_they_are_acknowledged_though_nodes_th
         task.cancel()
     nodes.restart("entry")
     nodes.restart("keeper")
-    await nodes.lead.vouch([("held", (0, END))])
+    await nodes.lead.vouch([("held", Vouched(((0, END),)))])
     nodes.restart("other")
     assert await nodes.states("refresh", END) == {"held": ("behind", ((END - 150, END),))}
+
+
+async def test_a_query_uses_no_watermark_from_after_it_was_asked():
+    nodes = Nodes(crew=("other", "keeper"))
+    await nodes.entry.vouch([("r", Vouched(((0, START + 5),)))])
+    around = await nodes.lead.as_of_now()
+    await nodes.lead.vouch([("r", Vouched(((0, END),)))])
+    result = uncounted(END, SETTINGS)
+    result.coverage.windows = []
+    await around(lambda _: asyncio.sleep(0, result))(Job(Question(START, END), END, "query"))
+    assert [each.gaps for each in result.coverage.delivery] == [((START + 5, END),)]
+
+
+async def test_late_records_are_on_disk_before_they_are_acknowledged(tmp_path, monkeypatch):
+    monkeypatch.setattr(watermarks, "PASS_ON_WAIT_S", 60)
+    nodes, file = Nodes(crew=("keeper",)), tmp_path / "watermarks.json"
+    keeping = asyncio.create_task(nodes._boards["keeper"].keep(file, lambda: 0))
+    lines = json_lines([sighting("1", END - 5, relay="held")])
+    await nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
+    assert b"held" in file.read_bytes()
+    keeping.cancel()

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from shoal.backup.folder import RESTORES, Backup, Restore
+from shoal.backup.folder import Backup
 from shoal.node.stores import keys_that_are
 from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead
 from shoal.refresh.archive.head import FIRST_LONG
@@ -19,6 +19,7 @@ from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.erasures import DUE, Erasure, number_at
 from shoal.windows.levels import LEAST_LEVEL
 from shoal.windows.placement import Placement, Roster
+from shoal.windows.restores import RESTORES, Restore
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
 from shoal.windows.standing import Standings

@@ -20,6 +20,7 @@ from shoal.runtime.terminal import note
 from shoal.windows.calendar import Page, page_in, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
+from shoal.windows.restores import RESTORES, Restore
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.files import copy_named, file_name
 from shoal.windows.store.interface import Copy, FileListing
@@ -29,14 +30,6 @@ from shoal.windows.store.packs import PACK, PackTable, packed
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
-RESTORES = "restores"  # the ledger's list of those that a cluster has come through
-
-
-class Restore(msgspec.Struct, frozen=True):
-    """By the wall clock: when it was made, and when its backup had been taken."""
-
-    at: float
-    taken_at: float
 
 
 class Backup(msgspec.Struct, kw_only=True):

@@ -6,6 +6,7 @@ from shoal.records.readers.chunk import BadFile
 from shoal.runtime.terminal import counted, note
 
 MOST_ON_A_TERMINAL = 20
+REJECTED_FILE = "rejected.jsonl"  # in a feed's spool. It is no log, so sending it vouches for nothing
 
 
 class Rejects:

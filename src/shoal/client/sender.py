@@ -6,20 +6,22 @@ import itertools
 import math
 import random
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
 from shoal.client.cluster import Cluster
-from shoal.client.rejects import Rejects
-from shoal.client.watermarks import Voucher, latest_times, move_on
+from shoal.client.extents import saved_times
+from shoal.client.rejects import REJECTED_FILE, Rejects
+from shoal.client.sent_times import SentTimes
+from shoal.client.watermarks import Voucher
 from shoal.records.readers.files import Chunk
 from shoal.records.receipt import Receipt
-from shoal.records.watermark import Watermark
 from shoal.runtime.terminal import progress
 
 CHUNK_BYTES = 1 << 20
 MOST_IN_FLIGHT = 128
+VOUCHING_S = 20.0  # nobody will repeat these watermarks, so they outwait a node that hangs
 
 
 class Sent(msgspec.Struct, omit_defaults=True):
@@ -40,12 +42,16 @@ class Sent(msgspec.Struct, omit_defaults=True):
 
 
 async def send_chunks(
-    cluster: Cluster, chunks: Iterable[Chunk], timeout_s: float = math.inf, complete_to: float | None = 0.0
+    cluster: Cluster,
+    chunks: Iterable[Chunk],
+    timeout_s: float = math.inf,
+    complete_to: float | None = 0.0,
+    is_whole: Callable[[], bool] = lambda: True,
 ) -> Sent:
     """Returns once every line is saved, or reported as rejected.
 
-    If reading fails, what was read before is still saved. Otherwise it then vouches for each relay up to its latest
-    record, or up to `complete_to` if that is later. If that is None, it vouches for nothing.
+    If reading fails, what was read before is still saved. Otherwise, if the input `is_whole`, it then vouches for the
+    time that it covers, and up to `complete_to`. If that is None, it vouches for nothing.
     """
     saves: asyncio.Queue[tuple[Chunk, asyncio.Task[Receipt]] | None] = asyncio.Queue()
     room = asyncio.Semaphore(_in_flight(len(cluster.urls)))
@@ -64,9 +70,10 @@ async def send_chunks(
         finally:
             saves.put_nowait(None)
 
+    voucher, vouching_s = Voucher(cluster), min(timeout_s, VOUCHING_S)
     reader = asyncio.create_task(read())
     sent, rejects = Sent(0, 0, 0), Rejects()
-    latest = dict[str, float]()
+    times: SentTimes | None = None
     try:
         with progress("sending", unit="B") as bar:
             while item := await saves.get():
@@ -76,12 +83,18 @@ async def send_chunks(
                 room.release()
                 _report(chunk, receipt, rejects)
                 sent.add(receipt)
-                if complete_to is not None:
-                    move_on(latest, latest_times(chunk.body, receipt))
+                if complete_to is not None and receipt.saved and not chunk.source.endswith(REJECTED_FILE):
+                    if times is None and (gaps := await voucher.begin(True, vouching_s)) is not None:
+                        times = SentTimes(gaps)
+                    if times is None:
+                        complete_to = None
+                    else:
+                        times.note(chunk.source, saved_times(chunk.body, receipt))
                 sent.rejected = rejects.count
                 bar.update(len(chunk.body))
         await reader
-        await Voucher(cluster).say([Watermark(relay, max(ts, complete_to or 0)) for relay, ts in latest.items()])
+        if times and is_whole():
+            await voucher.say(times.watermarks(complete_to or 0.0), vouching_s)
     finally:
         for task in (reader, *started):
             task.cancel()

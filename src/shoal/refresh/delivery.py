@@ -1,13 +1,17 @@
 """Whether a result has all of each relay's records, going by what senders have vouched for. No I/O."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
 import msgspec
 
+from shoal.records.watermark import NEVER
+
 MOST_SPANS = 32  # of each relay; the oldest go, which can only make a relay seem behind
 MOST_LATE = 256
+MOST_SOURCES = 1024  # of each relay; one that has so many is never complete, since more are not kept
 MOST_GAPS = 8
+OVERLAP_S = 60.0  # a log vouches for up to so long a silence before its first line
 
 Stretch = tuple[float, float]
 
@@ -29,15 +33,45 @@ class RelayDelivery(msgspec.Struct, frozen=True):
         return sum(before - since for since, before in self.gaps)
 
 
+class VouchingSource(msgspec.Struct, array_like=True, frozen=True):
+    """A log or a listener of a relay. Its watermarks reach from `first` to `last`, and vouch for the `spans`.
+
+    By the wall clock, its feed `started` and was last `heard_at`. It was said to have no record after `ended_at`.
+    """
+
+    spans: tuple[Stretch, ...]
+    first: float
+    last: float
+    started: float = NEVER
+    heard_at: float = 0.0
+    ended_at: float = -1.0
+
+    def joined(self, other: "VouchingSource") -> "VouchingSource":
+        return VouchingSource(
+            tuple(_merged([*self.spans, *other.spans])[-MOST_SPANS:]),
+            min(self.first, other.first),
+            max(self.last, other.last),
+            min(self.started, other.started),
+            max(self.heard_at, other.heard_at),
+            max(self.ended_at, other.ended_at),
+        )
+
+    def follows(self, other: "VouchingSource") -> bool:
+        """Whether it has taken the other's place: neither their feeds nor their lines were there at once."""
+        is_later = other.heard_at < self.started < NEVER
+        return is_later and bool(self.spans) and self.spans[0][0] >= other.last - OVERLAP_S
+
+
 class Vouched(msgspec.Struct, array_like=True, frozen=True):
     """What is known of one relay. Two nodes' knowledge joins in any order, and any number of times.
 
-    Its sender has vouched for the `spans`. For each slot that took late records of it before their sender had vouched
-    for them, `late` has a stretch that holds their times.
+    Senders that name no source have vouched for the `spans`. For each slot that took late records of it before their
+    sender had vouched for them, `late` has a stretch that holds their times. Release 0.5.0 passes over the `sources`.
     """
 
     spans: tuple[Stretch, ...] = ()
     late: dict[int, Stretch] = {}
+    sources: dict[str, VouchingSource] = {}
 
     def joined(self, other: "Vouched") -> "Vouched":
         late = dict(self.late)
@@ -46,26 +80,63 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True):
         while len(late) > MOST_LATE:
             first, second, *_ = sorted(late)
             late[second] = _around(late.pop(first), late[second])
-        return Vouched(tuple(_merged([*self.spans, *other.spans])[-MOST_SPANS:]), late)
+        sources = self.sources | {name: it.joined(self.sources.get(name, it)) for name, it in other.sources.items()}
+        sources = {name: sources[name] for name in sorted(sources)[:MOST_SOURCES]}
+        return Vouched(tuple(_merged([*self.spans, *other.spans])[-MOST_SPANS:]), late, sources)
 
     def since(self, oldest: float, first_slot: int) -> "Vouched":
-        """Without the spans that end by the `oldest` time, or the late records of windows before `first_slot`."""
+        """Without what ends by the `oldest` time, or the late records of windows before `first_slot`."""
         spans = tuple(span for span in self.spans if span[1] > oldest)
-        return Vouched(spans, {slot: stretch for slot, stretch in self.late.items() if slot >= first_slot})
+        sources = {name: each for name, each in self.sources.items() if each.last > oldest}
+        return Vouched(spans, {slot: stretch for slot, stretch in self.late.items() if slot >= first_slot}, sources)
+
+    @property
+    def caveats(self) -> object:
+        """What must not be forgotten while the watermarks are known, because the relay would then seem complete."""
+        return self.late, {name: each.first for name, each in self.sources.items()}, self._ended()
 
     def in_slots(self, window_s: int) -> object:
         """Changes whenever the answer may for some range of whole slots."""
-        return [(-(-since // window_s), before // window_s) for since, before in self.spans], self.late
+        return [(since // window_s, -(-before // window_s)) for _, (since, before) in self.gaps()], self.caveats
+
+    def gaps(self) -> Iterator[tuple[str, Stretch]]:
+        """Those that nobody has vouched for, under no name, and those of each source in the time that it counts for.
+
+        A source whose feed has stopped still counts, since its lines may be waiting, until another takes its place.
+        """
+        yield from (("", gap) for gap in _outside(self._all_spans(), 0.0, NEVER))
+        if len(self.sources) >= MOST_SOURCES:
+            yield "", (0.0, NEVER)
+        ended = self._ended()
+        for name, source in self.sources.items():
+            began = source.spans[0][0] if source.spans else source.last
+            sent_before = [(since, min(before, began)) for since, before in self.spans]
+            end = source.last if name in ended else NEVER
+            yield from ((name, gap) for gap in _outside([*source.spans, *sent_before], source.first, end))
+
+    def _ended(self) -> set[str]:
+        every = self.sources.values()
+        newest = max((each.started for each in every), default=0.0)
+        return {
+            name
+            for name, one in self.sources.items()
+            if one.ended_at >= one.last
+            or (newest > one.heard_at and any(each.last > one.last and each.follows(one) for each in every))
+        }
+
+    def _all_spans(self) -> list[Stretch]:
+        return _merged([*self.spans, *(span for each in self.sources.values() for span in each.spans)])
 
     def delivery(self, relay: str, start: int, end: int, first_unread: float, missed_to: int = 0) -> RelayDelivery:
-        if not self.spans or self.spans[0][0] >= end:
+        if not (spans := self._all_spans()) or spans[0][0] >= end:
             return RelayDelivery(relay, "unknown")
-        edges = [start, *(edge for span in self.spans for edge in span), end]
-        lacking = [*zip(edges[::2], edges[1::2], strict=True), *(v for k, v in self.late.items() if k >= first_unread)]
+        lacking = [gap for _, gap in self.gaps()]
+        watermark = min((since for since, before in lacking if before == NEVER), default=spans[-1][1])
+        lacking += (stretch for slot, stretch in self.late.items() if slot >= first_unread)
         gaps = _merged((max(since, start), min(before, end)) for since, before in [*lacking, (start, missed_to)])
         if gaps[MOST_GAPS:]:
             gaps[MOST_GAPS - 1 :] = [_around(gaps[MOST_GAPS - 1], gaps[-1])]
-        return RelayDelivery(relay, "behind" if gaps else "complete", self.spans[-1][1], tuple(gaps))
+        return RelayDelivery(relay, "behind" if gaps else "complete", watermark, tuple(gaps))
 
 
 def deliveries(
@@ -83,6 +154,11 @@ def with_unknown(listed: Iterable[RelayDelivery], relays: Iterable[str]) -> list
     """With a row for each of these relays too, in order of name."""
     rows = {relay: RelayDelivery(relay, "unknown") for relay in relays} | {each.relay: each for each in listed}
     return [rows[relay] for relay in sorted(rows)]
+
+
+def _outside(spans: Iterable[Stretch], start: float, end: float) -> list[Stretch]:
+    edges = [start, *(edge for span in _merged(spans) for edge in span), end]
+    return _merged((max(since, start), min(before, end)) for since, before in zip(edges[::2], edges[1::2], strict=True))
 
 
 def _around(one: Stretch, other: Stretch) -> Stretch:

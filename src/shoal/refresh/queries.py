@@ -20,7 +20,7 @@ from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.refresh.twin_search import FoundLinks, TwinSearch
-from shoal.refresh.watermarks import WithDelivery
+from shoal.refresh.watermarks import AskDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look_elsewhere
@@ -58,11 +58,11 @@ class Queries:
         twins: TwinSearch,
         overload: Overload,
         run_job: RunJob,
-        with_delivery: WithDelivery,
+        ask_delivery: AskDelivery,
     ) -> None:
         self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
-        self._with_delivery, self._recall = with_delivery, recall
+        self._ask_delivery, self._recall = ask_delivery, recall
         self.progress, self._long = ProgressBoard(), dict[Hashable, bytes]()
 
     async def answer(
@@ -79,6 +79,7 @@ class Queries:
 
         A long query's answer is kept here, and serves until what it read has changed. Its coverage is then as it was.
         """
+        with_delivery = await self._ask_delivery()
         (scope, links), started = (
             await self.scope_with_links(start, end, allow_missing),
             asyncio.get_running_loop().time(),
@@ -95,7 +96,7 @@ class Queries:
                 self._keep(key, made, erased)
             return made or kept or last
 
-        result = await self._with_delivery(run)(job)
+        result = await with_delivery(run)(job)
         assert result
         if result is last:
             await self.confirm(scope, 0)

@@ -24,7 +24,7 @@ from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
-from shoal.refresh.watermarks import WatermarkBoard, WithDelivery
+from shoal.refresh.watermarks import AskDelivery, WatermarkBoard, WithDelivery, without_delivery
 from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.patience import allowing_for_new_nodes
@@ -41,6 +41,7 @@ from shoal.runtime.network import Handlers
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.keeper import Keeper
+from shoal.windows.restores import LastRestore
 from shoal.windows.segments.indexing import Indexer
 from shoal.windows.segments.planning import SegmentPlans
 from shoal.windows.segments.searching import SegmentSearch
@@ -49,7 +50,13 @@ from shoal.windows.segments.searching import SegmentSearch
 class Results:
     """All but the analysis, which `run_job` does: reading windows, leading, the archive and queries."""
 
-    def __init__(self, keeper: Keeper, run_job: RunJob, with_delivery: WithDelivery = lambda run: run) -> None:
+    def __init__(
+        self,
+        keeper: Keeper,
+        run_job: RunJob,
+        with_delivery: WithDelivery = lambda run: run,
+        ask_delivery: AskDelivery = without_delivery,
+    ) -> None:
         name, calendar, network, liveness = keeper.name, keeper.calendar, keeper.network, keeper.liveness
         objects, seals, second_opinion = keeper.objects, keeper.seals, keeper.second_opinion
         archive = self.archive = Archive(name, calendar, keeper.ledger, network, objects)
@@ -83,7 +90,7 @@ class Results:
         )
         self._early = EarlyPasses(name, calendar, liveness, archive, run_job, lambda: keeper.load.is_shedding)
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
-        self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, with_delivery)
+        self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
         keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
         keeper.storage.catalogs.append(archive.groups.storage)
@@ -109,8 +116,9 @@ class Refresher(Results):
         planner = self._planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
         self.watermarks = WatermarkBoard(name, calendar, network)
+        self.last_restore = LastRestore(keeper.ledger)
         keeper.intake.on_late = self.watermarks.note_late
-        super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around)
+        super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around, self.watermarks.as_of_now)
         attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])

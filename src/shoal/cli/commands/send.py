@@ -71,7 +71,7 @@ async def _send(arguments: argparse.Namespace, unread: UnreadFiles) -> Sent:
     async with Cluster.open(arguments.cluster) as cluster:
         await cluster.save(b"", timeout_s=min(arguments.timeout, FIRST_CONTACT_S))
         inputs = Inputs(paths, CHUNK_BYTES, layout, on_unread=unread.report if len(paths) > 1 else None)
-        sent = await send_chunks(cluster, inputs, arguments.timeout, arguments.complete_to)
+        sent = await send_chunks(cluster, inputs, arguments.timeout, arguments.complete_to, lambda: not unread.count)
     unread.sum_up(len(paths))
     return sent
 

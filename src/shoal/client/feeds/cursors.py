@@ -2,14 +2,17 @@
 
 import bz2
 import errno
+import fcntl
 import gzip
+import io
 import lzma
 import math
 import os
+import signal
 import time
 import zlib
 from array import array
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise, takewhile
 from pathlib import Path
 from typing import IO, Any
@@ -23,19 +26,49 @@ MARK_BYTES = 4096  # holds many ids and times, so no two logs share it
 OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
 BACKUP_ENDINGS = (".bak", ".orig", "~")  # as sed, patch and editors name the file that they replace
 COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
+_PACKED_BYTES = 1024  # these can unpack to 32 MiB
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
 
-def _unzstd(file: IO[bytes]) -> IO[bytes]:
-    return zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True, closefd=False)
+class _ZstdReader(io.RawIOBase):
+    """Raises EOFError at a frame that is cut short, as gzip does. The library's own reader just ends there."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._pieces, self._piece, self._offset = self._unpacked(file), memoryview(b""), 0
+
+    @staticmethod
+    def _unpacked(file: IO[bytes]) -> Iterator[bytes]:
+        packed = b""
+        while packed := packed or file.read(_PACKED_BYTES):
+            frame = zstandard.ZstdDecompressor().decompressobj()
+            yield frame.decompress(packed)
+            while not frame.eof:
+                if not (packed := file.read(_PACKED_BYTES)):
+                    raise EOFError("its end is missing")
+                yield frame.decompress(packed)
+            packed = frame.unused_data
+
+    def read(self, size: int = -1) -> bytes:
+        data = bytearray()
+        while len(data) < size and (piece := self._piece or memoryview(next(filter(None, self._pieces), b""))):
+            taken, self._piece = piece[: size - len(data)], piece[size - len(data) :]
+            data += taken
+        self._offset += len(data)
+        return bytes(data)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        """Only forwards."""
+        while self.read(min(offset - self._offset, OLD_BYTES)):
+            pass
+        return self._offset
 
 
 _UNPACKERS: dict[bytes, Callable[..., Any]] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
-    b"\x28\xb5\x2f\xfd": _unzstd,
-    **{bytes([0x50 + kind]) + b"\x2a\x4d\x18": _unzstd for kind in range(16)},  # pzstd's skippable frame
+    b"\x28\xb5\x2f\xfd": _ZstdReader,
+    **{bytes([0x50 + kind]) + b"\x2a\x4d\x18": _ZstdReader for kind in range(16)},  # pzstd's skippable frame
 }
 # Some of these cannot be unpacked, and are here so that such a file is named.
 PACKED_SUFFIXES = (
@@ -82,6 +115,7 @@ class Cursor(msgspec.Struct, eq=False):
 
     `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known. A
     longer one is known as far as it matches the `passed` waypoints. `late_lines` were read after it was rotated.
+    `inode` was the log's when it was last read, and only tells it from another file with the same bytes.
     """
 
     offset: int = 0
@@ -93,6 +127,7 @@ class Cursor(msgspec.Struct, eq=False):
     moved_at: float | None = None
     passed: list[Waypoint] = []
     late_lines: int = 0
+    inode: int = 0
 
     def mark_head(self, head: bytes) -> None:
         self.head, self.first_lines = FileMark.of(head), _line_marks(head)
@@ -121,6 +156,7 @@ class LogFile:
         self.read_at: tuple[int, int] | None = None  # its size and time when it last had nothing more
         self.live_at = -math.inf  # when it was last the log itself
         self.may_repeat = False  # whether its unread lines may be another file's, which were read
+        self.stands_for = set[str]()  # what runs that await its lines know it by
         self._file = path.open("rb", buffering=0)
         self._unpacked: IO[bytes] | None = None
         self._held, self._held_from = b"", 0
@@ -134,6 +170,16 @@ class LogFile:
 
     def stat(self) -> os.stat_result:
         return os.fstat(self._file.fileno())
+
+    def has_writer(self) -> bool | None:
+        """Linux refuses a reader's lease on a file that is open for writing. It tells only the file's owner or root."""
+        try:
+            fcntl.fcntl(self._file, fcntl.F_SETSIG, signal.SIGURG)  # a writer that comes just now must not end us
+            fcntl.fcntl(self._file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(self._file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError as error:
+            return True if error.errno == errno.EAGAIN else None
+        return False
 
     def quiet_s(self) -> float:
         """For how long its writer may have left it. The last line of a quiet log can be older than its rotation."""

@@ -6,20 +6,20 @@ import re
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from http import HTTPStatus
-from itertools import takewhile
+from itertools import groupby, takewhile
 from pathlib import Path
 
 import msgspec
-import xxhash
 
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
+from shoal.client.extents import saved_times
 from shoal.client.feeds.spool import Numbered, Spool, up_to
 from shoal.client.sender import CHUNK_BYTES, Sent
-from shoal.client.watermarks import Voucher, latest_times, move_on
+from shoal.client.watermarks import Voucher, source_name
 from shoal.records.parse import parse
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import Receipt, RejectedLine
-from shoal.records.watermark import Watermark
+from shoal.records.watermark import WatermarksTaken
 from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import STOP_SIGNALS
 from shoal.runtime.tasks import first_done, together
@@ -39,8 +39,7 @@ def usual_spool(directory: Path, label: str, source: str) -> Path:
     """In the cluster's folder, since a checkpoint says what one cluster has been given."""
     if not directory.is_dir():
         raise CommandError(f"{directory} is not a folder; name the folder that holds cluster.json")
-    name = re.sub(r"[^\w.-]", "_", label)[:40]
-    return directory / "feeds" / f"{name}-{xxhash.xxh32_hexdigest(source.encode(errors='surrogateescape'))}"
+    return directory / "feeds" / source_name(label, source)
 
 
 async def run_feed(source: Callable[[Spool], Coroutine[None, None, None]], folder: Path, directory: Path) -> Sent:
@@ -77,8 +76,9 @@ class Delivery:
         while True:
             try:
                 async with Cluster.open(self._directory) as cluster:
-                    voucher = self._voucher = Voucher(cluster)
-                    saying = voucher.keep_saying(self._watermarks)
+                    voucher = self._voucher = Voucher(cluster, None, self._started, self._note_answer)
+                    await voucher.begin(timeout_s=REOPEN_S)
+                    saying = voucher.keep_saying(self._spool.watermarks)
                     await together([self._send_live(cluster), self._send_backlog(cluster), saying])
             except CommandError as error:
                 if self._trouble != (trouble := re.sub(r"[0-9]+", "", str(error))):
@@ -91,11 +91,14 @@ class Delivery:
         while self._spool.waiting_bytes:
             await asyncio.sleep(0.02)
         if self._voucher:
-            await self._voucher.say(self._watermarks())
+            await self._voucher.say(self._spool.watermarks())
 
-    def _watermarks(self) -> list[Watermark]:
-        self._spool.progress.window_s = self._voucher.window_s if self._voucher else None
-        return self._spool.watermarks()
+    def _started(self) -> float:
+        return self._spool.progress.state.started
+
+    def _note_answer(self, taken: WatermarksTaken) -> None:
+        self._spool.progress.window_s = taken.window_s
+        self._spool.note_restore(taken.restored_at or 0)
 
     async def _send_live(self, cluster: Cluster) -> None:
         while True:
@@ -120,7 +123,8 @@ class Delivery:
         last = self._spool.last_number
         while self._searched < last and (chunks := up_to(ROUND_BYTES, self._spool.oldest_first(self._searched))):
             if aliases := [each for each in map(_aliases_in, chunks.values()) if each.body]:
-                await together(_save(cluster, batch, is_backlog=False) for batch in _batches(aliases))
+                batches = _batches(enumerate(aliases))
+                await together(_save(cluster, batch, is_backlog=False) for _, batch in batches)
             self._searched = max(chunks)
             await asyncio.sleep(0)
 
@@ -137,17 +141,18 @@ class Delivery:
                 self._spool.catch_up()
             await self._spool.filled.after(self._spool.filled.count, LOOK_AGAIN_S)
             return
-        batches = list(_batches(chunks[number] for number in sorted(chunks)))
+        progress = self._spool.progress
+        # Each batch is of chunks that follow one another in one run, so that it vouches for one stretch of time.
+        rows = groupby(enumerate(sorted(chunks)), lambda each: (each[1] - each[0], progress.run_of(each[1])))
+        batches = [batch for _, row in rows for batch in _batches((number, chunks[number]) for _, number in row)]
         self._under_way.update(chunks)
         try:
-            receipts = await together(_save(cluster, batch, is_backlog) for batch in batches)
+            receipts = await together(_save(cluster, batch, is_backlog) for _, batch in batches)
         finally:
             self._under_way.difference_update(chunks)
-        latest = dict[str, float]()
-        for batch, receipt in zip(batches, receipts, strict=True):
+        for (numbers, batch), receipt in zip(batches, receipts, strict=True):
             self._account(batch, receipt)
-            move_on(latest, latest_times(batch.body, receipt))
-        self._spool.progress.note_delivered(max(chunks), latest)
+            progress.note_delivered(numbers, saved_times(batch.body, receipt))
         self._spool.remove(chunks)
         if self._trouble:
             self._trouble = None
@@ -191,14 +196,14 @@ async def _save(cluster: Cluster, batch: Chunk, is_backlog: bool) -> Receipt:
         return Receipt(0, 0, [RejectedLine(line + 1, refusal.reason) for line in range(len(batch.lines))])
 
 
-def _batches(chunks: Iterable[Chunk]) -> Iterator[Chunk]:
-    """Joins the many small chunks that an outage leaves."""
-    source, body, lines = "", bytearray(), list[int]()
-    for chunk in chunks:
+def _batches(chunks: Iterable[Numbered]) -> Iterator[tuple[range, Chunk]]:
+    """Joins the many small chunks that an outage leaves. Their numbers follow one another."""
+    source, body, lines, numbers = "", bytearray(), list[int](), range(0)
+    for number, chunk in chunks:
         if body and (chunk.source != source or len(body) + len(chunk.body) > CHUNK_BYTES):
-            yield Chunk(source, bytes(body), lines)
+            yield numbers, Chunk(source, bytes(body), lines)
             body, lines = bytearray(), []
-        source = chunk.source
+        source, numbers = chunk.source, range(numbers.start if body else number, number + 1)
         body += chunk.body.removesuffix(b"\n") + b"\n"
         lines += chunk.lines
-    yield Chunk(source, bytes(body), lines)
+    yield numbers, Chunk(source, bytes(body), lines)

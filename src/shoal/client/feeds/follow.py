@@ -16,7 +16,9 @@ from msgspec.structs import replace
 from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
 from shoal.client.feeds.repeats import LogRepeats
 from shoal.client.feeds.spool import Spool
+from shoal.client.feeds.unread import UnreadLogs, cursor_key, file_key
 from shoal.client.sender import CHUNK_BYTES
+from shoal.client.watermarks import source_of_log
 from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
@@ -32,9 +34,10 @@ POLL_S = 0.02  # a log that is truncated with no copy loses what was written sin
 SCAN_S = 1.0
 SETTLED_S = 10.0  # a writer has left a rotated file that is unchanged for this long
 MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
-DELETED_S = 60.0  # a file that is deleted stays open until it is unchanged for this long
+DELETED_S = 60.0  # a file that is deleted stays open until it has no writer, and is unchanged for this long
 MOVED_FILES = 16  # so many that were moved to another folder stay open, for a writer that never left them
 SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
+_ADRIFT = "adrift"  # noted while a file that has left the folder may have more lines, which a restart would lose
 
 
 class _Unreadable(Exception):
@@ -53,8 +56,11 @@ async def follow(path: Path, layout: Layout, spool: Spool) -> None:
     raise_open_file_limit()  # each rotated file stays open, and years of them may lie beside the log
     with contextlib.closing(LogFollower(path, spool, layout)) as follower:
         while True:
-            more = spool.waiting_bytes < MOST_SPOOLED_BYTES and not spool.held_bytes and follower.step()
-            await asyncio.sleep(0 if more else POLL_S)
+            if spool.waiting_bytes >= MOST_SPOOLED_BYTES or spool.held_bytes:
+                follower.watch()
+                await asyncio.sleep(POLL_S)
+            else:
+                await asyncio.sleep(0 if follower.step() else POLL_S)
 
 
 class LogFollower:
@@ -70,7 +76,11 @@ class LogFollower:
             raise CommandError(f"cannot read {path}: Permission denied")
         if path.suffix.lower() in (".csv", ".tsv", *PACKED_SUFFIXES):
             raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
-        self._path, self._spool = path, spool
+        self._path, self._spool, self._unread = path, spool, UnreadLogs(spool)
+        spool.name_source(source_of_log(path))
+        self._is_adrift, self._was_truncated = bool(spool.recall(_ADRIFT)), False
+        if self._is_adrift:
+            spool.begin_run()
         self._repeats = LogRepeats.going_on_from(spool.repeats)
         self._json_lines = JsonLines(Converter(str(path), layout, CHUNK_BYTES, Remarks(note), repeats=self._repeats))
         self._failing_since: dict[Path, float] = {}
@@ -89,17 +99,23 @@ class LogFollower:
         if self._live is None:
             note(f"waiting for {path} to appear")
         if checkpoint and self._cursors and not self._cursors[-1].old:
-            self._warn_if_gone(self._cursors[-1])
+            self._warn_if_gone(last := self._cursors[-1])
+            if not any(_continues(file, last) for file in self._files.values()):
+                spool.begin_run(awaits=[cursor_key(last)])
 
     def close(self) -> None:
         for file in self._files.values():
             file.close()
 
-    def step(self) -> bool:
-        """Spools the next lines, oldest file first. Says whether to come back at once."""
+    def watch(self) -> None:
+        """Opens each new log, so that it can be read later wherever it has been moved."""
         replaced = self._files.get(_inode(self._path)) is not self._live
         if replaced or time.monotonic() - self._scanned_at > SCAN_S:
             self._scan(any_name=replaced)
+
+    def step(self) -> bool:
+        """Spools the next lines, oldest file first. Says whether to come back at once."""
+        self.watch()
         for file in sorted(self._files.values(), key=lambda file: (file is self._live, file.stat().st_mtime_ns)):
             status = file.stat()
             if file is self._live or file.read_at != (status.st_size, status.st_mtime_ns):
@@ -108,10 +124,12 @@ class LogFollower:
                     if self._read(file, ended=settled):
                         return True
                 except _Unreadable as error:
+                    self._unread.note(file, is_finished=False)
                     if settled or file is self._live:
                         self._cannot_read(file.path, error, at_once=True)
                 if settled:
                     file.read_at = status.st_size, status.st_mtime_ns
+        self._unread.note_all_read(self._files.values())
         return False
 
     def _cannot_read(self, path: Path, cause: object, at_once: bool = False) -> None:
@@ -123,11 +141,14 @@ class LogFollower:
 
     def _pass_over_old_files(self) -> None:
         self._scan(any_name=False)
-        for file in self._files.values():
+        old = [file for file in self._files.values() if file is not self._live]
+        for file in old:
             with contextlib.suppress(OSError, *UNFINISHED):
-                if file is not self._live:
-                    self._cursors.append(file.old_cursor())
-        self._spool.add([], msgspec.json.encode(self._cursors))
+                self._cursors.append(file.old_cursor())
+        if any(file.stat().st_size for file in old) or self._unread.unopened:
+            self._spool.progress.state.skipped = True
+            self._spool.begin_run()
+        self._spool.add([], msgspec.json.encode(self._cursors), notes=self._unread.pass_by())
 
     def _neighbours(self) -> Iterator[tuple[Path, bool]]:
         """The log and the files beside it, or beside what it links to, and whether each is named as a rotated log."""
@@ -142,12 +163,16 @@ class LogFollower:
         if self._live:
             self._live.live_at = time.time()
         self._scanned_at, self._live, present = time.monotonic(), None, set[int]()
-        for path, named in self._neighbours():
-            if (named or any_name) and (file := self._opened(path, named)):
+        self._unread.unopened.clear()
+        inodes = {cursor.inode for cursor in self._cursors}
+        paths = [(path, named) for path, named in self._neighbours() if named or any_name]
+        for path, named in sorted(paths, key=lambda each: not (each[1] or _inode(each[0]) in inodes)):
+            if file := self._opened(path, named):
                 present.add(file.stat().st_ino)
                 if path == self._path:
                     self._live = file
         self._close_gone([inode for inode, file in self._files.items() if inode not in present and file.read_at])
+        self._note_adrift()
         held = [file.cursor for file in self._files.values()]
         if all(file.read_at or file is self._live for file in self._files.values()):
             spare = self._cursors[-SPARE_CURSORS:]
@@ -162,11 +187,30 @@ class LogFollower:
                 is_kept = inode in moved[-MOVED_FILES:] or _inode(file.path) == inode
             else:
                 is_kept = file.live_at > -math.inf and file.quiet_s() < DELETED_S
-            if not is_kept and file.read_at == (status.st_size, status.st_mtime_ns):
+            if is_kept or self._may_be_written(file):
+                continue
+            status = file.stat()  # its writer may have added a last line as it left
+            if file.read_at == (status.st_size, status.st_mtime_ns):
                 self._files.pop(inode).close()
                 if status.st_nlink or file.live_at > -math.inf:
                     how = "moved to another folder" if status.st_nlink else "deleted"
                     note(f"note: no longer reading {file.path}, which was {how}; any line still written to it is lost")
+
+    def _may_be_written(self, file: LogFile) -> bool:
+        """Where the system will not say, a writer is taken to have left once the new log has later lines."""
+        if (has_writer := file.has_writer()) is not None:
+            return has_writer
+        live = self._live and self._live.stat()
+        return file.live_at > -math.inf and not (live and live.st_size and live.st_mtime >= file.stat().st_mtime)
+
+    def _note_adrift(self) -> None:
+        away = (file for inode, file in self._files.items() if file.live_at > -math.inf and _inode(file.path) != inode)
+        is_adrift = any(
+            file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
+        )
+        if is_adrift != self._is_adrift:
+            self._is_adrift = is_adrift
+            self._spool.add([], notes={_ADRIFT: b"1" if is_adrift else None})
 
     def _opened(self, path: Path, named: bool) -> LogFile | None:
         if file := self._files.get(_inode(path)):
@@ -179,13 +223,27 @@ class LogFollower:
         except OSError as error:
             if named and not isinstance(error, FileNotFoundError):
                 self._cannot_read(path, error.strerror)
+                with contextlib.suppress(OSError):
+                    self._unread.unopened[path] = file_key(path.stat())
             return None
         self._failing_since.pop(path, None)
         with contextlib.suppress(OSError, *UNFINISHED):
-            if (named or self._cursor_in(file)) and file.stat().st_ino not in self._files:
+            if (named or self._is_renamed_log(file)) and file.stat().st_ino not in self._files:
+                file.stands_for.add(file_key(file.stat()))
                 return self._files.setdefault(file.stat().st_ino, file)
         file.close()
         return None
+
+    def _is_renamed_log(self, file: LogFile) -> bool:
+        """Another log may begin with the same lines. It shows by its writer, or by our own log still being there."""
+        if (cursor := self._cursor_in(file)) is None or file.stat().st_ino == cursor.inode:
+            return cursor is not None
+        own = self._files.get(cursor.inode) if cursor.inode else self._live
+        forms = rotated_names(self._path)
+        rotated = (each for each in self._files.values() if each is not self._live and forms.fullmatch(each.path.name))
+        if any(each and not each.is_backup and _continues(each, cursor) for each in (own, *rotated)):
+            return False
+        return not (own is None and file.path.suffix not in PACKED_SUFFIXES and file.has_writer())
 
     def _cursor_in(self, file: LogFile) -> Cursor | None:
         matching = [each for each in file.begins_as(self._cursors) if not each.old and file.continues(each)]
@@ -194,6 +252,7 @@ class LogFollower:
     def _find_cursor(self, file: LogFile, ended: bool) -> Cursor | None:
         """None for a file with nothing new: a copy of less than was read, or one that may still be being copied."""
         if (cursor := self._cursor_in(file)) and not (file is self._live and self._is_of_short_renamed_log(cursor)):
+            file.stands_for.add(cursor_key(cursor))
             return cursor
         if file is self._live:
             return Cursor()
@@ -204,6 +263,7 @@ class LogFollower:
             return None
         if longer := list(filter(file.may_be_part_of, self._cursors)):
             if not ended and not all(map(file.is_later_than, longer)):
+                self._unread.note(file, is_finished=False)
                 return None
             file.may_repeat = True
             return max(map(file.cursor_after_match, longer), key=attrgetter("offset"))
@@ -217,6 +277,7 @@ class LogFollower:
         return cursor.offset < CHUNK_BYTES and any(each.cursor is cursor and each.stat().st_nlink for each in renamed)
 
     def _read(self, file: LogFile, ended: bool) -> bool:
+        self._unread.note(file, is_finished=True)  # unless this shows otherwise
         try:
             if not (file.cursor and file.cursor.offset) or file.cursor.old:
                 file.cursor = self._find_cursor(file, ended)
@@ -237,6 +298,7 @@ class LogFollower:
                 self._scan(any_name=True)
                 self._warn_if_gone(cursor)
                 self._warn_of_truncation()
+                self._was_truncated = True
             return True
         end = block.rfind(b"\n") + 1
         if end <= seen and (ended or len(block) == seen + CHUNK_BYTES):
@@ -244,6 +306,7 @@ class LogFollower:
         if end <= seen:
             if file is not self._live and block[seen:]:
                 self._fragment = block[seen:]
+                self._unread.note(file, is_finished=False)
             return False
         self._take(file, cursor, block[:end], unfinished)
         return True
@@ -252,8 +315,13 @@ class LogFollower:
         """`block` starts with the cursor's tail, which may end inside an `unfinished` line."""
         read, tail = block[cursor.tail.length :], FileMark.of(block[-MARK_BYTES:])
         body = read.lstrip(b"\0")
+        notes = {}
         if self._cursors and cursor is not self._cursors[-1]:
             self._turn_to(file, cursor, self._cursors[-1])
+            notes = self._unread.turn(is_to_live=file is self._live)
+        if self._was_truncated and (file is self._live or (file.live_at > -math.inf and not cursor.offset)):
+            self._was_truncated = False
+            self._spool.begin_run()
         if not cursor.head.length:
             body = _mended(self._fragment, body)
         else:
@@ -264,12 +332,13 @@ class LogFollower:
             cursor.mark_head(block.lstrip(b"\0")[:MARK_BYTES])
         lines = range(cursor.line, cursor.line + body.count(b"\n") + (not body.endswith(b"\n")))
         cursor.move(len(read), body.count(b"\n"), tail)
+        cursor.inode = file.stat().st_ino
         if file is not self._live and not file.is_backup:
             cursor.late_lines += len(lines)
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
         chunks = self._converted(file, Chunk(str(file.path), body, lines))
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
-        self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes())
+        self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes(), notes)
 
     def _turn_to(self, file: LogFile, cursor: Cursor, last: Cursor) -> None:
         """A new file seems to be the last one edited if that is gone, or is kept as a backup and starts alike."""
@@ -324,11 +393,16 @@ class LogFollower:
 
     def _warn_if_gone(self, cursor: Cursor) -> None:
         if not self._is_held(cursor, self._files.values()):
-            self._spool.begin_run()
             note(
                 f"warning: {self._path} was emptied or replaced, and no file beside it holds its old lines; "
                 f"any after line {cursor.line - 1:,} are lost"
             )
+
+
+def _continues(file: LogFile, cursor: Cursor) -> bool:
+    with contextlib.suppress(OSError, *UNFINISHED):
+        return bool(file.begins_as([cursor])) and file.continues(cursor)
+    return False
 
 
 def _mended(fragment: bytes, body: bytes) -> bytes:

@@ -13,11 +13,12 @@ from pathlib import Path
 import msgspec
 
 from shoal.client.feeds.overflow import GapMark, Overflow, set_aside
-from shoal.client.feeds.progress import NEVER, FeedProgress
+from shoal.client.feeds.progress import FeedProgress, FeedRun, FeedState
+from shoal.client.rejects import REJECTED_FILE
 from shoal.node.locks import sole_use
 from shoal.records.readers.chunk import Chunk
 from shoal.records.receipt import RejectedLine
-from shoal.records.watermark import Watermark
+from shoal.records.watermark import NEVER, Watermark
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import Signal
@@ -36,7 +37,8 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
 _REPEATS = "CREATE TABLE IF NOT EXISTS repeats (until INTEGER PRIMARY KEY, counts BLOB)"
-_SINCE = "whole since"
+_STATE, _SINCE = "runs", "whole since"  # release 0.5.0 kept only the second
+_NO_SINCE = b"null"
 _REMEMBER = "REPLACE INTO remembered VALUES (?, ?)"
 
 Numbered = tuple[int, Chunk]
@@ -61,13 +63,12 @@ class Spool:
 
     def __init__(self, folder: Path, database: sqlite3.Connection) -> None:
         self._folder, self._database = folder, database
-        self._rejected_file, self._reserve = folder / "rejected.jsonl", folder / "reserve"
+        self._rejected_file, self._reserve = folder / REJECTED_FILE, folder / "reserve"
         self.rejected = self.dropped = self.held_bytes = 0
         self.waiting_bytes: int = database.execute("SELECT coalesce(sum(length(body)), 0) FROM waiting").fetchone()[0]
         self.last_number: int = database.execute("SELECT coalesce(max(number), 0) FROM waiting").fetchone()[0]
         self.filled = Signal()
-        self._since_kept: float | None = msgspec.json.decode(self.recall(_SINCE) or b"0")
-        self.progress = FeedProgress(self._since_kept)
+        self.progress = FeedProgress(self._kept_state(), self.last_number)
         self.is_full, self._try_at = False, -math.inf
         # What has yet to be written or deleted.
         self._held: dict[int, Chunk] = {}
@@ -79,6 +80,7 @@ class Spool:
         self.lost_since = self._gap.since  # if the last run ended with lines that were only in memory
         for number, chunk in self._overflow.recover(self.last_number + 1).items():
             self._hold(number, chunk)
+        self.progress.of_no_run = set(self._held)
         self.catch_up()
 
     @classmethod
@@ -121,21 +123,42 @@ class Spool:
         lost = f", and it has dropped {counted(self.dropped, 'line')}" if self.dropped else ""
         return f"the disk of its spool is full{lost}" if self.is_full else None
 
-    def begin_run(self, since: float | None = None) -> None:
-        """The source has lost lines, and has lost none `since` this time, or since the next that it adds."""
-        self.progress.begin_run(self.last_number + 1, since)
-        self._keep_since()
+    def name_source(self, name: str) -> None:
+        """It keeps its first name, which may hold a host's."""
+        if not self.progress.state.source:
+            self.progress.state.source, self.progress.has_changed = name, True
+
+    def begin_run(self, since: float | None = None, awaits: Iterable[str] = ()) -> None:
+        """The source has lost lines, and has lost none `since` this time, or since the next that it adds.
+
+        That is stored with those lines. `awaits` is as in `FeedRun`.
+        """
+        self.progress.begin_run(FeedRun(self.last_number + 1, since, awaits=sorted(awaits)))
+
+    def note_restore(self, restored_at: float) -> None:
+        """Of the chunks that wait, only those that none has overtaken can still vouch."""
+        if self.progress.state.started < restored_at:
+            waiting = {number for (number,) in self._database.execute("SELECT number FROM waiting")} - self._delivered
+            last_gone = self.last_number
+            while last_gone in waiting or last_gone in self._held:
+                last_gone -= 1
+            self.progress.note_restore(restored_at, last_gone)
 
     def watermarks(self) -> list[Watermark]:
         on_disk = self._database.execute("SELECT min(number) FROM waiting").fetchone()[0]
-        watermarks = self.progress.watermarks(min([on_disk or math.inf, *self._held]))
-        self._keep_since()
-        return watermarks
+        return self.progress.watermarks(min([on_disk or math.inf, *self._held]))
 
-    def _keep_since(self) -> None:
-        if self._since_kept != self.progress.since:
-            self._since_kept = self.progress.since
-            self.remember(_SINCE, msgspec.json.encode(self._since_kept))
+    def _kept_state(self) -> FeedState:
+        """An earlier release's spool says neither when it began, nor of which run its waiting lines are."""
+        if kept := self.recall(_STATE):
+            state = msgspec.json.decode(kept, type=FeedState)
+            if self.recall(_SINCE) != _NO_SINCE:  # release 0.5.0 has run since
+                state.runs = [FeedRun(self.last_number + 1)]
+            return state
+        if not (self.checkpoint or self.last_number or self.recall(_SINCE)):
+            return FeedState()
+        is_whole = not self.last_number and self.recall(_SINCE) != _NO_SINCE
+        return FeedState(started=1.0, runs=[FeedRun(self.last_number + 1, opens_log=is_whole)])
 
     def recall(self, name: str) -> bytes | None:
         row = self._database.execute("SELECT value FROM remembered WHERE name = ?", [name]).fetchone()
@@ -167,8 +190,8 @@ class Spool:
                 if not self.dropped:
                     note(f"warning: the disk of {self._folder} is still full, so new lines are lost")
                 self.dropped += len(chunk.lines)
-                if self.progress.since != NEVER:
-                    self.begin_run()
+                if self.progress.since != NEVER:  # only a listener gets here, and it begins the next run itself
+                    self.begin_run(NEVER)
                 continue
             self._hold(self.last_number + 1, chunk)
         self._checkpoint = checkpoint or self._checkpoint
@@ -267,6 +290,9 @@ class Spool:
             (number, each.source.encode(errors="replace").decode(), msgspec.msgpack.encode(list(each.lines)), each.body)
             for number, each in self._held.items()
         )
+        if self.progress.has_changed:
+            self._notes |= {_STATE: msgspec.json.encode(self.progress.state), _SINCE: _NO_SINCE}
+            self.progress.has_changed = False
         with self._database:
             if self._held:
                 self._database.executemany("INSERT INTO waiting VALUES (?, ?, ?, ?)", rows)

@@ -39,7 +39,8 @@ from shoal.records.readers.jsontext import NotJson, elements_of
 from shoal.records.readers.layout import PADDING
 from shoal.records.receipt import Receipt
 from shoal.records.times import epoch_seconds
-from shoal.records.watermark import Watermarks, WatermarksTaken
+from shoal.records.watermark import NEVER, Watermark, Watermarks, WatermarksTaken
+from shoal.refresh.delivery import Vouched, VouchingSource
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.runtime.threads import PARSING, on_a_core
@@ -256,20 +257,34 @@ def _slices(body: bytes) -> Iterator[tuple[int, int, bytes]]:
 @allow("relay", "admin")
 async def take_watermarks(request: web.Request) -> web.Response:
     """Nobody can vouch for the future, so on the wall clock a watermark reaches only to the present."""
-    parts, said = parts_of(request), (await read_json(request, Watermarks)).watermarks
-    settings = parts.keeper.calendar.settings
+    parts, said = parts_of(request), await read_json(request, Watermarks)
+    settings, board = parts.keeper.calendar.settings, parts.refresher.watermarks
     now = parts.keeper.liveness.now() if settings.clock is None else math.inf
-    spans = list[tuple[str, tuple[float, float]]]()
-    for each in said:
-        try:
-            since, before = epoch_seconds(each.since), epoch_seconds(each.before)
-        except ValueError as error:
-            raise Refusal(400, "a watermark's time " + str(error).removeprefix('"ts" ')) from None
-        if since > before or not (relay := each.relay.strip(PADDING)):
-            raise Refusal(400, 'a watermark needs a relay\'s name, and "since" may not be after "before"')
-        spans.append((relay, (since, min(before, now))))
-    await parts.refresher.watermarks.vouch(spans)
-    return json(WatermarksTaken(settings.window_s))
+    restored_at = await parts.refresher.last_restore.at()
+    await board.vouch([_vouched(each, said, now, restored_at) for each in said.watermarks])
+    return json(WatermarksTaken(settings.window_s, restored_at or None, await board.gaps() if said.wants_gaps else []))
+
+
+def _vouched(watermark: Watermark, said: Watermarks, now: float, restored_at: float) -> tuple[str, Vouched]:
+    """A sender that may have started before a restore counts only from then on.
+
+    On a replay clock, where `now` is infinite, nothing says which times those are, except the sender's own `since`.
+    """
+    try:
+        since, before = epoch_seconds(watermark.since), epoch_seconds(watermark.before)
+    except ValueError as error:
+        raise Refusal(400, "a watermark's time " + str(error).removeprefix('"ts" ')) from None
+    if since > before or not (relay := watermark.relay.strip(PADDING)):
+        raise Refusal(400, 'a watermark needs a relay\'s name, and "since" may not be after "before"')
+    first, before = min(since, now), min(before, now)
+    if (said.started or 0) < restored_at:
+        since = max(since, restored_at) if now < math.inf else since if since and not said.started else before
+    spans = ((since, before),) if since < before else ()
+    if not watermark.source:
+        return relay, Vouched(spans)
+    started, heard_at = (said.started or NEVER, time.time()) if said.is_feed else (NEVER, 0.0)
+    source = VouchingSource(spans, first, before, started, heard_at, before if watermark.ended else -1.0)
+    return relay, Vouched(sources={watermark.source: source})
 
 
 class Clock(msgspec.Struct):

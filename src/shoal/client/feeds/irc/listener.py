@@ -15,9 +15,10 @@ from irctokens.line import Line, build
 from shoal.client.feeds.irc.keyholders import COMPANY_PREFIX, NOTE_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session, WantsTls
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
-from shoal.client.feeds.progress import NEVER
 from shoal.client.feeds.spool import Spool
+from shoal.client.watermarks import source_name
 from shoal.records.readers.chunk import Chunk
+from shoal.records.watermark import NEVER
 from shoal.runtime.tasks import first_done
 from shoal.runtime.terminal import moment, note
 
@@ -50,6 +51,7 @@ class Listener:
 
     def __init__(self, server: IrcServer, login: Login, relay: str, rooms: Sequence[str], spool: Spool) -> None:
         self._server, self._login, self._relay, self._rooms, self._spool = server, login, relay, rooms, spool
+        spool.name_source(source_name("irc", " ".join([str(server), *sorted(rooms)])))
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
         self._holders = Keyholders(spool.recall_all(NOTE_PREFIX), spool.recall_all(COMPANY_PREFIX))
@@ -103,13 +105,15 @@ class Listener:
     async def _ask(self, session: Session, writer: asyncio.StreamWriter) -> None:
         while True:
             await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
+            if self._spool.progress.has_slot_ended(session.rooms.listed_at - IN_TRANSIT_S, time.time() - IN_TRANSIT_S):
+                session.rooms.list_early()
             if session.welcomed and (request := session.rooms.next_request() or self._ping(session)):
                 writer.write(bytes_of(request))
 
     def _ping(self, session: Session) -> Line | None:
         """Once it hears everything, and as each slot ends. The answer comes after all that was said before."""
         progress, now = self._spool.progress, time.time() - IN_TRANSIT_S
-        if progress.since == NEVER:
+        if progress.since == NEVER or not self._rooms:
             return None
         if self._pinged and not progress.has_slot_ended(self._pinged[1], now):
             return None
@@ -122,12 +126,18 @@ class Listener:
             self._pinged = None
 
     def _note_hearing(self, session: Session, pongs: Sequence[Line]) -> None:
-        """After the lines that came with these answers have been spooled."""
+        """After the lines that came with these answers have been spooled.
+
+        Unless its rooms are named, only a list can show that no room has been opened which it does not hear.
+        """
         progress = self._spool.progress
-        if progress.since == NEVER and session.welcomed and not session.troubles and session.rooms.is_in_all:
+        if progress.since in (None, NEVER) and session.hears_all:
             self._spool.begin_run(time.time())
         elif self._pinged and any(self._pinged[0] in each.params for each in pongs):
             progress.vouch(self._spool.last_number, {self._relay: self._pinged[1]})
+        if not self._rooms and progress.state.runs[-1].heard_to != (before := session.rooms.listed_at - IN_TRANSIT_S):
+            progress.note_heard(before)
+            progress.vouch(self._spool.last_number, {self._relay: before})
 
     async def _watch(self, session: Session) -> None:
         """A trouble counts once it has lasted for two looks, so one that the listener mends by itself is not told."""
@@ -169,7 +179,7 @@ class Listener:
                     except (ValueError, IndexError):
                         note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
             finally:
-                if session.troubles:
+                if not session.hears_all:
                     self._note_deafness()
                 self._save(session)
             self._note_hearing(session, pongs)

@@ -41,7 +41,8 @@ class JoinedRooms:
         self._permanent: set[str] = set()  # the server keeps these while they are empty
         self._shut_out: set[str] = set()  # by the server's limit on rooms
         self._full_at = -math.inf
-        self._list_at = 0.0
+        self._list_at = self._list_asked_at = 0.0
+        self.listed_at = 0.0  # by the wall clock, when it asked for the last list that it has had whole
         self._listing: set[str] | None = None  # what the list that is under way has shown
         self._list_notice = ""
         self._list_trouble: str | None = None
@@ -62,10 +63,9 @@ class JoinedRooms:
 
     @property
     def is_in_all(self) -> bool:
-        """Whether every room that it knows of has let it in or refused it, and it has had the chance to know."""
-        has_looked = bool(self._named) or (self._list_at > 0 and self._listing is None)
-        wanted = {*map(self._fold, (*self._waiting, *self._owed)), *self._asked_at}
-        return has_looked and wanted <= {*self.joined, *self._refusals, *self._left}
+        """Whether it is in every room that it knows to be in use, and has had the chance to know."""
+        wanted = {*map(self._fold, (*self._waiting, *self._owed)), *self._asked_at, *self._refusals}
+        return (bool(self._named) or self.listed_at > 0) and wanted <= self.joined.keys()
 
     def worth_remembering(self) -> list[str]:
         """With those that it has yet to ask for, so that a short connection forgets none."""
@@ -119,6 +119,7 @@ class JoinedRooms:
         self._permanent &= self._listing
         wanted = self._listing | set(map(self._fold, self._owed))
         self._refusals = {room: reason for room, reason in self._refusals.items() if room in wanted}
+        self.listed_at = self._list_asked_at
         self._end_list(None)
 
     def list_refused(self, reason: str) -> None:
@@ -127,6 +128,11 @@ class JoinedRooms:
     def list_again(self) -> None:
         if self._listing is None:
             self._list_at = 0.0
+
+    def list_early(self) -> None:
+        """Unless the server has just withheld its list."""
+        if not self._list_trouble:
+            self.list_again()
 
     def entered(self, room: str) -> None:
         self.joined[folded := self._fold(room)] = room
@@ -182,6 +188,7 @@ class JoinedRooms:
         if self._listing is not None:
             self._list_trouble = "the server does not answer LIST, so it finds no new rooms"
         self._list_at, self._listing, self._list_notice = now + UNANSWERED_S, set(), ""
+        self._list_asked_at = time.time()
         return build("LIST")
 
     def _end_list(self, trouble: str | None) -> None:

@@ -130,6 +130,10 @@ class Session:
         return [*operator, *self._capabilities.troubles, *self.rooms.troubles]
 
     @property
+    def hears_all(self) -> bool:
+        return self.welcomed and not self.troubles and self.rooms.is_in_all
+
+    @property
     def tls_only_for_s(self) -> int | None:
         """How long the server wants to be reached only by TLS. Only a secure connection can say."""
         return self._capabilities.sts("duration") if self._is_secure else None
