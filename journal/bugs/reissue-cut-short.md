@@ -20,4 +20,4 @@ Nothing new is stored. While it lasts, the lead does not rotate, and other range
 Across regions, with a period of a few seconds, a refresh, its review and a reissue take more than a period together. In [this patch](reissue-cut-short.patch), a lead whose reissues are behind finishes each, and goes on
 to the next without a review. In `region-lost` a reissue then came every 2.5 to 3 s, against 9 to 12. It was left out because it had not been through all the fault trials, and without it that trial's longest wait used a quarter of its limit.
 
-Its timing made the simulator find a version that lists a window from before a growth as a gap, and yet uses its aliases. [A fix for that](shared-alias-gap.patch) was tested only together with it, and is left out too.
+Its timing made the simulator find a version that lists a window from before a growth as a gap, and yet uses its aliases. That [has been fixed](result-used-aliases-of-its-gap.md).

@@ -1,10 +1,10 @@
 """Watches on groups, words, links and sites."""
 
-import numpy as np
 import pytest
 
 import shoal as library
-from shoal.casework.watches.matching import sighted_in
+from shoal.casework.watches.matching import matching_in
+from shoal.native import blobs
 from shoal.records.record import Message, encode
 from shoal.windows.seal.contents import stored
 from shoal.windows.settings import Window
@@ -37,9 +37,8 @@ from tests.support.traces import files_with
 def test_a_watch_sees_through_disguises_and_a_site_has_its_links(watched, matching, others):
     texts = [*matching, *others]
     records = [encode(Message("ann", f"m{at}", float(START + at), "#a", text)) for at, text in enumerate(texts)]
-    blob, nothing = stored(Window(0, START // 150), b"".join(sorted(records))), np.empty(0, np.uint64)
-    found, absent = sighted_in(blob, [watched, "absent"], [nothing, nothing], 20)
-    assert ([each.text for each in found.shown], absent.shown) == (matching, [])
+    found, absent = matching_in([watched, "absent"], None, stored(Window(0, START // 150), b"".join(sorted(records))))
+    assert (sorted(blobs.split(found)), absent) == (sorted(records[: len(matching)]), b"")
 
 
 def scam(number, ts, **more):

@@ -57,3 +57,22 @@ def test_reports_of_a_rename_from_before_and_after_a_growth_are_one_rename_in_ch
         cluster.close_through(START + 7200)
         result = cluster.query(START, START + 7200)
         assert (max(each["lane"] for each in result["coverage"]["windows"]), result["users"]) == (3, 60)
+
+
+def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():
+    guests = [alias(f"guest{n}", END - 10, f"user{n}") for n in range(90)]
+    with rig(3, clock=float(START), lanes=3, long_every_s=0) as cluster:
+        cluster.save([*guests, *(sighting(n, END - 20, f"user{n}") for n in range(90))])
+        cluster.close_through(END)
+        cluster.latest()
+        for name in cluster.names:
+            cluster.kill(name)
+        for path in list(cluster.directory.rglob("messages-*")):
+            path.unlink()
+        cluster.local.start(*cluster.names)
+        cluster.join("n3")
+        cluster.save(sighting(name + str(n), END + 800, f"{name}{n}") for n in range(90) for name in ("user", "guest"))
+        cluster.close_through(END + 900)
+        result = cluster.latest(lambda result: result["to"] == END + 900)
+        for each in result, cluster.query(END, END + 900, allow_missing=True):
+            assert (len(each["coverage"]["alias_gaps"]), each["users"]) == (3, 180)

@@ -127,3 +127,14 @@ def test_a_slow_clock_takes_a_name_from_nobody_to_whom_it_is_lent():
 def test_a_far_clocks_rename_in_an_earlier_range_takes_nobodys_name(by):
     aliases = renames(20_050, "a", "b") + renames(20_040, "b", "c") + by("relay", renames(50, "a", "b"))
     assert people([said("b")], aliases, clocks=[-20_000], elsewhere=((20_100, 20_200),)) == ["b"]
+
+
+@pytest.mark.parametrize("lag", [20, 30, 40])
+def test_a_freeing_that_only_a_relay_with_an_uneven_lag_saw_lies_between_the_lines_that_it_stamped_around_it(lag):
+    def by(relays, record, lag):
+        return [record | {"relay": relay, "ts": record["ts"] + lag * (relay == "l")} for relay in relays]
+
+    lines = [each for n in range(200) for each in by("abcl", sighting(n, START + 2 * n, "talker"), 20 + 20 * (n % 2))]
+    lines += by("l", {"ts": START + 200, "user": "guest", "same_as": "guest"}, lag)
+    lines += (each for ts in (195, 205) for each in by("abcl", sighting(f"at {ts}", START + ts, "guest"), lag))
+    assert shoal.analyze(lines).users == 3

@@ -28,7 +28,7 @@ def page_of(level=5, **settings):
 
 def test_nothing_of_long_results_is_written_until_the_upgrade_is_finished():
     head = Head(reviewed=10 * DAY + 900)
-    assert [schedule.newest_end(head, page_of(level)) for level in (4, 5)] == [0, 10 * DAY]
+    assert [schedule.newest_end(head, LongHead(), page_of(level)) for level in (4, 5)] == [0, 10 * DAY]
     with pytest.raises(ValueError, match="upgrade --finish"):
         retuned(page_of(4), NewTiming(long_every_s=0))
 

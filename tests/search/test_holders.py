@@ -2,6 +2,7 @@
 
 from urllib.parse import urlencode
 
+from tests.search.test_equals_scan import wait_for_review
 from tests.support.cluster import rig
 from tests.support.scripted import START, sighting
 
@@ -25,3 +26,21 @@ def test_a_conversations_names_open_its_speakers_accounts_after_others_have_take
         speakers = {each["id"]: each["user"] for each in around}
         for id_ in "carol", "guest":
             assert [each["id"] for each in get(cluster, "account", name=speakers[id_])["recent"]] == [id_]
+
+
+def test_a_search_parts_two_holders_whom_only_the_other_halves_of_their_renames_part():
+    """Aliases name no relay, and each name is left twice at just a slow clock's error."""
+    records = [
+        sighting(n, START + 300 + 3 * n - 200 * (r == "s"), "talker", relay=r) for n in range(450) for r in "abcs"
+    ]
+    for n in range(8):
+        for holder, ts in (f"first{n}", START + 700 + 7 * n), (f"second{n}", START + 900 + 7 * n):
+            records += [sighting(holder, ts - 20, f"guest{n}", "a prize", relay=relay) for relay in "abc"]
+            records += [{"ts": ts, "user": name, "same_as": f"guest{n}"} for name in (holder, f"guest{n}")]
+    with rig(1, clock=float(START)) as cluster:
+        cluster.save(records)
+        cluster.close_through(end := START + 1800)
+        wait_for_review(cluster, end)
+        listed = {each["id"]: each["user"] for each in cluster.messages(START, end) if each["text"] == "a prize"}
+        assert {each["id"]: each["user"] for each in get(cluster, "search", q="prize")["messages"]} == listed
+        assert len(set(listed.values())) == 16

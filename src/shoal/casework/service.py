@@ -87,7 +87,7 @@ class Casework:
         known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
         self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query, self.inquiry)
         self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
-        self.watches = Watches(keeper, refresher, wall)
+        self.watches = Watches(keeper, refresher, self.excerpts, wall)
         claims = Claims(keeper.ledger, refresher.archive.restored, wall)
         self._rulings = RecordedRulings(keeper.ledger, refresher, self.decisions, member_lists, self.keeping)
         self.queue = GroupQueue(refresher, self._rulings, self.decisions, claims, self.rules)
@@ -99,7 +99,7 @@ class Casework:
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers
         )
-        self.handlers |= self.watches.scanner.handlers
+        self.handlers |= self.watches.handlers
         self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
         self._answers, self.also_forget = OrderedDict[Hashable, Result](), list[Callable[[], None]]()
 

@@ -40,7 +40,7 @@ class TrueTiming(NamedTuple):
         )
 
     def _nearby(self, stamps: Sequence[Stamp]) -> Nearby:
-        return Nearby(0, FOREVER, clocks=self.clocks, stamps=stamps)
+        return Nearby.always(self.clocks, stamps)
 
     def aliases(self, saved: Collection[Alias]) -> list[Alias]:
         return standing(saved, KnownClocks(self.clocks))

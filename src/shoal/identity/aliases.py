@@ -62,6 +62,12 @@ class Aliases:
         last = [NameLink(name, math.inf, name, math.inf) for name in owners[len(real) :]]
         return [*_links(timeline, owners, real), *last], which[1:] - 1
 
+    def behind(self, names: Sequence[str], ts: Times) -> list[str]:
+        """Who spoke under each name at its time. This seat must have all the aliases that they lead to."""
+        links, places = self.applying(names, np.arange(len(names), dtype=np.int32), ts)
+        shown = self.shown(self.people(links, Team.solo()))
+        return [name if at == NONE else shown[at] for name, at in zip(names, places.tolist(), strict=True)]
+
     def links_of(self, names: Sequence[str]) -> list[NameLink]:
         """Each name's are in the order in which they take effect."""
         timeline = self._timeline(hashes := stable_hashes(names))

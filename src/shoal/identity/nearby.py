@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.identity.clocks import Clocks, Spans
+from shoal.identity.clocks import FOREVER, Clocks, Spans
 from shoal.identity.name_table import Bounds
 from shoal.identity.timeline import Spoken
 from shoal.records.lifetime import Lifetime
@@ -59,6 +59,11 @@ class Nearby(NamedTuple):
     is_measured: bool = True
     whole: WholeRange | None = None  # if what is counted is only a stretch of it
     twinned: bytes = b""  # rows that are known to count far before the range
+
+    @classmethod
+    def always(cls, clocks: Clocks, stamps: Sequence[Stamp] = ()) -> "Nearby":
+        """For a reader that has all the retained copies of its messages."""
+        return cls(0, FOREVER, clocks=clocks, stamps=stamps)
 
     def all_stamps(self) -> list[Stamp]:
         return list(chain(self.stamps, *(each.stamps for each in self.stubs)))

@@ -121,11 +121,21 @@ def observe(
 
 def times_said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Nearby) -> list[float]:
     """The time at which results resolve each message's name."""
+    return _said(records, aliases, life, nearby)[1]
+
+
+def speakers(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Nearby) -> list[str]:
+    """Each message's person. It needs the aliases of their names, and of all that those lead to."""
+    (seat, said), names = _said(records, aliases, life, nearby), [decode_stub(each).user for each in records]
+    return seat.aliases.behind(names, np.array(said))
+
+
+def _said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Nearby) -> tuple[SeatRows, list[float]]:
     table = Table.without_words(b"".join(records))
     seat, said = SeatRows([table], aliases, Question(0, FOREVER), life, Team.solo(), nearby), table.ts.copy()
     said[seat.aliased.now] = seat.aliased.said
     claimed = {each.record: each.said for each in borderline.upheld(seat.claims)}
-    return [claimed.get(borderline.hash_of(record), ts) for record, ts in zip(records, said.tolist(), strict=True)]
+    return seat, [claimed.get(borderline.hash_of(each), ts) for each, ts in zip(records, said.tolist(), strict=True)]
 
 
 def _joined(parts: list[_Word]) -> _Word:

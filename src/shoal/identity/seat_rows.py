@@ -20,7 +20,8 @@ from shoal.identity.borderline import Claim
 from shoal.identity.chains import Holder
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Copies, Rows, among, are_touched, in_turns, message_keys, sharing
-from shoal.identity.events import NameLink
+from shoal.identity.events import NameEvents, NameLink
+from shoal.identity.lagging import Guesses, near_events
 from shoal.identity.majority import Majorities
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameHistory, NameTable, Saved
@@ -107,6 +108,7 @@ class SeatRows:
         )
         events = history.events(hashes := memo.numbering.hashes[: None if history.size else 0])
         self.aliased, self.contested_names = self._said(among(hashes, events.name)), history.contested_names
+        self._follow_lagging_relays(NameTable.of(aliases), events)
         contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
         self.spoken = self._spoken(contested)
         self.aliases = Aliases(history, life, whole.end, whole.spoken or self.spoken)
@@ -169,6 +171,20 @@ class SeatRows:
             messages = copies.messages(self.known)
             said[some[places[messages.is_sure]]] = messages.said[messages.of_row[messages.is_sure]]
         return _Aliased(now, around, user, said)
+
+    def _follow_lagging_relays(self, table: NameTable, events: NameEvents) -> None:
+        now, around, user, said = self.aliased
+        if not (len(user) and len(near := near_events(self.stack.numbering.hashes[user], said, events, self.known))):
+            return
+        names = list(self.stack.numbers)
+        guesses = Guesses(table.reports({names[number] for number in user[near].tolist()}), events, self.known)
+        near = near[np.array([names[number] in guesses.names for number in user[near].tolist()])]
+        copies = defaultdict[tuple[str, str, float], dict[int, bytes]](dict)
+        for place, record in zip(near.tolist(), self.records(now, around, near), strict=True):
+            copies[names[user[place]], decode_stub(record).id, said.item(place)][place] = record
+        for (name, _, ts), records in copies.items():
+            seen = Sightings.of(list(records.values()))
+            said[list(records)] = guesses.said(name, ts, zip(seen.mark.tolist(), seen.ts.tolist(), strict=True))
 
     def _spoken(self, numbers: dict[int, str]) -> Spoken:
         _, _, user, said = self.aliased

@@ -18,6 +18,7 @@ from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
+from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.refresh.twin_search import FoundLinks, TwinSearch
 from shoal.refresh.watermarks import AskDelivery
@@ -91,7 +92,8 @@ class Queries:
 
         async def run(job: Job) -> Result | None:
             with self.progress.watching(question):
-                made = await self._run_job(replace(job, unless_inputs=(kept and kept.inputs) or None))
+                job = replace(job, unless_inputs=(kept and kept.inputs) or None)
+                made = await without_its_gaps(self._run_job, job, self._calendar.settings)
             if made and made.inputs:
                 self._keep(key, made, erased)
             return made or kept or last

@@ -1,8 +1,10 @@
 """Turns the records under some keys into a tally, by the rules that count every result's messages. No I/O."""
 
 import math
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -22,6 +24,7 @@ from shoal.records.lifetime import Lifetime
 from shoal.records.phrases import Phrase
 from shoal.records.question import Question
 from shoal.records.record import Stamp, decode_message, mixed, stable_hashes
+from shoal.records.reported import by_name, without_relay
 from shoal.records.table import Columns, Table, blob_at
 from shoal.refresh.work.scope import Scope, look_ahead
 from shoal.search.scanning import having
@@ -85,10 +88,7 @@ class RangeNames:
 
     def people(self, speakers: Sequence[NameInUse]) -> list[str]:
         """It needs the aliases of their names, and of all that those lead to."""
-        aliases, times = self.aliases(self.history()), np.array([each.at for each in speakers])
-        links, places = aliases.applying([each.name for each in speakers], np.arange(len(times), dtype=np.int32), times)
-        shown = aliases.shown(aliases.people(links, Team.solo()))
-        return [each.name if at == NONE else shown[at] for each, at in zip(speakers, places.tolist(), strict=True)]
+        return self.aliases(self.history()).behind([e.name for e in speakers], np.array([e.at for e in speakers]))
 
 
 def tally_of(blob: bytes, asked: TallyAsked, stretch: Scope, names: RangeNames) -> MatchTally:
@@ -170,18 +170,34 @@ class _CountedMatches:
         """
         table, names, spoken = self.table, self._saved.names, self._spoken()
         aliases, is_aliased, link = self._names.aliases(self._history), self._is_aliased, np.zeros(len(table), np.intp)
-        some = is_aliased[spoken]
+        some, doubts = is_aliased[spoken], self._doubts_before(spoken)
         _, link[some] = aliases.applying(names, spoken[some], table.ts[some])
         alike = mixed(mixed(spoken.astype(np.uint64)) + table.user.astype(np.uint64)) + link.astype(np.uint64)
-        _, examples, speaker_of = np.unique(alike, return_index=True, return_inverse=True)
+        _, examples, speaker_of = np.unique(mixed(alike) + doubts, return_index=True, return_inverse=True)
         user, said = spoken[examples], table.ts[examples]
         said[is_aliased[user]] = self._said(examples[is_aliased[user]])
         links, link = aliases.applying(names, user, said)
-        speakers = [
-            NameInUse(name) if at == NONE else NameInUse(name, f"{links[at].ts} {links[at].frees}", ts)
-            for name, at, ts in zip(map(names.__getitem__, user.tolist()), link.tolist(), said.tolist(), strict=True)
-        ]
-        return speakers, speaker_of
+
+        def speaker(number: int, at: int, ts: float, doubt: int) -> NameInUse:
+            spell = ("" if at == NONE else f"{links[at].ts} {links[at].frees}") + (f" {doubt}" if doubt else "")
+            return NameInUse(names[number], spell, ts) if spell else NameInUse(names[number])
+
+        return list(map(speaker, *(each.tolist() for each in (user, link, said, doubts[examples])))), speaker_of
+
+    def _doubts_before(self, spoken: NDArray[np.int32]) -> NDArray[np.uint64]:
+        """While a clock is wrong, whether an alias with no relay stands may go by its other half, in another lane.
+
+        For each message under a name with such aliases, this is one more than the number of those before it.
+        """
+        doubts, names = np.zeros(len(spoken), np.uint64), self._saved.names
+        if not self._nearby.clocks:
+            return doubts
+        reports = by_name(without_relay(self._names.table.reports(compress(names, self._is_aliased))))
+        times = {number: sorted(e.ts for e in reports[name]) for number, name in enumerate(names) if name in reports}
+        rows = np.flatnonzero(np.isin(spoken, list(times)))
+        said = zip(spoken[rows].tolist(), self._said(rows), strict=True)
+        doubts[rows] = [1 + bisect_right(times[number], ts) for number, ts in said]
+        return doubts
 
     def _spoken(self) -> NDArray[np.int32]:
         """The number of the saved name that each message is under. Counting may have brought a few in from outside."""

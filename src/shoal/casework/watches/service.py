@@ -4,12 +4,16 @@ from collections.abc import Callable
 from functools import partial
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
 from shoal.casework.events.bodies import MatchEvent
 from shoal.casework.events.log import Logged
+from shoal.casework.excerpts import Excerpts
 from shoal.casework.orders import DAY_S, OrderBook, new_id
-from shoal.casework.watches.scanning import WindowScanner
+from shoal.casework.survey import Survey
+from shoal.casework.watches.lane_matches import LaneMatcher
+from shoal.casework.watches.renamed import RenamedCopies
+from shoal.casework.watches.scanning import LaneMatches, WindowScanner, watched
 from shoal.casework.watches.watch import (
     ListedWatch,
     MatchPlace,
@@ -21,6 +25,7 @@ from shoal.casework.watches.watch import (
     WatchRecord,
 )
 from shoal.casework.watches.watcher import Watcher
+from shoal.identity.clocks import Clocks
 from shoal.records.keywords import keywords
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
@@ -32,10 +37,21 @@ MOST_WATCHES, MOST_SHOWN = 200, 20
 
 
 class Watches:
-    def __init__(self, keeper: Keeper, refresher: Refresher, wall: Callable[[], float]) -> None:
+    def __init__(self, keeper: Keeper, refresher: Refresher, excerpts: Excerpts, wall: Callable[[], float]) -> None:
         self.book = OrderBook(keeper.ledger, "watches", msgspec.json.Decoder(list[TextWatch]).decode, MOST_WATCHES)
-        self.scanner = WindowScanner(keeper, refresher.pool)
-        self.watcher = Watcher(keeper.calendar, keeper.ledger, refresher.archive, self.book, self.scanner)
+
+        def clocks() -> Clocks:
+            return refresher.archive.head.clocks
+
+        def survey() -> Survey:
+            return Survey(keeper.calendar, excerpts, refresher.archive.head)
+
+        matcher = LaneMatcher(keeper, refresher.pool, refresher.segments, clocks)
+        self.scanner, self._renamed = WindowScanner(keeper, matcher), RenamedCopies(keeper, matcher, survey, clocks)
+        self.handlers = self.scanner.handlers | self._renamed.handlers
+        self.watcher = Watcher(
+            keeper.calendar, keeper.ledger, refresher.archive, self.book, self.scanner, self._renamed
+        )
         self._name, self._calendar, self._wall, self._now = keeper.name, keeper.calendar, wall, keeper.liveness.now
 
     def duties(self) -> Duties:
@@ -96,7 +112,14 @@ class Watches:
         if place.slot < self._calendar.page.readable_from or not watch.keywords:
             return WatchMatch(start=start, end=end, total=0, messages=[])
         most = MOST_SHOWN + 1 - len(place.lanes)
-        found = await together(self.scanner.read(lane, place.slot, watch.text, most) for lane in place.lanes)
+        renamed = await self._renamed.among(place.slot, None, [watch.text]) if place.copies else []
+
+        async def read(lane: int) -> LaneMatches:
+            copies = {astuple(watched(each.record)) for each in renamed if each.lane == lane}
+            own = await self.scanner.read(lane, place.slot, watch.text, most + len(copies))
+            return LaneMatches(own.count - len(copies), [each for each in own.messages if astuple(each) not in copies])
+
+        found = await together(map(read, place.lanes))
         in_turns = [each.messages[turn] for turn in range(most) for each in found if turn < len(each.messages)]
         messages = sorted(in_turns[:MOST_SHOWN], key=lambda each: (each.ts, each.user))
         return WatchMatch(

@@ -73,12 +73,16 @@ class WatchMatch(msgspec.Struct, kw_only=True):
 
 
 class MatchPlace(msgspec.Struct, frozen=True, array_like=True):
-    """Where a watch matched: in these `lanes` of a slot, and so many times `elsewhere` in it."""
+    """Where a watch matched: in these `lanes` of a slot, and so many times `elsewhere` in it.
+
+    The slot's lanes count so many more `copies`, which are under other names than their messages.
+    """
 
     slot: int
     lanes: list[int]
     elsewhere: int
     total: int
+    copies: int = 0
 
 
 class Watching(msgspec.Struct, frozen=True):

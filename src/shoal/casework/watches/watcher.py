@@ -6,19 +6,21 @@ The events are written by the same swap as the progress. So if the node dies, th
 import asyncio
 import contextlib
 import logging
+from collections import Counter
 
 import msgspec
 from msgspec.structs import replace
 
 from shoal.casework.events.log import Logged, entries_for
 from shoal.casework.orders import OrderBook, keeps_orders
+from shoal.casework.watches.renamed import RenamedCopies
 from shoal.casework.watches.scanning import WindowScanner
 from shoal.casework.watches.watch import MatchPlace, TextWatch, Watching
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 
 KEY = "watching"
 MOST_RECENT, MOST_LANES = 10, 20  # of one watch and one match, which keeps the entry under 300 kB
@@ -30,10 +32,16 @@ log = logging.getLogger(__name__)
 
 class Watcher:
     def __init__(
-        self, calendar: Calendar, ledger: Ledger, archive: Archive, book: OrderBook[TextWatch], scanner: WindowScanner
+        self,
+        calendar: Calendar,
+        ledger: Ledger,
+        archive: Archive,
+        book: OrderBook[TextWatch],
+        scanner: WindowScanner,
+        renamed: RenamedCopies,
     ) -> None:
         self._calendar, self._ledger, self._archive = calendar, ledger, archive
-        self._book, self._scanner = book, scanner
+        self._book, self._scanner, self._renamed = book, scanner, renamed
         self._retried, self._retry_s = 0, FIRST_RETRY_S
 
     async def state(self) -> tuple[Watching, int]:
@@ -52,8 +60,13 @@ class Watcher:
         if not (watches := await self._book.read()):
             return None
         (state, revision), settings = await self.state(), page.settings
-        first = max(state.through + 1, page.floor, settings.slot(min(each.since for each in watches)))
+        first = max(state.through + 1, settings.slot(min(each.since for each in watches)))
         stop = min(page.closed, settings.slot(max(each.until for each in watches))) + 1
+        if first < min(stop, page.floor):
+            lost = _windows_in(range(first, through := min(stop, page.floor)), watches, page)
+            after = _giving_up(replace(state, through=through - 1), lost)
+            await self._ledger.swap(KEY, revision, msgspec.json.encode(after))
+            return 0.0
         if first < stop and (slot := next(iter(page.opened_in(first, stop)), None)) is not None:
             await self._until_refreshed(slot)
             await self._search(slot, None, watches, replace(state, through=slot), revision)
@@ -84,11 +97,7 @@ class Watcher:
         wanted = (lanes or list(settings.lanes_in(slot).all)) if active else []
         is_retained = slot >= self._calendar.page.floor
         counts = await self._scanner.count(slot, lanes, [it.text for it in active]) if active and is_retained else {}
-        places = {
-            watch.id: _place(slot, found)
-            for number, watch in enumerate(active)
-            if (found := {lane: some[number] for lane, some in counts.items() if number in some})
-        }
+        places = await self._places(slot, lanes, active, counts)
         missing = state.missing | {slot: [lane for lane in wanted if lane not in counts]}
         after = _with_matches(self._with_missing(state, missing), places, watches)
         if lanes and after == state:
@@ -96,6 +105,17 @@ class Watcher:
         events = [_event(id, place) for id, place in places.items()]
         await self._ledger.swap(KEY, revision, msgspec.json.encode(after), entries_for(events))
         return True
+
+    async def _places(
+        self, slot: int, lanes: list[int] | None, watches: list[TextWatch], counts: dict[int, dict[int, int]]
+    ) -> dict[str, MatchPlace]:
+        numbers, places = sorted({number for some in counts.values() for number in some}), dict[str, MatchPlace]()
+        renamed = await self._renamed.among(slot, lanes, [watches[n].text for n in numbers]) if numbers else []
+        for text, number in enumerate(numbers):
+            copies = Counter(each.lane for each in renamed if each.text == text)
+            if found := Counter({lane: some.get(number, 0) for lane, some in counts.items()}) - copies:
+                places[watches[number].id] = _place(slot, found, copies.total())
+        return places
 
     def _with_missing(self, state: Watching, missing: dict[int, list[int]]) -> Watching:
         """Windows are given up once they expire, and the oldest if there is no room to list them."""
@@ -105,14 +125,26 @@ class Watcher:
                 lost += len(lanes)
             elif lanes:
                 kept[slot] = lanes
-        if lost:
-            log.warning("%d windows could not be searched for what is watched, and have been given up.", lost)
-        return replace(state, missing=kept, given_up=state.given_up + lost)
+        return _giving_up(replace(state, missing=kept), lost)
 
 
-def _place(slot: int, counts: dict[int, int]) -> MatchPlace:
+def _giving_up(state: Watching, windows: int) -> Watching:
+    if windows:
+        log.warning("%d windows could not be searched for what is watched, and have been given up.", windows)
+    return replace(state, given_up=state.given_up + windows)
+
+
+def _windows_in(expired: range, watches: list[TextWatch], page: Page) -> int:
+    """Those that some watch was for. A slot counts if it was opened, or the calendar no longer knows."""
+    settings, spans = page.settings, {(each.since, each.until) for each in watches if each.keywords}
+    opened = (slot for slot in expired if slot < page.alias_floor or page.was_opened(slot))
+    watched = (slot for slot in opened if any(since <= slot * settings.window_s < until for since, until in spans))
+    return sum(settings.lanes_in(slot).number for slot in watched)
+
+
+def _place(slot: int, counts: dict[int, int], copies: int) -> MatchPlace:
     lanes, total = sorted(counts)[:MOST_LANES], sum(counts.values())
-    return MatchPlace(slot, lanes, total - sum(counts[lane] for lane in lanes), total)
+    return MatchPlace(slot, lanes, total - sum(counts[lane] for lane in lanes), total, copies)
 
 
 def _event(watch: str, place: MatchPlace) -> Logged:

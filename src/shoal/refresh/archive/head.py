@@ -142,6 +142,7 @@ class ReviewProgress(ReissueQueue, frozen=True, kw_only=True):
     unsealed_slots: tuple[int, int] | None = None
     held_since: int | None = None
     rechecked: int = 0
+    late_for_long: int = 0  # the end of the last slot that brought late records of the newest long range
 
 
 class ClockFindings(ReviewProgress, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, wi
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
+from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job, JobKind
 from shoal.refresh.work.scope import look_ahead, look_elsewhere
@@ -133,7 +134,7 @@ class Ranges:
         started = asyncio.get_running_loop().time()
         asked, links = (job.question.start, job.question.end), self._archive.head.links if job.kind == "reissue" else ()
         job = replace(job, twinned=await twinned_in(*asked, links, self._calendar.page, self._archive))
-        if result := await self._run_job(job):
+        if result := await without_its_gaps(self._run_job, job, self._calendar.settings):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
             kept_from = self._calendar.page.floor * self._calendar.settings.window_s

@@ -15,6 +15,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import retention
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.twin_review import TwinReview
+from shoal.refresh.long.schedule import newest_end
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.scope import look_back
 from shoal.runtime.tasks import or_none, together
@@ -81,12 +82,14 @@ class Review:
         if not head.has_clocks:
             touched += reversed(await self._archive.newest_of_tiles(page.floor * settings.window_s, head.done))
         queue = await self._queue(head, page, touched)
+        long_end = newest_end(replace(head, reviewed=reviewed), self._archive.long.head, page)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._liveness.now()) if head.held_since is None or page.away else head.held_since
         head = replace(
             head,
             reviewed=reviewed,
             rechecked=reviewed,
+            late_for_long=max([head.late_for_long, *_late_for(long_end, seals, settings)]),
             stale=tuple(queue[:MOST_QUEUED]),
             overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
             deferred=(),
@@ -205,6 +208,11 @@ def _step(page: Page, start: int, end: int) -> tuple[list[int], int]:
     if len(slots) > (most := max(WINDOWS_A_STEP // settings.lanes, 1)):
         end = min(settings.end_after(slots[most - 1] * settings.window_s), end)
     return [slot for slot in slots if slot < settings.slot(end)], end
+
+
+def _late_for(end: int, seals: list[Seal], settings: Settings) -> Iterator[int]:
+    """The ends of the windows that have late records from before that time."""
+    return ((seal.slot + 1) * settings.window_s for seal in seals if seal.has_late_for(settings.slots(0, end)))
 
 
 def _owed(late: list[int], published: list[int], done: int, settings: Settings) -> Iterator[int]:

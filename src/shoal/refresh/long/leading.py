@@ -45,8 +45,6 @@ BRIEF_S, PAUSE_FOR_A_WASTED_S = 30.0, 10  # a second try that fails after longer
 QUIET_S, LONGEST_WAIT_S = 1.0, 120.0
 LONGEST_REASON = 200
 MOST_CAUTION = 4
-SMALL_LANE_RECORDS = 1_000_000  # in a whole range; a pass over these takes a second or so
-LEAST_NEWS = 0.01  # of a larger range's records; fewer late ones wait for the next range
 
 log = logging.getLogger(__name__)
 
@@ -74,6 +72,7 @@ class LongLead:
         self._name, self._calendar, self._liveness, self._archive = name, calendar, liveness, archive
         self._recall, self._publisher, self._run_job, self._is_shedding = recall, publisher, run_job, is_shedding
         self._looked_at, self._expired_to, self._retry_at = _LookedAt(), 1, 0.0
+        self._read_through = 0  # by the last pass, whether or not it was published
 
     def _is_ours(self, page: Page) -> bool:
         crews = self._calendar.placement().crews
@@ -111,8 +110,8 @@ class LongLead:
 
     async def _is_due(self) -> bool:
         head, long, page = self._archive.head, self._archive.long.head, self._calendar.page
-        end = schedule.newest_end(head, page)
-        if not end or end < long.done or self._is_shedding():
+        end = schedule.newest_end(head, long, page)
+        if not end or end > head.reviewed or self._is_shedding():
             return False
         if end == long.failed_end:
             return asyncio.get_running_loop().time() >= self._retry_at
@@ -121,7 +120,11 @@ class LongLead:
         last = max(self._looked_at, _LookedAt(long.version, long.as_of, long.erasure_step))
         if long.version and (page.erasure_step > last.erasure_step or (long.has_gaps and head.version > last.as_of)):
             return True
-        if head.version > last.as_of:  # late records show as reissues
+        if long.version and head.late_for_long > self._read_through:
+            if not (pointer := await self._archive.pointer(long.version)) or head.late_for_long > pointer.read_through:
+                return True
+            self._read_through = pointer.read_through
+        if head.version > last.as_of:  # new far copies and clocks show as reissues
             pointers = await self._archive.pointers(range(last.as_of + 1, head.version + 1))
             if any(each.start < end and each.end < each.read_through for each in pointers):
                 return True
@@ -135,7 +138,7 @@ class LongLead:
             async with asyncio.timeout(LONGEST_WAIT_S):
                 while True:
                     await archive.changed.after(seen := archive.changed.count, QUIET_S)
-                    end = schedule.newest_end(head := archive.head, self._calendar.page)
+                    end = schedule.newest_end(head := archive.head, archive.long.head, self._calendar.page)
                     is_replaying = is_replay and (archive.changed.count > seen or head.claimed_for > head.reviewed)
                     if not (is_replaying or any(each <= end for each in head.stale)):
                         return
@@ -146,7 +149,7 @@ class LongLead:
         page = await self._calendar.refresh()
         if page.is_erasing or not await self._is_due():
             return
-        if (end := schedule.newest_end(head, page)) < long.done or not (question := schedule.range_to(end, page)):
+        if not (end := schedule.newest_end(head, long, page)) or not (question := schedule.range_to(end, page)):
             return
         try:
             started = asyncio.get_running_loop().time()
@@ -164,6 +167,7 @@ class LongLead:
             await self._archive.long.advance(long, replace(long, failed_end=end, failure=reason))
         else:
             self._looked_at = _LookedAt(long.version, head.version, page.erasure_step)
+            self._read_through = job.read_through
 
     async def _run_within_memory(self, job: Job) -> Result | None:
         """Seats go by what usual chat needs. If one runs out, all try again with smaller parts and fewer hours."""
@@ -179,7 +183,6 @@ class LongLead:
     async def _job(self, question: Question, long: LongHead, head: Head, page: Page) -> Job:
         start, end = question.start, question.end
         is_reissue = end == long.done and long.erasure_step == page.erasure_step and not long.failure
-        is_costly = long.records > SMALL_LANE_RECORDS * page.settings.lanes
         return Job(
             question,
             page.closed_through,
@@ -189,7 +192,6 @@ class LongLead:
             links=tuple(link for link in head.links if any(link.across(start, end))),
             unless_inputs=long.inputs if is_reissue else None,
             twinned=await twinned_in(start, end, head.links, page, self._archive),
-            unless_below=int(long.records * (1 + LEAST_NEWS)) if is_reissue and is_costly and not long.has_gaps else 0,
             erasure_step=page.erasure_step,
         )
 

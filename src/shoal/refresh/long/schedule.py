@@ -10,9 +10,9 @@ from shoal.windows.settings import LONG_LEVEL
 LARGE_HOUR_RECORDS = 2_000_000  # in one lane; counting these takes about 10 s
 
 
-def newest_end(head: Head, page: Page) -> int:
+def newest_end(head: Head, long: LongHead, page: Page) -> int:
     """That of the newest long range whose windows the lead has reviewed, or 0 if there are no long results."""
-    return head.reviewed // every_s * every_s if (every_s := _every_s(page)) else 0
+    return max(head.reviewed // every_s * every_s, long.done) if (every_s := _every_s(page)) else 0
 
 
 def waits_for_copies(end: int, long: LongHead, head: Head, page: Page) -> bool:

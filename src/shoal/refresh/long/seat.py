@@ -59,7 +59,7 @@ class _FoundLost(Exception):
 def sit_in_long_pass(
     plan: Plan, member: int, page: Page, erased: Erased, memory: int, notes: Notes
 ) -> Result | TooLarge | None:
-    """None everywhere if the job's range has too little that is new. The process may grow by `memory` bytes."""
+    """None everywhere if the job's range has nothing new. The process may grow by `memory` bytes."""
     post = SeatPost(notes, plan.attempt, member)
     seat = LongSeat(post.ask_node, Handover(post, member, plan, page.settings), plan, page, erased, memory)
     while True:
@@ -95,7 +95,7 @@ class LongSeat:
         )
         names, records = self._files_for(survey)
         inputs = key_of([*(name.key for name in names.values()), *map(str, sorted(self._lost))])
-        if inputs == job.unless_inputs or records < job.unless_below:
+        if inputs == job.unless_inputs:
             return None
         hours = self._hours_that_fit(names, survey, loader)
         scope = self._scope_of(hours, is_shortened := len(hours) < len(names))

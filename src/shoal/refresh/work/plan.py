@@ -16,6 +16,7 @@ from shoal.runtime.grid import Grid
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement
 from shoal.windows.seal.open_windows import OpenSlots
+from shoal.windows.settings import Window
 
 MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
 WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
@@ -29,7 +30,7 @@ class Job(msgspec.Struct, frozen=True):
 
     It measures the clocks from `measures_from` on, if that is not None. A query's stretches find their far copies by
     the `links`. Its coverage `is_short` if that was asked for. `unless_inputs` is as `unless`, for a result's `inputs`.
-    A long result is not made either while its stored records are `unless_below`. It was begun at the `erasure_step`.
+    No lane reads the earlier windows that are `gaps`. A long result was begun at the `erasure_step`.
     Its seats expect to need `caution` times the usual memory.
     """
 
@@ -47,8 +48,8 @@ class Job(msgspec.Struct, frozen=True):
     is_short: bool = False
     unless_inputs: str | None = None
     twinned: bytes = b""
-    unless_below: int = 0
     erasure_step: int = 0
+    gaps: tuple[Window, ...] = ()
     caution: int = 1
 
     @property
@@ -64,7 +65,7 @@ class Job(msgspec.Struct, frozen=True):
     def scope(self) -> Scope:
         start, end = self.question.start, self.question.end
         since = start if self.since is None else self.since
-        known = self.elsewhere, self.clocks, self.measured_to, self.twinned
+        known = self.elsewhere, self.clocks, self.measured_to, self.twinned, self.gaps
         return Scope(start, end, self.read_through, since, self.open, *known)
 
 

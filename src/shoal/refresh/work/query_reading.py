@@ -116,7 +116,8 @@ class QueryReading:
         await self._reader.add_open(reading := SeatReading(), lane, scope)
         slots = range(settings.first_alias_slot(scope.since), settings.slot(scope.read_through))
         for its_lane, its_slots in lanes_with_names_of(lane, settings.slot(scope.end - 1), slots, settings).items():
-            table, gaps = await self._reader.aliases.unless_lost(its_lane, its_slots, ())
+            unread = [each.slot for each in scope.gaps if each.lane == its_lane]
+            table, gaps = await self._reader.aliases.unless_lost(its_lane, its_slots, unread)
             reading.history = NameTable.joined([reading.history, table])
             reading.alias_gaps += (gap for gap in gaps if settings.slot(gap.start) < settings.slot(scope.start))
         return reading

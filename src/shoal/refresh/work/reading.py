@@ -185,12 +185,14 @@ class _LaneRead(Generic[T, E]):
 
     async def _read_before(self, earlier: list[int], with_history: bool) -> None:
         """A window that is a gap gives no aliases, even if only its messages are lost."""
-        await together(map(self._read_earlier, earlier))
-        reading, settings = self._reading, self._reader.calendar.settings
+        reading, settings, given = self._reading, self._reader.calendar.settings, set(self._scope.gaps)
+        await together(self._read_earlier(slot) for slot in earlier if (self._lane, slot) not in given)
+        reading.alias_gaps += (AliasGap(lane, slot * settings.window_s) for lane, slot in given if lane == self._lane)
         before = range(settings.first_alias_slot(self._scope.since), self._own.start)
         lanes = lanes_with_names_of(self._lane, self._own[-1], before, settings) if with_history else {}
         for lane, slots in lanes.items():
             unread = [settings.slot(gap.start) for gap in reading.alias_gaps if gap.lane == lane]
+            unread += (each.slot for each in given if each.lane == lane)
             table, gaps = await self._reader.aliases.unless_lost(lane, slots, unread)
             reading.history = NameTable.joined([reading.history, table])
             reading.alias_gaps += gaps

@@ -9,7 +9,7 @@ from shoal.identity.clocks import FOREVER, Clocks, Spans
 from shoal.identity.twins import TwinLinks, far_spans
 from shoal.windows.calendar import Page
 from shoal.windows.seal.open_windows import OpenSlots
-from shoal.windows.settings import MOST_SKIPPED, Settings
+from shoal.windows.settings import MOST_SKIPPED, Settings, Window
 
 LISTED_FOR_S = 3_600
 
@@ -30,6 +30,7 @@ class Scope(msgspec.Struct, frozen=True):
     clocks: Clocks = ()
     measured_to: int = FOREVER
     twinned: bytes = b""  # as in `Nearby`
+    gaps: tuple[Window, ...] = ()  # earlier windows that no lane is to read
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""

@@ -1,0 +1,76 @@
+"""A watch tells of just the messages that a search counts."""
+
+from types import SimpleNamespace
+
+import msgspec
+
+from shoal.casework.watches.watch import Watching
+from shoal.casework.watches.watcher import Watcher
+from shoal.windows.settings import Settings
+from tests.search.test_holders import get
+from tests.support.cluster import rig, wait_for
+from tests.support.scripted import START, sighting
+
+
+def test_copies_count_once_whatever_their_name_time_or_lane_and_other_texts_count_by_themselves():
+    def said(word, ts, relays, name="user", more=""):
+        return [
+            sighting(f"{word}{n}", START + ts, f"{name}{n}", f"{word} {more}", relay=r)
+            for n in range(6)
+            for r in relays
+        ]
+
+    guests = [{"ts": START + 905, "user": f"guest{n}", "same_as": f"user{n}"} for n in range(6)]
+    first = [*guests, *said("renamed", 910, "a"), *said("renamed", 910.3, "b", "guest")]
+    first += (each for word in ("backlog", "slow", "repeated", "restamped") for each in said(word, 920, "abc"))
+    first += said("edited", 930, "a", more="harmless")
+    second = [*said("slow", 320, "s"), *said("edited", 1100, "a", more="phishing"), *said("renamed", 910, "c", "guest")]
+    last = [*said("backlog", 920, "d"), *said("repeated", 9010, "abc"), *said("restamped", 9020, "d")]
+    totals = {"renamed": 6, "backlog": 6, "slow": 6, "restamped": 6, "repeated": 12, "edited": 12}
+    with rig(3, clock=float(START + 900), lanes=3) as cluster:
+        ids = {
+            word: cluster.call("POST", "/v1/watches", {"text": word, "reason": "A test"}).json()["id"]
+            for word in totals
+        }
+        for records, end in (first, 1050), (second, 9000), (last, 9900):
+            assert not cluster.save(records)["rejected"]
+            if records is second:
+                cluster.join("n3")
+            cluster.close_through(START + end)
+        wait_for(
+            lambda: ((it := get(cluster, "watches"))["searched_through"] or 0) > START + 9000 and not it["unsearched"],
+            "the watches",
+        )
+        for word, total in totals.items():
+            watch = get(cluster, f"watches/{ids[word]}")
+            shown = [each for match in watch["matches"] for each in match["messages"]]
+            assert (word, watch["total"], sum(each["total"] for each in watch["matches"]), len(shown)) == (
+                word,
+                *[total] * 3,
+            )
+
+
+async def test_windows_that_expired_before_their_turn_are_given_up():
+    stored = []
+
+    async def watches():
+        return [SimpleNamespace(since=1500, until=9000, keywords=("word",))]
+
+    async def nothing(_):
+        return None
+
+    async def swap(_key, _revision, value):
+        stored.append(msgspec.json.decode(value, type=Watching))
+
+    page = SimpleNamespace(
+        settings=Settings(lanes=3), closed=50, floor=20, alias_floor=12, was_opened={15, 30}.__contains__
+    )
+    await Watcher(
+        SimpleNamespace(page=page),
+        SimpleNamespace(get=nothing, swap=swap),
+        None,
+        SimpleNamespace(read=watches),
+        None,
+        None,
+    )._step()
+    assert stored == [Watching(through=19, given_up=9)]
