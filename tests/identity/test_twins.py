@@ -40,6 +40,10 @@ def test_a_repeat_by_the_same_relays_another_text_a_near_copy_and_one_with_no_re
     assert twins(("abc", 5000, "Hello"), other) == set()
 
 
+def test_relays_whose_marks_end_alike_are_not_taken_for_one():
+    assert twins((["relay102"], 5000, "Hello"), (["relay130"], 1400, "Hello")) == {(33, 9)}
+
+
 def test_the_twins_of_a_busy_user_are_found_though_a_table_leaves_their_texts_unread():
     said = [sighting(n, 150 * n, text=f"word{n} " + "x" * 300, relay="a") for n in range(60)]
     keys, _ = keys_of(Saved([*said, *(each | {"relay": "z", "ts": 15_000} for each in said)]).table, 150)

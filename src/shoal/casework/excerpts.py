@@ -17,7 +17,6 @@ from shoal.collectives.team import Team
 from shoal.identity.events import contested
 from shoal.identity.name_table import NameTable
 from shoal.identity.names import founding_name
-from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Stamp, stable_hashes
@@ -31,7 +30,7 @@ from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
 from shoal.refresh.work.reading import Reader
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.memory import memory_limit
@@ -216,9 +215,7 @@ class Excerpts:
 
         def count(sighted: Table) -> Table:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
-            until = look_ahead(result.end, result.read_through, settings)
-            nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere, stamps)
-            nearby = nearby._replace(twinned=result.coverage.given_twinned)
+            nearby = result.scope.nearby(settings)._replace(stamps=stamps)
             return counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
 
         return await asyncio.to_thread(Table.of, records), count

@@ -9,6 +9,7 @@ from itertools import chain
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.central.recount import RecountScope, SavedLane, read_lane
 from shoal.collectives.team import Team
@@ -28,7 +29,7 @@ from shoal.records.record import Message, decode_message, encode
 from shoal.records.table import Table
 from shoal.refresh.long.hour import hours_of
 from shoal.refresh.result import Result
-from shoal.refresh.work.scope import look_ahead, look_back
+from shoal.refresh.work.scope import look_back
 
 
 def long_run(
@@ -64,9 +65,9 @@ def _whole(lanes: Sequence[SavedLane], names: NameTable, scope: RecountScope, te
 def _around(hour: Question, result: Result, scope: RecountScope) -> Nearby:
     assert result.long
     since = max(look_back(hour.start, hour.end, scope.settings), result.since)
-    until, elsewhere = look_ahead(hour.end, result.read_through, scope.settings), result.long.copies_elsewhere
-    twinned = result.coverage.twinned or b""
-    return Nearby(since, until, (), result.coverage.clocks, elsewhere.get(hour.start, ()), twinned=twinned)
+    elsewhere, twinned = result.long.copies_elsewhere.get(hour.start, ()), result.coverage.twinned or b""
+    own = replace(result.scope, start=hour.start, end=hour.end, since=since, elsewhere=elsewhere, twinned=twinned)
+    return own.nearby(scope.settings)
 
 
 def _near(table: Table, around: Nearby, window_s: int) -> Table:

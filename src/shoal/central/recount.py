@@ -22,7 +22,6 @@ from shoal.records.stubs import Stubs
 from shoal.records.table import RecordStore, Table
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
-from shoal.refresh.work.scope import look_ahead
 from shoal.runtime.mapped import Mapped
 from shoal.runtime.terminal import progress
 from shoal.windows.lanes import Lanes
@@ -44,11 +43,8 @@ class RecountScope(NamedTuple):
 
     @classmethod
     def of(cls, result: Result, settings: Settings, folder: Path) -> "RecountScope":
-        until = look_ahead(result.end, result.read_through, settings)
         lanes = settings.lanes_in(settings.slots(result.start, result.end)[-1])
-        nearby = Nearby(result.since, until, (), result.coverage.clocks, result.coverage.copies_elsewhere)
-        nearby = nearby._replace(twinned=result.coverage.given_twinned)
-        return cls(Question(result.start, result.end), nearby, settings, lanes, folder)
+        return cls(Question(result.start, result.end), result.scope.nearby(settings), settings, lanes, folder)
 
 
 def by_lane(files: list[list[Path]], scope: RecountScope, workers: Workers) -> tuple[list[list[Path]], int]:

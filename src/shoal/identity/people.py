@@ -176,6 +176,9 @@ class _Doubtful:
         )
         last, start = stack.each(lambda part: part.summary().last), seat.question.start
         is_doubtful = is_inside & ((last - self._ts > AGREE_S) | (self._ts < start))
+        if (slow_s := seat.nearby.awaits_until - seat.question.end) > 0:
+            may_be_alone = stack.each(lambda part: part.summary().count) <= 2 * seat.known.relays
+            is_doubtful |= is_inside & may_be_alone & (self._ts >= seat.question.end - slow_s)
         is_doubtful[shared[is_now & is_met[key]]] = True
         self._rows = seat.some(np.flatnonzero(is_doubtful), np.sort(shared[is_around & is_met[key]]) - len(is_inside))
         self._turns = list(seat.copies(self._rows))
@@ -222,7 +225,7 @@ class _Doubtful:
             messages, is_now, is_early = copies.messages(seat.known), places < len(now), (first < whole.start)[places]
             (message, row), is_in = messages.copies, (messages.ts >= start) & (messages.ts < end)
             is_touched = are_touched(message[is_now[row]], len(is_in))
-            is_in &= is_touched
+            is_in &= is_touched & ~((messages.said >= end) & (messages.said < seat.nearby.awaits_until))
             was_touched = are_touched(message[((first < start)[places] & ~is_early)[row]], len(is_in))
             counted_earlier += int(np.count_nonzero(is_touched & ~was_touched & (messages.ts < whole.start)))
             taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[counting_rows := messages.row[is_in]]))

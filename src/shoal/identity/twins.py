@@ -26,18 +26,18 @@ from shoal.records.table import Table, blob_at
 MOST_LINKS = 1024  # in the head. A steady error needs one, however long it lasts
 STRAYS_A_RELAY, MOST_STRAYS = 4, 1024  # in a slot, and in one search
 _SLACK_S = round(4 * AGREE_S)
-_LOW, _NAME_BITS = np.uint32(2**16 - 1), np.uint64(20)
+_LOW, _NAME_BITS = np.uint64(2**32 - 1), np.uint64(20)
 
 
 class Keys(NamedTuple):
-    """For each of an object's messages in each slot, by `key`: some bits of its least and of its greatest mark.
+    """For each of an object's messages in each slot, by `key`: its least and its greatest mark.
 
     A key's last bits are of the name. Without them it is `bare`.
     """
 
     key: NDArray[np.uint64]
     slot: NDArray[np.uint32]
-    marks: NDArray[np.uint32]
+    marks: NDArray[np.uint64]
 
     @property
     def bare(self) -> NDArray[np.uint64]:
@@ -72,7 +72,7 @@ def keys_of(table: Table, window_s: int) -> tuple[Keys, list[Stray]]:
     bare = mixed(mixed(mixed(table.id) + table.room) + table.first_words())
     of_name = mixed(bare + stable_hashes(table.names)[table.user]) >> np.uint64(64) - _NAME_BITS
     key, slot = bare << _NAME_BITS | of_name, (table.ts // window_s).astype(np.uint32)
-    keys = Keys(key, slot, least << np.uint32(16) | greatest & _LOW)
+    keys = Keys(key, slot, least.astype(np.uint64) << np.uint64(32) | greatest)
 
     named = np.flatnonzero(least != NO_RELAY)
     if len(alone := named[least[named] == greatest[named]]):

@@ -25,7 +25,7 @@ from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
 from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.work.examine import measuring
 from shoal.refresh.work.reading import Reader, Reading
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Contents, records_in, unpacked_size
@@ -79,8 +79,7 @@ async def lines(
     """
     aliases = await _in_thread(lambda: NameTable.joined([lane.names for lane in lanes]).reports(None))
     aliased = {name for alias in aliases for name in (alias.user, alias.same_as)}
-    question, until = Question(scope.start, scope.end), look_ahead(scope.end, scope.read_through, settings)
-    around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere, twinned=scope.twinned)
+    question, around = Question(scope.start, scope.end), scope.nearby(settings)
     aliased_hashes, waiting = stable_hashes(aliased), list[Contents]()
     readings = ClockReadings(measuring(question, scope.start, settings))
 

@@ -13,6 +13,7 @@ from shoal.identity.doubts import Doubts
 from shoal.identity.names import founding_name, held_until
 from shoal.records.record import fold
 from shoal.refresh.delivery import RelayDelivery
+from shoal.refresh.work.scope import Scope
 from shoal.windows.calendar import Outage
 from shoal.windows.settings import Settings, Window
 
@@ -82,7 +83,8 @@ class Coverage(msgspec.Struct):
     `clock_findings` is the table of wrong clocks, which a recount goes by. `clocks_capped` says that more wrong clocks
     or far copies were found than can be kept. `taken_over` messages count here, though what may be a copy lies before
     the range. `doubts` counts the input that has two readings. `twinned` has a hash of each copy in the range whose
-    message counts over a horizon before it. Clients get it only with `clocks_capped`.
+    message counts over a horizon before it. Clients get it only with `clocks_capped`. A message that only slow clocks
+    have reported is left out if it was said after the range and before `awaits_until`.
 
     `outages` are the stretches of the range in which the cluster was down. `open_windows` lie after `read_through`, and
     are those from which a query took late records, or could not.
@@ -110,6 +112,7 @@ class Coverage(msgspec.Struct):
     unmeasured: list[str] = []
     twinned: bytes | UnsetType = UNSET
     short: ShortCoverage | UnsetType = UNSET
+    awaits_until: int | UnsetType = UNSET
 
     @property
     def clocks(self) -> Clocks:
@@ -290,6 +293,13 @@ class Result(msgspec.Struct, kw_only=True):
         both = (self.names_among_nicks or {}).get(member, ())
         only_nicks = set(map(fold, self.nicks.get(member, ()))).difference(both)
         return [name for name in others if name != first and name not in only_nicks]
+
+    @property
+    def scope(self) -> Scope:
+        """What a recount goes by."""
+        own, known = Scope(self.start, self.end, self.read_through, self.since), self.coverage
+        own = msgspec.structs.replace(own, elsewhere=known.copies_elsewhere, clocks=known.clocks)
+        return msgspec.structs.replace(own, twinned=known.given_twinned, awaits_until=known.awaits_until or 0)
 
     @property
     def since(self) -> int:

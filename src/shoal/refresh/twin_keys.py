@@ -22,7 +22,7 @@ from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
 KIND = "twins2"  # a change to the rules for keywords needs a new one
-KEY_BYTES = 16
+KEY_BYTES = 20
 CHILDREN_AT_ONCE = max(memory_limit() >> 30, 1)
 MOST_IN_MEMORY = memory_limit() // 256 // KEY_BYTES  # keys of small objects, for which a file would cost more
 
@@ -41,12 +41,13 @@ class ObjectKeys(NamedTuple):
 
     @classmethod
     def of_sections(cls, key: bytes, rest: bytes, strays: bytes) -> "ObjectKeys":
-        slot, marks = np.frombuffer(zstandard.decompress(rest), np.uint32).reshape(2, -1)
+        rest = zstandard.decompress(rest)
+        marks, slot = np.frombuffer(rest[: len(key)], np.uint64), np.frombuffer(rest[len(key) :], np.uint32)
         return cls(Keys(np.frombuffer(key, np.uint64), slot, marks), msgspec.msgpack.decode(strays, type=list[Stray]))
 
     def sections(self) -> list[bytes]:
         key, slot, marks = (column.tobytes() for column in self.keys)
-        return [key, zstandard.compress(slot + marks, 1), msgspec.msgpack.encode(self.strays)]
+        return [key, zstandard.compress(marks + slot, 1), msgspec.msgpack.encode(self.strays)]
 
 
 class TwinKeys:

@@ -17,7 +17,7 @@ from shoal.identity.aliases import Aliases
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Rows, among, sharing
 from shoal.identity.name_table import NameHistory, NameTable
-from shoal.identity.nearby import Nearby, WholeRange, reaches
+from shoal.identity.nearby import WholeRange, reaches
 from shoal.identity.people import counted, times_said
 from shoal.identity.timeline import NONE, Spoken
 from shoal.records.lifetime import Lifetime
@@ -26,7 +26,7 @@ from shoal.records.question import Question
 from shoal.records.record import Stamp, decode_message, mixed, stable_hashes
 from shoal.records.reported import by_name, without_relay
 from shoal.records.table import Columns, Table, blob_at
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.search.scanning import having
 from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, PageSide
 from shoal.windows.segments.terms import keys_of
@@ -51,11 +51,6 @@ class TallyAsked(msgspec.Struct, frozen=True, array_like=True):
     is_measured: bool = True
 
 
-def _nearby(scope: Scope, settings: Settings) -> Nearby:
-    until = look_ahead(scope.end, scope.read_through, settings)
-    return Nearby(scope.since, until, (), scope.clocks, scope.elsewhere, twinned=scope.twinned)
-
-
 class RangeNames:
     """Resolves names as a listing of the scope would. `speeches` are the times at which contested names spoke."""
 
@@ -64,7 +59,7 @@ class RangeNames:
     ) -> None:
         spoken = Spoken.of(scope.since, (each for each in speeches if scope.since <= each[1] < scope.end))
         self.table, self.settings, self._clocks = table, settings, scope.clocks
-        self.whole = WholeRange(scope.start, scope.end, scope.since, _nearby(scope, settings).aliases_until, spoken)
+        self.whole = WholeRange(scope.start, scope.end, scope.since, scope.nearby(settings).aliases_until, spoken)
 
     @property
     def life(self) -> Lifetime:
@@ -106,7 +101,7 @@ class _CountedMatches:
         self._not_alone, self._history = sharing(self._saved_keys)[0], names.history()
         self._is_aliased = np.isin(hashes := stable_hashes(saved.names), self._history.events(hashes).name)
         is_inner = names.whole.start < stretch.start and stretch.end < names.whole.end
-        self._nearby = _nearby(stretch, names.settings)._replace(
+        self._nearby = stretch.nearby(names.settings)._replace(
             stamps=_stamps_beside(saved), whole=names.whole, is_measured=asked.is_measured or is_inner
         )
         question = Question(stretch.start, stretch.end)

@@ -15,6 +15,7 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall, Past
 from shoal.refresh.result import Result
+from shoal.refresh.work.scope import unsettled_for
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
@@ -95,18 +96,24 @@ class Publisher:
         It also queues the other published ranges that may now disagree with this one on a message, newest first.
         They go last, since each range that is waiting may change the table again.
         """
-        page, end = self._calendar.page, result.end
+        page, end, horizon_s = self._calendar.page, result.end, self._calendar.page.settings.longest_horizon_s
         clocks = merged(given, result.coverage.clock_findings, head.clocks, end)
         changed, unsettled = changes(head.clocks, clocks), list[int]()
+
+        def is_settled_now(other: int) -> bool:
+            """The first refresh after a range, and the one that passes what may change it, have it counted again."""
+            until = other + unsettled_for(other, clocks, page.settings) if head.done < other + horizon_s else other
+            return head.done < until and (until <= end or other == head.done)
 
         def is_unsettled(other: int) -> bool:
             """A range that came before this one's messages did may have counted their copies, but read none of them."""
             is_before = bool(result.coverage.taken_over) and result.since < other < end
             if end > head.done:
-                return is_before or any(each.since < other for each in changed)
+                return is_before or is_settled_now(other) or any(each.since < other for each in changed)
             return is_before or any(may_change(each, other + page.settings.at(other).horizon_s) for each in changed)
 
-        if changed or result.coverage.taken_over:
+        recent = page.settings.ends(head.done - horizon_s, head.done) if end > head.done > 0 else ()
+        if changed or result.coverage.taken_over or any(map(is_settled_now, recent)):
             ends = await self._archive.newest_of_tiles(page.floor * page.settings.window_s, head.done)
             unsettled = [
                 other for other in reversed(ends) if other != end and page.retains(other) and is_unsettled(other)

@@ -20,7 +20,7 @@ from shoal.refresh.result import Result
 from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job, JobKind
-from shoal.refresh.work.scope import look_ahead, look_elsewhere
+from shoal.refresh.work.scope import look_ahead, look_elsewhere, reach_of_clocks
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Calendar, Page
@@ -29,6 +29,7 @@ from shoal.windows.liveness import Liveness
 RunJob = Callable[[Job], Awaitable[Result | None]]
 Meanwhile = Callable[[Head, asyncio.Future[Result | None]], Awaitable[Head]]
 
+AWAITS_LEVEL = 6  # a lead of release 0.5.0 would not make such a range again
 MOST_MEASURES = 4  # that change the table, by one range between two reviews
 
 log = logging.getLogger(__name__)
@@ -38,7 +39,21 @@ def job_for(head: Head, page: Page, end: int, read_through: int, kind: JobKind, 
     start = page.settings.start_of(end)
     elsewhere = look_elsewhere(start, end, read_through, head.links, head.clocks, page)
     job = Job(Question(start, end), read_through, kind, elsewhere=elsewhere, clocks=head.clocks)
-    return replace(job, measures_from=measures_from)
+    return replace(job, measures_from=measures_from, awaits_until=_awaits_until(job, page))
+
+
+def _awaits_until(job: Job, page: Page) -> int:
+    """Only if the next slot has records. Its refresh then has the range made again, with what no other relay saw."""
+    end, settings = job.question.end, page.settings
+    if (
+        page.level < AWAITS_LEVEL
+        or settings.single_use
+        or job.read_through > end
+        or not page.was_opened(settings.slot(end))
+    ):
+        return 0
+    slow_s = min(reach_of_clocks(end, job.clocks)[0], settings.at(end).horizon_s)
+    return slow_s and end + slow_s
 
 
 def unsettled_from(head: Head, page: Page, end: int) -> int:

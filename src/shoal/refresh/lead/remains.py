@@ -28,6 +28,9 @@ class Remains:
         for failure in head.failed:
             if settings.floor_for(failure.end) < floor:
                 return failure
+        for end in (end for end in head.stale if settings.floor_for(end) < floor and end > page.given_up):
+            if window := await self._with_uncounted(end):
+                return window
         windows = {each for each in head.unsealed if settings.floor_at(settings.period_of(each.slot)) < floor}
         if head.unsealed_slots and settings.floor_at(settings.period_of(head.unsealed_slots[0])) < floor:
             windows.update(
@@ -42,6 +45,18 @@ class Remains:
         for window in sorted(windows):
             if window.slot >= page.floor and await self._may_come_back(window):
                 return window
+        return None
+
+    async def _with_uncounted(self, end: int) -> Window | None:
+        """One with late records that the range's newest version lacks. Its reissue may wait for another window."""
+        page, settings = self._calendar.page, self._calendar.settings
+        version = (await self._archive.newest_versions(end, end)).get(end)
+        if not (pointer := version and await self._archive.pointer(version)):
+            return None
+        for slot in page.opened_in(settings.slot(pointer.read_through), page.closed + 1):
+            for seal in await self._seals.of_windows(set(settings.windows_in([slot]))):
+                if seal.holds_late(settings.slots(pointer.start, end)) and await self._may_come_back(seal.window):
+                    return seal.window
         return None
 
     async def _has_lost_others(self, end: int, missing: set[Window]) -> bool:

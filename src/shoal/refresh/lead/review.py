@@ -17,7 +17,7 @@ from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.twin_review import TwinReview
 from shoal.refresh.long.schedule import newest_end
 from shoal.refresh.twin_search import TwinSearch
-from shoal.refresh.work.scope import look_back
+from shoal.refresh.work.scope import look_back, unsettled_for
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -140,12 +140,16 @@ class Review:
             return []
 
         earliest = min([*late[:1], *(own for own, _ in aliases)])
-        versions = await self._archive.newest_of_tiles(earliest * settings.window_s, head.done)
+        versions = await self._archive.newest_of_tiles(
+            earliest * settings.window_s - settings.longest_horizon_s, head.done
+        )
         pointers = await together(map(self._archive.pointer, versions.values())) if unless_read else []
         published, read_through = list(versions), {each.end: each.read_through for each in pointers if each}
 
         def is_touched(end: int) -> bool:
-            slots = settings.slots(look_back(settings.start_of(end), end, settings), end)
+            slots = settings.slots(
+                look_back(settings.start_of(end), end, settings), end + unsettled_for(end, head.clocks, settings)
+            )
             inside = late[bisect.bisect_left(late, slots.start) : bisect.bisect_left(late, slots.stop)]
             unread = settings.slot(read_through.get(end, end))
             has_late_alias = any(own < slots.stop and slot >= unread for own, slot in aliases)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import replace
 from typing import Any
 
-from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.nearby import WholeRange
 from shoal.identity.seat_rows import SeatRows
 from shoal.records.question import Question
 from shoal.refresh.long.hour import CountedHour
@@ -13,7 +13,7 @@ from shoal.refresh.long.reading import AskFolder, AskSource, LongAsk
 from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.runtime.network import RetryLater
 from shoal.windows.erasures import Erased
@@ -56,8 +56,8 @@ class HourLoader(StretchLoader):
 
     def whole(self, scope: Scope, stretch: Scope, check: Check) -> WholeRange:
         """The scope's, with what its contested names said in one stretch of it. A collective operation."""
-        life, until = self._settings.alias_life, look_ahead(scope.end, scope.read_through, self._settings)
-        whole = WholeRange.of(Question(scope.start, scope.end), Nearby(scope.since, until, elsewhere=scope.elsewhere))
+        life = self._settings.alias_life
+        whole = WholeRange.of(Question(scope.start, scope.end), scope.nearby(self._settings))
         if not (names := self.contested_names(whole, scope.clocks)):
             return whole
         check(theirs := self.load(stretch, Only(names), None))

@@ -14,7 +14,7 @@ from shoal.detector.long.describe import as_people
 from shoal.detector.long.search import LongFound, long_pass
 from shoal.detector.long.sums import KeptSums
 from shoal.identity.clocks import FOREVER, WrongClock
-from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.nearby import WholeRange
 from shoal.records.record import Message, decode_message
 from shoal.refresh.long import room
 from shoal.refresh.long.concluding import long_result
@@ -39,7 +39,7 @@ from shoal.refresh.work.examine import Holdings
 from shoal.refresh.work.handover import Handover
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Plan
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretches import stretch_of
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.processes.child import Notes
@@ -99,12 +99,10 @@ class LongSeat:
             return None
         hours = self._hours_that_fit(names, survey, loader)
         scope = self._scope_of(hours, is_shortened := len(hours) < len(names))
-        until = look_ahead(scope.end, scope.read_through, settings)
-        around = Nearby(scope.since, until, (), job.clocks, scope.elsewhere)
         people = self._people(hours, scope, names, survey, loader)
         found = self._search(people, scope, survey)
         covered = survey.coverage(scope, self._lanes)
-        if result := long_result(found, hours, people, covered, scope, around, settings, team):
+        if result := long_result(found, hours, people, covered, scope, scope.nearby(settings), settings, team):
             elsewhere = {each.start: each.elsewhere for each in hours if each.elsewhere}
             result.inputs, result.long = (
                 inputs,

@@ -117,6 +117,7 @@ class Census(msgspec.Struct, array_like=True):
             doubts=self.doubts,
             unmeasured=sorted(relay for relay, mark in heard.items() if mark not in compared),
             twinned=self.twinned or msgspec.UNSET,
+            awaits_until=nearby.awaits_until or msgspec.UNSET,
             short=self.sums.short(self.relays.slots, slots, settings) if self.sums else msgspec.UNSET,
         )
 

@@ -32,7 +32,7 @@ from shoal.refresh.work.census import Census, slot_starts
 from shoal.refresh.work.examine import Holdings, concluded, measuring, names_of
 from shoal.refresh.work.hearing import RelayHearing, Relays
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretch_loader import QueryMemory, StretchLoader
 from shoal.runtime.network import RetryLater
 from shoal.windows.seal.contents import ALL, Only
@@ -51,8 +51,7 @@ class LongQuery:
         self._question, self._stretches, self._loader = job.question, stretches, loader
         self._settings, self._team, scope = settings, team, job.scope
         self._only = ALL if job.question.rooms is None else Only(rooms=frozenset(job.question.rooms))
-        until = look_ahead(scope.end, scope.read_through, settings)
-        self._around = Nearby(scope.since, until, (), scope.clocks, scope.elsewhere)
+        self._around = scope.nearby(settings)
         self._whole = WholeRange.of(job.question, self._around)
         self._sums = _RangeSums(job.question, settings, team, runs_until)
         self._unread = list[set[tuple[int, int]]]()  # by each stretch, when it was first read

@@ -51,6 +51,7 @@ class Job(msgspec.Struct, frozen=True):
     erasure_step: int = 0
     gaps: tuple[Window, ...] = ()
     caution: int = 1
+    awaits_until: int = 0
 
     @property
     def is_of_a_period(self) -> bool:
@@ -65,7 +66,7 @@ class Job(msgspec.Struct, frozen=True):
     def scope(self) -> Scope:
         start, end = self.question.start, self.question.end
         since = start if self.since is None else self.since
-        known = self.elsewhere, self.clocks, self.measured_to, self.twinned, self.gaps
+        known = self.elsewhere, self.clocks, self.measured_to, self.twinned, self.gaps, self.awaits_until
         return Scope(start, end, self.read_through, since, self.open, *known)
 
 

@@ -5,7 +5,8 @@ from itertools import groupby
 
 import msgspec
 
-from shoal.identity.clocks import FOREVER, Clocks, Spans
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans, WrongClock
+from shoal.identity.nearby import Nearby
 from shoal.identity.twins import TwinLinks, far_spans
 from shoal.windows.calendar import Page
 from shoal.windows.seal.open_windows import OpenSlots
@@ -31,6 +32,14 @@ class Scope(msgspec.Struct, frozen=True):
     measured_to: int = FOREVER
     twinned: bytes = b""  # as in `Nearby`
     gaps: tuple[Window, ...] = ()  # earlier windows that no lane is to read
+    awaits_until: int = 0  # as in `Nearby`
+
+    def nearby(self, settings: Settings) -> Nearby:
+        """What the range is counted by, but for the records around it."""
+        until = look_ahead(self.end, self.read_through, settings)
+        return Nearby(
+            self.since, until, (), self.clocks, self.elsewhere, twinned=self.twinned, awaits_until=self.awaits_until
+        )
 
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""
@@ -58,6 +67,26 @@ def look_ahead(end: int, read_through: int, settings: Settings) -> int:
     return max(end, min(end + settings.at(end).horizon_s, read_through))
 
 
+def reach_of_clocks(end: int, clocks: Clocks) -> tuple[int, int]:
+    """The most by which a slow clock, and a fast one, may date a record on the wrong side of this time."""
+    usual = (each.likely for each in clocks if each.relay and not each.at_times and _may_cross(each, end))
+    errors = [0, *(error for both in usual for error in both)]
+    return -min(errors), max(errors)
+
+
+def _may_cross(clock: WrongClock, end: int) -> bool:
+    least, most = clock.likely
+    return clock.since < end + max(most, 0) and end + min(least, 0) < clock.holds_until
+
+
+def unsettled_for(end: int, clocks: Clocks, settings: Settings) -> int:
+    """For how long after a range records may change it, though no later range says that it has taken a message over."""
+    horizon_s = settings.at(end).horizon_s
+    has_successor = settings.end_by(end + horizon_s) == end + horizon_s and settings.start_of(end + horizon_s) == end
+    reach_s = max(reach_of_clocks(end, clocks))
+    return min(reach_s and reach_s + round(AGREE_S), horizon_s) if has_successor else horizon_s
+
+
 def look_elsewhere(
     start: int,
     end: int,
@@ -78,7 +107,9 @@ def far_slots(scope: Scope, links: TwinLinks, settings: Settings, is_readable: C
     """The same, among the slots that can be read."""
     until, horizon_s = look_ahead(scope.end, scope.read_through, settings), settings.at(scope.end).horizon_s
     usual = range(-(-scope.since // settings.window_s), settings.slot(until))  # a query may take only part of a slot
-    spans = (settings.slots(*span) for span in far_spans(scope.start, scope.end, links, scope.clocks, horizon_s))
+    spans = [settings.slots(*span) for span in far_spans(scope.start, scope.end, links, scope.clocks, horizon_s)]
+    if slow_s := min(reach_of_clocks(scope.end, scope.clocks)[0], horizon_s):  # the right copies may be in open windows
+        spans.append(settings.slots(scope.end, scope.end + slow_s))
     slots = sorted({slot for span in spans for slot in span if slot not in usual and is_readable(slot)})
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)

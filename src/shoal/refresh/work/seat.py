@@ -10,7 +10,6 @@ import xxhash
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.long_range import detect_in_range
-from shoal.identity.nearby import Nearby
 from shoal.refresh.result import CoveredWindow, Result
 from shoal.refresh.short_coverage import runs_until
 from shoal.refresh.work.examine import Holdings, examine, examine_early
@@ -18,7 +17,6 @@ from shoal.refresh.work.handover import Handover, SeatReading
 from shoal.refresh.work.long_query import LongQuery
 from shoal.refresh.work.mail import SeatPost
 from shoal.refresh.work.plan import Job, Plan
-from shoal.refresh.work.scope import look_ahead
 from shoal.refresh.work.seat_memo import SeatMemo, resident_memo
 from shoal.refresh.work.stretch_loader import StretchLoader
 from shoal.refresh.work.stretches import MOST_LISTED_WINDOWS, stretches_of
@@ -46,13 +44,12 @@ def sit(
     team.seconds["seal and read"] = reading_s
     memo = resident_memo() if is_resident else SeatMemo()
     own = team.hand_over(readings, memo)
-    scope, until = job.scope, look_ahead(job.scope.end, job.read_through, settings)
     holdings = Holdings(
         tables=[erased.from_table(part.table) for part in own.parts],
         aliases=own.names,
         heard=[heard for part in own.parts for heard in part.heard],
         stamps=[stamp for part in own.parts for stamp in part.stamps],
-        nearby=Nearby(scope.since, until, own.nearby, scope.clocks, scope.elsewhere, twinned=scope.twinned),
+        nearby=job.scope.nearby(settings)._replace(stubs=own.nearby),
         windows=own.windows,
         alias_gaps=own.alias_gaps,
         measures_from=job.measures_from,

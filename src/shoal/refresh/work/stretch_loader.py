@@ -22,7 +22,7 @@ from shoal.refresh.work.plan import Plan
 from shoal.refresh.work.prepared import Loaded, unmade
 from shoal.refresh.work.query_reading import AskStretch, AskSurvey, Fetched
 from shoal.refresh.work.reading import Reading
-from shoal.refresh.work.scope import Scope, look_ahead
+from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretches import RangeSurvey
 from shoal.windows.erasures import Erased
 from shoal.windows.rows import times_of
@@ -77,15 +77,14 @@ class StretchLoader:
             unpack(stored, only) for each, stored in (*reading.parts, *reading.nearby) if self._seating.is_dealt(each)
         ]
         parts += team.hand_over([Reading(late=dealt)]).parts
-        around = Nearby(scope.since, look_ahead(scope.end, scope.read_through, self._settings), (), scope.clocks)
-        around = around._replace(stubs=[Stubs.of_table(e.table, e.stamps) for e in nearby], elsewhere=scope.elsewhere)
+        around = scope.nearby(self._settings)._replace(stubs=[Stubs.of_table(e.table, e.stamps) for e in nearby])
         parts += (_narrowed(late, around, only) for late in shared.parts)
         return Holdings(
             tables=[self._erased.from_table(part.table) for part in parts],
             aliases=self.names,
             heard=[heard for part in parts for heard in part.heard],
             stamps=[stamp for part in parts for stamp in part.stamps],
-            nearby=around._replace(twinned=scope.twinned),
+            nearby=around,
             windows=[*reading.windows * is_first, *shared.windows],
             alias_gaps=[*reading.alias_gaps * is_first, *shared.alias_gaps],
             unnamed_aliases=unnamed * is_first,
