@@ -6,7 +6,7 @@ A lane cannot tell, so each gives its new matches, and then its earlier ones und
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import partial
 from itertools import accumulate, takewhile
 from typing import NamedTuple
@@ -28,7 +28,7 @@ from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, or_none, together
 from shoal.windows.keeper import Keeper
-from shoal.windows.settings import Window
+from shoal.windows.settings import CREW_SIZE, Window
 
 MOST_BYTES = 32 << 20  # that all lanes give for one slot. The texts with the fewest matches come first
 
@@ -36,7 +36,10 @@ _ByLane = list[tuple[int, list[bytes]]]
 
 
 class GiveMatches(Call[_ByLane]):
-    """Each lane's new matches of each text in the slot. With `keys`, it gives its earlier ones under those instead."""
+    """Each lane's new matches of each text in the slot. With `keys`, it gives its earlier ones under those instead.
+
+    The crew member whose `turn` it is answers for each of the `lanes`, or for every lane.
+    """
 
     traffic = "casework"
     is_patient = True
@@ -45,6 +48,8 @@ class GiveMatches(Call[_ByLane]):
     texts: list[str]
     keys: bytes = b""
     since: float = 0.0
+    lanes: list[int] | None = None
+    turn: int = 0
 
 
 class Match(NamedTuple):
@@ -64,14 +69,19 @@ class RenamedCopies:
         self._keeper, self._calendar, self._matcher = keeper, keeper.calendar, matcher
         self._survey, self._clocks = survey, clocks
 
-    async def among(self, slot: int, lanes: list[int] | None, texts: list[str]) -> list[Match]:
-        """Of these lanes' new matches, or of all. A lane or an alias that cannot be read leaves a second alert."""
+    async def among(
+        self, slot: int, lanes: list[int] | None, texts: list[str], untold: Container[int] = ()
+    ) -> list[Match]:
+        """Of these lanes' new matches, or of all. The other lanes' have been told, but for those of the `untold`.
+
+        A lane or an alias that cannot be read leaves a second alert.
+        """
         call = GiveMatches(Route.from_node(self._keeper.name, self._calendar), slot, texts)
-        new = await self._give(call)
+        new = [each for each in await self._from_every_lane(call) if each[0] not in untold]
         if not any(own := [blob for _, each in new for blob in each]):
             return []
         keys, since = await self._matcher.run(partial(keys_and_start, own), nbytes := sum(map(len, own)))
-        earlier = await self._give(replace(call, keys=keys.tobytes(), since=since))
+        earlier = await self._from_every_lane(replace(call, keys=keys.tobytes(), since=since))
         nbytes += sum(len(blob) for _, each in earlier for blob in each)
         doubtful, names = await self._matcher.run(partial(_sharing_keys, new, earlier, lanes), nbytes)
         if not doubtful:
@@ -81,17 +91,25 @@ class RenamedCopies:
         work = partial(_copies, doubtful, PackedAliases(survey.aliases), *rules)
         return await self._matcher.run(work, sum(len(each.record) for each in doubtful))
 
+    async def _from_every_lane(self, call: GiveMatches) -> _ByLane:
+        given, every = dict(await self._give(call)), self._calendar.settings.lanes_in(call.slot).all
+        for turn in range(1, CREW_SIZE):
+            if lanes := [lane for lane in every if lane not in given]:
+                given.update(await self._give(replace(call, lanes=lanes, turn=turn)))
+        return list(given.items())
+
     async def _give(self, call: GiveMatches) -> _ByLane:
         away = self._calendar.page.away
         rest = ask_the_rest(self._keeper.network, call.route, lambda route: replace(call, route=route), away)
         mine, theirs = await together([self._give_own(call), rest])
-        return list(dict(mine + theirs).items())
+        return mine + theirs
 
     async def _give_own(self, call: GiveMatches) -> _ByLane:
         await self._calendar.require(lambda page: page.closed >= call.slot, "the slot is not closed")
         crews, lanes = self._calendar.placement().crews, self._calendar.settings.lanes_in(call.slot).all
         given, keys = _ByLane(), np.frombuffer(call.keys, np.uint64)
-        for window in (Window(lane, call.slot) for lane in lanes if crews[lane][0] == self._keeper.name):
+        own = (lane for lane in call.lanes or lanes if self._keeper.name in crews[lane][call.turn : call.turn + 1])
+        for window in (Window(lane, call.slot) for lane in own):
             with contextlib.suppress(*PASSING, TimeoutError):
                 async with asyncio.timeout(LANE_PATIENCE_S):
                     if call.keys:

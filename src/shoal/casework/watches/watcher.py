@@ -97,8 +97,8 @@ class Watcher:
         wanted = (lanes or list(settings.lanes_in(slot).all)) if active else []
         is_retained = slot >= self._calendar.page.floor
         counts = await self._scanner.count(slot, lanes, [it.text for it in active]) if active and is_retained else {}
-        places = await self._places(slot, lanes, active, counts)
         missing = state.missing | {slot: [lane for lane in wanted if lane not in counts]}
+        places = await self._places(slot, missing[slot], active, counts)
         after = _with_matches(self._with_missing(state, missing), places, watches)
         if lanes and after == state:
             return False
@@ -107,10 +107,11 @@ class Watcher:
         return True
 
     async def _places(
-        self, slot: int, lanes: list[int] | None, watches: list[TextWatch], counts: dict[int, dict[int, int]]
+        self, slot: int, missing: list[int], watches: list[TextWatch], counts: dict[int, dict[int, int]]
     ) -> dict[str, MatchPlace]:
         numbers, places = sorted({number for some in counts.values() for number in some}), dict[str, MatchPlace]()
-        renamed = await self._renamed.among(slot, lanes, [watches[n].text for n in numbers]) if numbers else []
+        texts = [watches[number].text for number in numbers]
+        renamed = await self._renamed.among(slot, list(counts), texts, missing) if texts else []
         for text, number in enumerate(numbers):
             copies = Counter(each.lane for each in renamed if each.text == text)
             if found := Counter({lane: some.get(number, 0) for lane, some in counts.items()}) - copies:
