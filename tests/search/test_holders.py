@@ -2,6 +2,10 @@
 
 from urllib.parse import urlencode
 
+import numpy as np
+
+from shoal.search.scanning import ObjectHits
+from shoal.search.shared_keys import named_keys, shared_among
 from tests.search.test_equals_scan import wait_for_review
 from tests.support.cluster import rig
 from tests.support.scripted import START, sighting
@@ -44,3 +48,9 @@ def test_a_search_parts_two_holders_whom_only_the_other_halves_of_their_renames_
         listed = {each["id"]: each["user"] for each in cluster.messages(START, end) if each["text"] == "a prize"}
         assert {each["id"]: each["user"] for each in get(cluster, "search", q="prize")["messages"]} == listed
         assert len(set(listed.values())) == 16
+
+
+def test_two_names_whose_hashes_begin_alike_are_still_two_names_of_a_key():
+    keys, names = np.array([7, 7, 7], np.uint64), np.array([1, 2, 2], np.uint64)
+    shared = shared_among([named_keys([ObjectHits(keys, names, 0)], None).tobytes()])
+    assert np.frombuffer(shared, np.uint64).tolist() == [7, 7]

@@ -13,6 +13,7 @@ import numpy as np
 
 from shoal.arrays.runs import distinct, runs
 from shoal.identity.copies import among
+from shoal.records.record import mixed
 from shoal.search.counting import RangeNames
 from shoal.search.scanning import ObjectHits
 from shoal.windows.segments.terms import SPARE_BITS, Numbers
@@ -28,7 +29,9 @@ def named_keys(hits: Sequence[ObjectHits], aliases: RangeNames | None) -> Number
     keys, names = np.concatenate([each.keys for each in hits]), np.concatenate([each.names for each in hits])
     named = keys << SPARE_BITS | names >> np.uint64(64) - SPARE_BITS & ~_ALIASED
     named[among(names, aliases.history().events(names).name) if aliases else slice(None)] |= _ALIASED
-    return distinct(named)
+    if len(once := distinct(named)) == len(named):
+        return once
+    return np.sort(named[np.unique(mixed(keys) + names, return_index=True)[1]])  # two names may have the same few bits
 
 
 def has_aliased(named: Numbers) -> bool:
