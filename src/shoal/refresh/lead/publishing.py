@@ -15,7 +15,7 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall, Past
 from shoal.refresh.result import Result
-from shoal.refresh.work.scope import unsettled_for
+from shoal.refresh.work.scope import reach_of_clocks, unsettled_for
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.calendar import Calendar
@@ -102,7 +102,10 @@ class Publisher:
 
         def is_settled_now(other: int) -> bool:
             """The first refresh after a range, and the one that passes what may change it, have it counted again."""
-            until = other + unsettled_for(other, clocks, page.settings) if head.done < other + horizon_s else other
+            if head.done >= other + horizon_s:
+                return False
+            awaited_s = min(reach_of_clocks(other, clocks)[0], horizon_s)
+            until = other + max(awaited_s, unsettled_for(other, clocks, page.settings))
             return head.done < until and (until <= end or other == head.done)
 
         def is_unsettled(other: int) -> bool:

@@ -83,8 +83,8 @@ def unsettled_for(end: int, clocks: Clocks, settings: Settings) -> int:
     """For how long after a range records may change it, though no later range says that it has taken a message over."""
     horizon_s = settings.at(end).horizon_s
     has_successor = settings.end_by(end + horizon_s) == end + horizon_s and settings.start_of(end + horizon_s) == end
-    reach_s = max(reach_of_clocks(end, clocks))
-    return min(reach_s and reach_s + round(AGREE_S), horizon_s) if has_successor else horizon_s
+    _, fast_s = reach_of_clocks(end, clocks)
+    return min(fast_s and fast_s + round(AGREE_S), horizon_s) if has_successor else horizon_s
 
 
 def look_elsewhere(
