@@ -52,7 +52,7 @@ class GiveMatches(Call[_ByLane]):
     turn: int = 0
 
 
-class Match(NamedTuple):
+class MatchedRecord(NamedTuple):
     """Of the text with this place. One that is not `new` has been told already."""
 
     is_new: bool
@@ -71,7 +71,7 @@ class RenamedCopies:
 
     async def among(
         self, slot: int, lanes: list[int] | None, texts: list[str], untold: Container[int] = ()
-    ) -> list[Match]:
+    ) -> list[MatchedRecord]:
         """Of these lanes' new matches, or of all. The other lanes' have been told, but for those of the `untold`.
 
         A lane or an alias that cannot be read leaves a second alert.
@@ -130,10 +130,10 @@ def _within(found: list[bytes], room: int) -> list[bytes]:
     return kept
 
 
-def _sharing_keys(new: _ByLane, earlier: _ByLane, lanes: list[int] | None) -> tuple[list[Match], set[str]]:
+def _sharing_keys(new: _ByLane, earlier: _ByLane, lanes: list[int] | None) -> tuple[list[MatchedRecord], set[str]]:
     """The matches that share their id and room with another, those that are not new first, and their names."""
     matches = sorted(
-        Match(given is new and (lanes is None or lane in lanes), lane, text, record)
+        MatchedRecord(given is new and (lanes is None or lane in lanes), lane, text, record)
         for given in (earlier, new)
         for lane, found in given
         for text, blob in enumerate(found)
@@ -146,9 +146,9 @@ def _sharing_keys(new: _ByLane, earlier: _ByLane, lanes: list[int] | None) -> tu
 
 
 def _copies(
-    matches: list[Match], aliases: Sequence[Alias], life: Lifetime, clocks: Clocks, horizon_s: int
-) -> list[Match]:
-    records, copies = sorted({each.record for each in matches}), list[Match]()
+    matches: list[MatchedRecord], aliases: Sequence[Alias], life: Lifetime, clocks: Clocks, horizon_s: int
+) -> list[MatchedRecord]:
+    records, copies = sorted({each.record for each in matches}), list[MatchedRecord]()
     people = dict(zip(records, speakers(records, aliases, life, Nearby.always(clocks)), strict=True))
     for text in sorted({each.text for each in matches}):
         own = [each for each in matches if each.text == text]
