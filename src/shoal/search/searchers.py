@@ -140,6 +140,7 @@ class Searchers:
         self._sums = dict[int, dict[str, RunSum]]()
         self._cores = own_cores(keeper.name, keeper.calendar.urls)
         self._room, self._at_work = asyncio.Semaphore(self._cores), asyncio.Semaphore(LANES_AT_ONCE)
+        self._finishing = asyncio.Semaphore(LANES_AT_ONCE // 2)  # so that no search's last steps queue behind new ones
         self.handlers: Handlers = {
             SearchLanes: self._search_lanes,
             FindCopies: self._find_copies,
@@ -278,7 +279,7 @@ class Searchers:
 
     async def _from_own(self, search: int, give: Callable[[LaneSearch, Numbers], Awaitable[T]]) -> list[tuple[int, T]]:
         ended = [(lane, it.search, it.named) for lane, it in self._kept.get(search, {}).items() if it.named is not None]
-        async with self._at_work:
+        async with self._finishing:
             return [(lane, await give(search, named)) for lane, search, named in ended]
 
     async def _find_copies(self, call: FindCopies) -> list[tuple[int, tuple[bytes, list[Window]]]]:

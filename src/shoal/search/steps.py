@@ -31,10 +31,11 @@ class SearchSteps:
     """One search's. The large steps of all searches share the `room`, which has a place for each of the `cores`."""
 
     _files: ClassVar["weakref.WeakSet[MemoryFile]"] = weakref.WeakSet()
+    _given_way_s: ClassVar[float] = 0.0  # by all searches, since those that wait for a place wait for the refresh too
 
     def __init__(self, keeper: Keeper, pool: Pool, room: asyncio.Semaphore, cores: int) -> None:
         self._load, self._pool, self._room, self.cores = keeper.load, pool, room, cores
-        self._patience_s = LONGEST_WAIT_S
+        self._gives_way_until_s = self._given_way_s + LONGEST_WAIT_S
         self._file: MemoryFile | None = None
 
     def file_for_extracts(self, records: int) -> MemoryFile | None:
@@ -53,9 +54,9 @@ class SearchSteps:
             yield
             return
         async with self._room:
-            while self._load.is_refreshing and self._patience_s > 0:
-                self._patience_s -= GIVE_WAY_S
+            while self._load.is_refreshing and (before_s := self._given_way_s) < self._gives_way_until_s:
                 await asyncio.sleep(GIVE_WAY_S)
+                SearchSteps._given_way_s = max(self._given_way_s, before_s + GIVE_WAY_S)
             yield
 
     async def run(self, work: Callable[[], T], records: int) -> T:
