@@ -362,3 +362,20 @@ def test_no_failed_range_is_given_up_while_it_is_retained():
     for end in range(1800, 900 * (MOST_FAILED + 2), 900):
         head = with_failure(head, end, CannotAnalyse("no room"), settings)
     assert (head.failure_of(900), head.overflow) == (None, (900, 900))
+
+
+def test_a_failed_range_is_published_in_the_end_though_an_earlier_window_is_lost():
+    async def script(stage):
+        assert await stage.save(stage.record())
+        stage.blame(stage.a, stage.b, stage.c)
+        await empty_together(stage, stage.a, stage.b, stage.c)
+        await stage.close()
+        await asyncio.sleep(60)
+        raising(stage, "r1")
+        await period(stage, 2, 11)
+        assert stage.history.newest[EPOCH + 20].failure
+        cure(stage)
+        await period(stage, 20, 31)
+        assert counted_in(stage.history.newest[EPOCH + 20]) == {"r1"}
+
+    perform_with_loss(script, retain_s=600)
