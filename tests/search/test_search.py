@@ -231,7 +231,7 @@ def test_it_measures_a_clock_that_no_refresh_has_seen():
 
 
 def test_long_texts_are_counted_in_parts_and_come_in_shorter_pages(tmp_path, monkeypatch):
-    small = "import shoal.search.lane_search as search; search.STEP_BYTES = 1 << 20"
+    small = "from shoal.search import lane_search as a, service as b; a.STEP_BYTES = b.FULL_PAGE_CHARACTERS = 1 << 20"
     with node_with(small, tmp_path, monkeypatch, lanes=2) as (cluster, _):
         logs = [sighting(n, START + 7 * n, f"u{n % 40}", f"traceback {n} " + "line " * 20_000) for n in range(120)]
         for copies in logs, [each | {"relay": "r9", "ts": each["ts"] + 1} for each in logs]:
@@ -242,6 +242,9 @@ def test_long_texts_are_counted_in_parts_and_come_in_shorter_pages(tmp_path, mon
             pages.append(cluster.when_sealed("GET", f"{path}&before={pages[-1]['next']}").json())
         assert [page["total"] for page in pages] == [120, 120]
         assert [each["text"] for page in pages for each in page["messages"]] == [each["text"] for each in logs[::-1]]
+        around = urlencode({"room": logs[60]["room"], "ts": logs[60]["ts"], "id": 60})
+        found = cluster.when_sealed("GET", f"/v1/conversation?{around}").json()
+        assert [each["text"] for each in found["messages"]] == [each["text"] for each in logs[35:86]]
 
 
 def test_a_search_that_fails_for_a_nodes_own_trouble_reports_no_missing_window(tmp_path, monkeypatch):

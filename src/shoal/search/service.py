@@ -26,6 +26,8 @@ from shoal.refresh.queries import NotRetained, waiting_spans
 from shoal.refresh.service import Refresher
 from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained
 from shoal.refresh.work.stretches import STRETCH_RECORDS
+from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.search.answers import FoundMessage, MessageTimeline, SearchCoverage, SearchResult
@@ -44,6 +46,7 @@ from shoal.windows.segments.terms import Numbers
 SEARCH_LEVEL = 5  # a node of release 0.4.0 does not know the calls
 USUAL_PAGE, LONGEST_PAGE = 100, 1000
 SPARE = 8  # lanes give twice a page and so many more, since some may turn out to be copies of others
+FULL_PAGE_CHARACTERS, MOST_CHARACTERS = memory_limit() >> 10, memory_limit() >> 6  # of text on one side
 MOST_SMALL_WINDOWS = 1000
 REFRESH_WAIT_S = 3.0
 SHOWN_BUSIEST, MOST_RESOLVED = 20, 500
@@ -69,6 +72,7 @@ class SearchAsked(NamedTuple):
     newer: int = 1
     since: PagePlace = PagePlace(-math.inf)
     names_as_now: bool = False
+    is_paged: bool = False  # so a side may end early
 
 
 class SearchOutcome(NamedTuple):
@@ -100,6 +104,7 @@ class MessageSearch:
         casework.also_forget.append(self._searchers.forget)
 
     async def result(self, asked: SearchAsked, user: str | None) -> SearchResult:
+        asked = asked._replace(is_paged=True)
         found = await (self.find(asked) if user is None else self.find_by(user, asked))
         page = found.tally.before
         has_more = page.edge is not None or len(page.entries) > asked.older
@@ -136,15 +141,23 @@ class MessageSearch:
         return page.readable_from * page.settings.window_s, page.closed_through
 
     async def find(self, asked: SearchAsked) -> SearchOutcome:
-        """Raises NotSealed or NotRetained, as a query does."""
+        """Raises NotSealed or NotRetained, as a query does.
+
+        Without a `start` it begins again if messages expire meanwhile. One that is too slow to finish between two
+        expiries leaves out what would expire during its next try.
+        """
+        margin_s, excused_s = 0, self._calendar.page.timing.every_s
         while True:
             first, last = await self.retained()
             end = max(last, (asked.start or first) + 1) if asked.end is None else asked.end
             try:
-                return await self._find(asked, min(first, end - 1) if asked.start is None else asked.start, end)
+                return await self._find(
+                    asked, min(first + margin_s, end - 1) if asked.start is None else asked.start, end
+                )
             except NotRetained:
-                if asked.start is not None or (await self.retained())[0] == first:
+                if asked.start is not None or not (expired_s := (await self.retained())[0] - first):
                     raise
+                margin_s, excused_s = 2 * max(expired_s - excused_s, 0), 0
 
     async def _find(self, asked: SearchAsked, start: float, end: float) -> SearchOutcome:
         queries, calendar = self._refresher.queries, self._calendar
@@ -231,10 +244,14 @@ class MessageSearch:
             plan, names = await _for_people(plan, frozenset(asked.people), people)
         while True:
             found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
-            if not (found.tally.before.lacks(asked.older + 1) or found.tally.after.lacks(asked.newer)):
+            before, after = found.tally.before, found.tally.after
+            enough = FULL_PAGE_CHARACTERS if asked.is_paged else MOST_CHARACTERS
+            if not (before.lacks(asked.older + 1, enough) or after.lacks(asked.newer, enough)):
                 break
             older, newer = plan.asked.pages
             plan = replace(plan, asked=replace(plan.asked, pages=(4 * older, 4 * newer)))
+        if not asked.is_paged and (before.lacks(asked.older) or after.lacks(asked.newer)):
+            raise TooLarge(f"these messages have over {MOST_CHARACTERS:,} characters, so ask for fewer")
         # Clocks also bear on which names are theirs.
         found.tally.timed_to = max([found.tally.timed_to, *(each.ts for each in plan.aliases or ())])
         return found, people, names

@@ -15,8 +15,7 @@ from shoal.records.record import Message, stable_hash
 
 K = TypeVar("K", int, str)
 
-FULL_PAGE_CHARACTERS = 1 << 20  # a page may end early once it has so much text
-CHARACTERS_AN_ENTRY = 4096
+CHARACTERS_AN_ENTRY, LEAST_CHARACTERS = 4096, 2 << 20  # a side ends early once it has so much text
 
 
 class PagePlace(NamedTuple):
@@ -70,7 +69,7 @@ class PageSide(msgspec.Struct, array_like=True):
     @classmethod
     def merged(cls, parts: Sequence["PageSide"], most: int, *, is_back: bool) -> "PageSide":
         entries = sorted((each for part in parts for each in part.entries), key=attrgetter("place"), reverse=is_back)
-        room = max(most * CHARACTERS_AN_ENTRY, 2 * FULL_PAGE_CHARACTERS)
+        room = max(most * CHARACTERS_AN_ENTRY, LEAST_CHARACTERS)
         most = min(most, bisect_left(list(accumulate(len(each.message.text) for each in entries)), room) + 1)
         edges = [part.edge for part in parts if part.edge] + ([entries[most - 1].place] if len(entries) > most else [])
         if not edges:
@@ -81,8 +80,8 @@ class PageSide(msgspec.Struct, array_like=True):
     def without(self, keys: Set[int]) -> "PageSide":
         return PageSide([each for each in self.entries if each.key not in keys], self.edge)
 
-    def lacks(self, wanted: int) -> bool:
-        is_full = sum(len(each.message.text) for each in self.entries) >= FULL_PAGE_CHARACTERS
+    def lacks(self, wanted: int, enough_characters: float = math.inf) -> bool:
+        is_full = sum(len(each.message.text) for each in self.entries) >= enough_characters
         return self.edge is not None and len(self.entries) < wanted and not is_full
 
 
