@@ -8,9 +8,9 @@ from tests.support.scripted import START, sighting
 MEMBERS, MOST_MEMORY = 12, 300_000
 SMALL = f"""
 import sys
-if "n1.json" in " ".join(sys.orig_argv):
+if "node" in sys.orig_argv and "n0.json" not in (command := " ".join(sys.orig_argv)):
     import shoal.casework.members_messages as members
-    members.MOST_MEMORY = {MOST_MEMORY}
+    members.MOST_MEMORY, members.MOST_OF_A_CASE = {MOST_MEMORY}, {MOST_MEMORY} * (2 if "n2.json" in command else 1)
 """
 
 
@@ -51,3 +51,6 @@ def test_a_flood_has_the_same_evidence_on_a_small_node_and_a_case_that_fits(tmp_
         assert cluster.call("PUT", f"/v1/verdicts/{group}", verdict, node="n1").status == 200
         kept = wait_for(lambda: cluster.call("GET", "/v1/cases").json(), "the case")
         assert MEMBERS * 5 < min(each["messages"] for each in kept) < MOST_MEMORY / 3000
+        sampled, whole = (cluster.call("GET", f"/v1/case?group={group}", node=node).json() for node in ("n1", "n2"))
+        assert 0 < sampled["messages_omitted"] == 530 - len(sampled["messages"])
+        assert (len({each["id"] for each in whole["messages"]}), whole["messages_omitted"]) == (530, 0)

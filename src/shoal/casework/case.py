@@ -29,6 +29,7 @@ class CaseFile(msgspec.Struct, kw_only=True):
 
     `messages` has the members' every counted message, oldest first. It and `evidence` are null if those had expired.
     Of very many or very long ones, it has only some that show who used which keywords in each bin.
+    The rest are counted in `messages_omitted`.
     A case that `is_kept` was stored at `made_at`, when the group was given a verdict; only its verdicts are current.
 
     It names no user outside the group, so those who have left it are only counted, in `members_left`.
@@ -45,6 +46,10 @@ class CaseFile(msgspec.Struct, kw_only=True):
     messages: list[Said] | None
     members_left: int = 0
     is_kept: bool = False
+    messages_omitted: int = 0
+
+    def __post_init__(self) -> None:
+        self.messages_omitted = max(self.evidence.messages - len(self.messages or ()), 0) if self.evidence else 0
 
     def as_kept(self, verdicts: Verdicts) -> "CaseFile":
         return replace(self, verdicts=verdicts, report=with_verdicts(self.report, [verdicts]), is_kept=True)

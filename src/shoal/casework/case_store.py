@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase
+from shoal.casework.case_json import case_from, case_in_pieces
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
 from shoal.ledger.calls import ENTRIES_FOR_A_CALL
@@ -142,14 +143,14 @@ class CaseStore:
         return [_decode_pointer(entry.value) for entry in entries if entry]
 
     async def read(self, pointer: CasePointer) -> CaseFile:
-        return await self._read(pointer, CaseFile)
+        return await self._read(pointer, case_from)
 
     async def read_member_list(self, pointer: CasePointer) -> MemberList:
-        return await self._read(pointer, MemberList)
+        return await self._read(pointer, msgspec.json.Decoder(MemberList).decode)
 
-    async def _read(self, pointer: CasePointer, shape: type[T]) -> T:
+    async def _read(self, pointer: CasePointer, decode: Callable[[bytes], T]) -> T:
         blob = await self._objects.fetch(pointer.digest, pointer.holders, pointer.lane)
-        return await asyncio.to_thread(lambda: msgspec.json.decode(zstandard.decompress(blob), type=shape))
+        return await asyncio.to_thread(lambda: decode(zstandard.decompress(blob)))
 
     async def add(self, case: CaseFile, ended: int, ids: Collection[str], basis: Basis) -> None:
         """Unless the last case of the same result has all that this one has. Returns once two nodes have synced it.
@@ -236,7 +237,11 @@ class CaseStore:
 
 def packed_case(case: CaseFile | MemberList, number: int) -> bytes:
     """The number makes its digest differ from that of the same case stored before, which may have been forgotten."""
-    return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
+    if isinstance(case, MemberList):
+        return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
+    pieces = partial(case_in_pieces, case, number=number)
+    packer = zstandard.ZstdCompressor().compressobj(sum(map(len, pieces())))
+    return b"".join([*filter(None, map(packer.compress, pieces())), packer.flush()])
 
 
 class CaseCatalog:

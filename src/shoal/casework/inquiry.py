@@ -19,7 +19,14 @@ from shoal.casework.evidence import (
     marks_in,
 )
 from shoal.casework.excerpts import Excerpts
-from shoal.casework.members_messages import MOST_MEMORY, MembersMessages, distinct_posts, gathered, in_full
+from shoal.casework.members_messages import (
+    MOST_MEMORY,
+    MembersMessages,
+    all_said,
+    are_very_many,
+    gathered,
+    in_full,
+)
 from shoal.casework.reporters import Reporters, reporters_of
 from shoal.casework.sightings import SightingLog
 from shoal.detector.findings import Group
@@ -62,17 +69,19 @@ class Inquiry:
             return await asyncio.to_thread(lambda: {group.id for group in result.groups if is_active(table, group)})
 
     async def messages(self, result: Result, group: Group, rooms: tuple[str, ...] | None) -> list[Said]:
-        """The members' messages as they are `gathered`, oldest first."""
+        """The members' messages as a case has them, oldest first: all, or else those that were `gathered`."""
         async with self._room:
             kept = await self._messages(result, group.members, rooms)
-            said = (Said.of(kept.counted, row) for row in np.flatnonzero(kept.is_at_hand).tolist())
+            said: Iterable[Said] = (Said.of(kept.counted, row) for row in np.flatnonzero(kept.is_at_hand).tolist())
+            if kept.is_at_hand.sum() < kept.stands_for.sum() and not are_very_many(group.members, result):
+                said = await all_said(self._excerpts, group.members, await self._retained_part(result), rooms) or said
             return await asyncio.to_thread(sorted, said, key=_IN_ORDER)
 
     async def posts(self, result: Result, group: Group) -> list[Said]:
-        """For a judgment that must miss no text: see `distinct_posts`."""
+        """For a judgment that must miss no text: each distinct post, or none if those do not fit in memory."""
         async with self._room:
             await self._excerpts.require_retained(result := await self._retained_part(result))
-            return await distinct_posts(self._excerpts, group.members, result)
+            return await all_said(self._excerpts, group.members, result, None, distinct=True) or []
 
     async def _evidence(
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None

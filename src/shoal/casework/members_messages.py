@@ -16,13 +16,15 @@ from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.records.keywords import keyword_hash
 from shoal.records.record import Message, encode, mixed, stable_hashes
 from shoal.records.table import Columns, Stack, Table
-from shoal.refresh.listing_memory import BYTES_A_MESSAGE, COPIES_OF_TEXT, Load
+from shoal.refresh.listing_memory import BYTES_A_MESSAGE, COPIES_OF_TEXT
 from shoal.refresh.result import Result
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 
 MOST_IN_FULL = 250_000  # messages, going by what the result's users said on average
 MOST_MEMORY = min(memory_limit() // 8, 512 << 20)  # for the messages that are read at once, and for those that are kept
+MOST_OF_A_CASE = memory_limit() * 3 // 10  # as JSON, beside each distinct text
+SAID_BYTES = 300
 
 _NO_TEXT = encode(Message("-", "-", 0.0, "", ""))
 
@@ -46,7 +48,7 @@ async def gathered(
     """All of them, or else a piece at a time, `condensed`. Counts from either are exact."""
     parts, room = list[MembersMessages](), 0.0
     async for found, share in in_pieces(excerpts, people, result, rooms):
-        if share == 1 and not _are_very_many(people, result):
+        if share == 1 and not are_very_many(people, result):
             return MembersMessages(*found, ones := np.ones(len(found.counted), np.intp), ones > 0)
         part, room = await asyncio.to_thread(_condensed, found, result, room + share * MOST_MEMORY)
         parts.append(part)
@@ -58,7 +60,7 @@ async def in_pieces(
     excerpts: Excerpts, people: Sequence[str], result: Result, rooms: tuple[str, ...] | None
 ) -> AsyncIterator[tuple[Recounted, float]]:
     """Every message once, in pieces that fit in memory. Each comes with the share of the people that it is of."""
-    at_once = MOST_IN_FULL // 2 // _usual(result) + 1 if _are_very_many(people, result) else max(len(people), 1)
+    at_once = MOST_IN_FULL // 2 // _usual(result) + 1 if are_very_many(people, result) else max(len(people), 1)
     for first in range(0, max(len(people), 1), at_once):
         pieces = [(people[first : first + at_once], Portion(MOST_MEMORY))]
         for some, portion in pieces:
@@ -69,27 +71,34 @@ async def in_pieces(
                 pieces += _lighter(some, error.weights, result)
 
 
-async def distinct_posts(excerpts: Excerpts, people: Sequence[str], result: Result) -> list[Said]:
-    """One message for each text that a person posted in a room. If even those do not fit in memory, there are none."""
-    posts, texts = dict[tuple[str, str, str], Said](), dict[str, str]()
+async def all_said(
+    excerpts: Excerpts, people: Sequence[str], result: Result, rooms: tuple[str, ...] | None, *, distinct: bool = False
+) -> list[Said] | None:
+    """None if they do not fit in memory. With `distinct`, there is one for each text that a person posted in a room."""
+    said, texts, nbytes = dict[object, Said](), dict[str, str](), 0
 
     def add(table: Table) -> int:
-        for each in (Said.of(table, row) for row in range(len(table))):
+        added = 0
+        for row, size in enumerate(table.sizes.tolist()):
+            each = Said.of(table, row)
+            added += size * (each.text not in texts)
             each.text = texts.setdefault(each.text, each.text)
-            posts.setdefault((each.user, each.room, each.text), each)
-        return Load(len(posts), sum(map(len, texts))).memory
+            if said.setdefault((each.user, each.room, each.text) if distinct else len(said), each) is each:
+                added += SAID_BYTES + size
+        return added
 
-    async for found, _ in in_pieces(excerpts, people, result, None):
-        if await asyncio.to_thread(add, found.counted) > MOST_MEMORY:
-            return []
-    return list(posts.values())
+    async for found, _ in in_pieces(excerpts, people, result, rooms):
+        if (nbytes := nbytes + await asyncio.to_thread(add, found.counted)) > MOST_OF_A_CASE:
+            return None
+        del found
+    return list(said.values())
 
 
 def _usual(result: Result) -> int:
     return result.messages // max(result.users, 1) + 1
 
 
-def _are_very_many(people: Sequence[str], result: Result) -> bool:
+def are_very_many(people: Sequence[str], result: Result) -> bool:
     is_brief = (result.version and not result.long) or result.end - result.start <= LONGEST_WHOLE_S
     return not is_brief and len(people) * _usual(result) > MOST_IN_FULL
 

@@ -6,7 +6,8 @@ import msgspec
 import zstandard
 
 from shoal.access.audit import batch_without
-from shoal.casework.case import CaseFile, KeptCase
+from shoal.casework.case import KeptCase
+from shoal.casework.case_json import case_from
 from shoal.casework.case_store import packed_case
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
@@ -72,7 +73,7 @@ def of_case(
     blob: bytes, number: int, erased: Erased, resealed: ResealedWindows
 ) -> tuple[bytes, KeptCase | None] | None:
     """With what its pointer is to say, which is None if nobody is left in it."""
-    case = msgspec.json.decode(zstandard.decompress(blob), type=CaseFile)
+    case = case_from(zstandard.decompress(blob))
     if (left := case_without(case, erased, resealed)) == case:
         return None
     return (packed_case(left, number), KeptCase.of(left)) if left else (b"", None)

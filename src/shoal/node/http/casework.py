@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from typing import Annotated, Literal, TypeVar
@@ -13,6 +14,7 @@ from aiohttp import web
 from shoal.casework import exports
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
+from shoal.casework.case_json import case_in_pieces
 from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict, NewVerdict
 from shoal.casework.evidence import Evidence
 from shoal.casework.filters import Filter, Text
@@ -276,11 +278,12 @@ async def read_case(request: web.Request) -> web.Response:
 
     case = await _or_kept(request, asked, asked.group, read, from_anywhere=True)
     _with_messages(request, case.report)
-    return await _file(asked, case.report, partial(_indented, case), "application/json", f"-{case.group}-case.json")
+    return await _file(asked, case.report, partial(_case_file, case), "application/json", f"-{case.group}-case.json")
 
 
-def _indented(case: CaseFile) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(case), indent=1)
+def _case_file(case: CaseFile) -> bytes:
+    (file := io.BytesIO()).writelines(case_in_pieces(case, indent=1))
+    return file.getvalue()
 
 
 @routes.get("/v1/evidence")
