@@ -1,5 +1,6 @@
 """What becomes of verdicts while all the nodes with some of their objects are down."""
 
+import contextlib
 import os
 import time
 
@@ -9,7 +10,7 @@ from shoal.casework.decisions import MemberListSize, Reversal, Ruling
 from shoal.casework.ids.rulings import RuledOn, shared_out
 from tests.casework.test_queue import until_filed
 from tests.support.campaigns import SETTINGS, crew_of, line_of, play
-from tests.support.cluster import rig, wait_for
+from tests.support.cluster import rig, shoal, up, wait_for
 from tests.support.desk import Desk, ban_list, turns
 from tests.support.events import VERDICTS, subscribed
 from tests.support.scripted import START
@@ -89,6 +90,31 @@ def test_a_case_from_a_long_result_is_completed_from_a_later_one():
         play(cluster, range(10, 11), "alpha")
         restart_with(path, path)  # a node looks after the cases when it starts, and then only every minute
         wait_for(lambda: not desk.get("case", group=id, kept="true")["evidence"]["missing"], "a whole case")
+
+
+@pytest.fixture(scope="module")
+def held_after_a_restore(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("restore")
+    with contextlib.ExitStack() as stack:
+        with rig(1, clock=float(START)) as cluster:
+            tool, desk = stack.enter_context(subscribed(cluster, *VERDICTS)), Desk(cluster.directory)
+            id = desk.quarter(0, turns(0, CREW, SCAM))[CREW[0]]
+            shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
+            desk.verdict(id, "coordinated", "a scam")
+            tool.distinct(1)
+        shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--nodes", 1)
+        with up(tmp_path / "copy"):
+            Desk(tmp_path / "copy").until_told()
+    return ban_list(tool.taken)
+
+
+def test_a_ban_tool_holds_no_more_after_a_restore_than_it_was_told(held_after_a_restore):
+    assert all(each == ("coordinated", set(CREW)) for each in held_after_a_restore.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restored cluster has never heard of that verdict.")
+def test_a_ban_tool_is_told_of_a_verdict_that_a_restore_undoes(held_after_a_restore):
+    assert not held_after_a_restore
 
 
 def test_the_rulings_of_parted_groups_go_with_their_people():

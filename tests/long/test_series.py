@@ -129,6 +129,26 @@ def test_groups_that_one_period_took_for_one_have_their_own_ids_in_a_long_result
     assert records.publish(4, *crews[::-1], long=True) == ids[::-1]
 
 
+def test_a_row_that_has_shown_a_pool_goes_back_to_its_own_people():
+    records, crew, others = Records(), people(0, 20), people(100, 108)
+    (id,) = records.publish(1, crew)
+    records.rule_on(id)
+    assert records.publish(4, [*crew, *others], long=True) == [id] and records.records[id].summary.size == 28
+    records.publish(5, others)
+    assert records.publish(8, [*crew, *others], long=True) != [id]
+    assert records.records[id].summary.size == 20 and records.records[id].summary.was_ruled_on
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A verdict that names no place could then cover them unseen."
+)
+def test_a_row_has_the_slow_members_of_a_group_that_is_in_every_period():
+    records = Records()
+    (id,) = records.publish(4, people(0, 20))
+    records.publish(4, people(0, 26), long=True)
+    assert records.records[id].summary.size == 26
+
+
 def test_a_new_group_never_gets_an_id_that_leads_to_another():
     (id,), records = Records().publish(1, people(0, 10)), Records()
     records.restored = {id: "g-1"}

@@ -13,6 +13,10 @@ from shoal.refresh.groups.record import GroupRecord
 from shoal.windows.erasures import Erased
 
 
+def _last_members(known: Known) -> set[str]:
+    return known.roster(max(known.appearances))
+
+
 class BothSeries:
     """It is used as a `Folding` is."""
 
@@ -39,6 +43,17 @@ class BothSeries:
             own = [each for each in versions if bool(each.result.long) == is_long]
             folding.add(own, (each for each in ruled if each.is_long == is_long), oldest, newest)
         self._long.restore({id: own for id, own in self.restored.items() if id in self._long.records})
+        for track in (track for each in versions for track in each.result.tracking.values()):
+            self._unpool(track.parts or ())
+
+    def _unpool(self, parts: Iterable[str]) -> None:
+        """A part loses its past in long results, if that turns out to have had another part's people under its id."""
+        periods, long = self._periods.records, self._long.records
+        own = {id: periods[id].known for id in parts if id in periods}
+        for id in own.keys() & long.keys():
+            strangers = _last_members(long[id].known) - own[id].members.keys()
+            if strangers and any(2 * len(each & strangers) > len(each) for each in map(_last_members, own.values())):
+                del long[id]
 
     def erase(self, erased: Erased) -> None:
         self._periods.erase(erased)
