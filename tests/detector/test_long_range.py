@@ -136,6 +136,17 @@ def test_a_crew_that_changes_its_words_is_one_group_without_its_bystander():
     assert sizes([], parts) == [20]
 
 
+@pytest.mark.parametrize("lure", ["coins.example/go", "cheap pocket watches"])
+def test_raiders_who_stop_after_the_first_part_stay_in_their_group(lure):
+    parts = [[group(range(15 if part else 20), lure, part)] for part in range(8)]
+    assert sizes([], parts) == sizes([group(range(20), lure)], parts) == [20]
+
+
+def test_one_part_that_blends_two_crews_moves_nobody_between_them():
+    apart = [group(range(30), "cheap pocket watches"), group(range(30, 38), "vote for marlowe")]
+    assert sizes([], [*[apart] * 4, [group(range(38), "cheap pocket watches")]]) == [8, 30]
+
+
 def test_crews_that_the_parts_tell_apart_stay_apart():
     apart, blend = (
         [group(range(20), "same words"), group(range(20, 50), "same words")],

@@ -134,6 +134,19 @@ def test_two_crews_that_spray_the_rooms_at_one_time_stay_apart(seed):
     assert members(chat) == sorted(crews)
 
 
+@pytest.mark.parametrize("seconds", [60, 900])
+def test_crews_that_hit_the_same_rooms_once_at_one_time_stay_apart(seconds, seed):
+    chat = Chat(users=600, seed=seed)
+    crews = [chat.newcomers(12) for _ in range(3)]
+    for crew in crews:
+        text = chat.rare(6)
+        for place, person in enumerate(crew):
+            chat.say(person, 10 + 2 * place, text, f"#stop{place}")
+    table = chat.table()
+    groups = central(table.take(table.ts < START + seconds), Question(START, START + seconds)).groups
+    assert sorted(group.members for group in groups) == sorted(map(sorted, crews))
+
+
 @pytest.mark.parametrize(("within_s", "messages", "are_a_group"), [(3, 1, True), (400, 1, False), (600, 4, False)])
 def test_over_days_the_same_seconds_make_a_group_and_the_same_minutes_do_not(within_s, messages, are_a_group, seed):
     chat = scene(seed, 2500, 3 * DAY_S, gathering=(within_s, messages))

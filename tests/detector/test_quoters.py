@@ -1,7 +1,5 @@
 """Those who report, quote or mock a raid are not its members in any kind of result, and no raider hides among them."""
 
-import functools
-
 import numpy as np
 import pytest
 
@@ -9,25 +7,18 @@ from shoal.collectives.threads import run_team
 from shoal.detector.long.raw import detect_long
 from shoal.detector.long_range import detect_in_range
 from shoal.records.question import Question
-from shoal.records.record import Message, decode, stable_hashes
-from shoal.traffic.scenario import Scenario
-from tests.support.chat import START, generated
-from tests.support.reporters import Raid, raided
+from shoal.records.record import stable_hashes
+from tests.support.chat import START
+from tests.support.reporters import Raid, ordinary_chat, raided
 
 KINDS = {"period": (900, detect_in_range), "query": (3600, detect_in_range), "long": (6 * 3600, detect_long)}
 each_kind = pytest.mark.parametrize("kind", KINDS)
 
 
-@functools.cache
-def ordinary(seconds):
-    records, _ = generated(Scenario(users=800, seed=1, groups=0, decoys=False, messages=10 * 900 / seconds), seconds)
-    return [each for each in map(decode, records) if isinstance(each, Message)]
-
-
 def reported(kind, raid, seed, seats=1):
     """The groups, and the bots."""
     seconds, detect = KINDS[kind]
-    table, bots, _ = raided(ordinary(seconds), raid, START + seconds // 1800 * 900, seed)
+    table, bots, _ = raided(ordinary_chat(seconds), raid, START + seconds // 1800 * 900, seed)
     seat, question = (stable_hashes(table.names) % np.uint64(seats))[table.user], Question(START, START + seconds)
     return run_team(seats, lambda team: detect(table.take(seat == team.seat), question, team, set()))[0].groups, bots
 

@@ -157,9 +157,12 @@ def test_summaries_expire_with_their_messages_and_long_results_with_the_others()
         assert result["from"] == at(3)  # what lasts until the next one
         verified(cluster)
         client, (group,) = api.Client(cluster.directory), result["groups"]
+        show = "group", group["id"], "--version", result["version"], "--cluster", cluster.directory
+        assert "expired" not in shoal(*show).stdout
 
         play(cluster, range(12, 17))
         wait_for(lambda: client.evidence(group["id"], result["version"]).start == at(7), "its first hours to expire")
+        assert "T07:00:00Z have expired, so the evidence below is only from the rest" in shoal(*show).stdout
         said = shoal("verify", "--version", result["version"], "--cluster", cluster.directory, status=1).stderr
         assert "no longer retained" in said
 

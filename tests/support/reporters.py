@@ -1,11 +1,14 @@
 """A raid, and people who report, quote or mock it, written into any chat."""
 
+import functools
 import random
 from collections import defaultdict
 from typing import NamedTuple
 
-from shoal.records.record import Message, encode
+from shoal.records.record import Message, decode, encode
 from shoal.records.table import Table
+from shoal.traffic.scenario import Scenario
+from tests.support.chat import generated
 
 LURES = {
     "short": "Claim your free gift card at https://gift-cards.example/claim before the offer runs out tonight",
@@ -87,3 +90,9 @@ def raided(ordinary, raid, start, seed):
         said.append((at + rng.uniform(5, 60), reporter, room, report))
     added = (Message(user, f"raid{n}", start + at, room, text) for n, (at, user, room, text) in enumerate(posts + said))
     return Table.of(list(map(encode, [*ordinary, *added]))), set(bots), set(reporters)
+
+
+@functools.cache
+def ordinary_chat(seconds):
+    records, _ = generated(Scenario(users=800, seed=1, groups=0, decoys=False, messages=10 * 900 / seconds), seconds)
+    return [each for each in map(decode, records) if isinstance(each, Message)]

@@ -41,12 +41,11 @@ def describe(
 ) -> tuple[dict[int, Group], list[Rejected]] | None:
     """Groups strongest first, by their places in `found`, and rejections in their order. None except on the root."""
     own = [*(_part(index, one) for one in found), *(_unnamed(index, one) for one in rejected)]
-    reasons = [_reasons(one, reported=True) for one in found] if team.is_root else []  # while the parts travel
     parts = team.collect(own, lambda seats: list(map(_merged, zip(*seats, strict=True))))
     if parts is None:
         return None
-    each = enumerate(zip(found, parts, reasons, strict=False))
-    groups = {at: _group(index, one, part, why) for at, (one, part, why) in each if part and _is_enough(one, part)}
+    each = enumerate(zip(found, parts, strict=False))
+    groups = {at: _group(index, one, part) for at, (one, part) in each if part and _is_enough(one, part)}
     campaigns = [set(group.members) for group in groups.values() if group.probability is not None]
     kept = [at for at, group in groups.items() if group.probability is not None or not _is_one_of(group, campaigns)]
     kept.sort(key=lambda at: (-groups[at].score, groups[at].members))
@@ -59,17 +58,13 @@ def _is_enough(found: Found, part: _Part) -> bool:
     return len(part.members) >= FEWEST_MEMBERS or found.verdict.pattern == "conversation"
 
 
-def _reasons(found: Found, *, reported: bool) -> list[str]:
-    return judge().reasons(found.verdict.features, reported=reported) if len(found.verdict.features) else []
-
-
 def _is_one_of(conversation: Group, campaigns: list[set[str]]) -> bool:
     people = set(conversation.members)
     return any(len(people & members) > SAME_GROUP * len(people) for members in campaigns)
 
 
 def _unnamed(index: Index, found: Found) -> _Part | None:
-    reasons = _reasons(found, reported=False)
+    reasons = judge().reasons(found.verdict.features, reported=False) if len(found.verdict.features) else []
     if not len(found.acts) and not reasons:
         return None
     words, rooms = found.verdict.words, found.verdict.rooms
@@ -127,7 +122,7 @@ def _merged(seats: tuple[_Part | None, ...]) -> _Part | None:
     )
 
 
-def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group:
+def _group(index: Index, found: Found, part: _Part) -> Group:
     rates = rates_of(part.said, shown_spellings(part.words))
     timeline = _timeline(index, part.acts_by_bin)
     return Group(
@@ -140,7 +135,7 @@ def _group(index: Index, found: Found, part: _Part, reasons: list[str]) -> Group
         rates=rates,
         timeline=timeline,
         probability=round(found.verdict.probability, 3) if len(found.verdict.features) else None,
-        reasons=reasons,
+        reasons=list(found.reasons),
     )
 
 

@@ -9,9 +9,10 @@ from shoal.arrays import Array
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import campaigns, judged, worth_showing
-from shoal.detector.confirm.verdict import Found
+from shoal.detector.confirm.verdict import SHOWN_WORDS, Found
 from shoal.detector.conversations import conversations
 from shoal.detector.describe import describe
+from shoal.detector.figures import Figures, figures_of
 from shoal.detector.findings import Findings
 from shoal.detector.floods import MOST_SEARCHES, beside, drowning
 from shoal.detector.index.tokens import Index
@@ -75,11 +76,25 @@ def _candidates(index: Index, question: Question, team: Team, searches: int) -> 
     verdicts, matches, fit = judged(index, judge(), team)
     found, rejected = campaigns(index, verdicts, matches, judge().threshold)
     if searches > 1 and (floods := drowning(found + rejected)):
-        return _with_the_rest(index, floods, fit, question, team, searches - 1)
+        return _with_the_rest(index, _with_figures(index, floods, team), fit, question, team, searches - 1)
+    found = _with_figures(index, found, team)
     if question.rooms is None:
         return _Candidates(found, rejected, fit)
     subgroups, fit = conversations(index, question, team)
     return _Candidates(found + subgroups, rejected, fit)
+
+
+def _with_figures(index: Index, found: list[Found], team: Team) -> list[Found]:
+    """The campaigns must come before any rejections."""
+    with team.phase("describe", "evidence"):
+        figures = figures_of(index, [one.acts for one in found if not one.verdict.rejected], team)
+
+    def restated(one: Found, its: Figures) -> Found:
+        words = np.append(np.setdiff1d(its.links, one.verdict.words), one.verdict.words)
+        kept = np.sort(np.argsort(~np.isin(words, its.links), kind="stable")[:SHOWN_WORDS])
+        return replace(one, verdict=one.verdict._replace(words=words[kept], rooms=its.rooms), reasons=its.reasons)
+
+    return [restated(one, figures[at]) if at in figures else one for at, one in enumerate(found)]
 
 
 def _with_the_rest(

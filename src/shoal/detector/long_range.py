@@ -92,7 +92,7 @@ def detect_as_read(
         return searches.findings(messages.read(), on_members)
     whole = Piece.joined(list(_in_turn(held, pieces)))
     searches.of_whole(whole)
-    return searches.findings(iter([whole.table]), on_members)
+    return searches.findings(iter([whole.table]), on_members, whole.table)
 
 
 def _most_searched(busiest: int) -> int:
@@ -157,8 +157,10 @@ class _Searches:
         self._acts += Acts.of_each(table, acts)
         return index
 
-    def findings(self, tables: Iterator[Table], on_members: Callable[[Table], None]) -> Findings | None:
-        """`tables` are all of the seat's messages again."""
+    def findings(
+        self, tables: Iterator[Table], on_members: Callable[[Table], None], whole: Table | None = None
+    ) -> Findings | None:
+        """`tables` are all of the seat's messages again. If they are held `whole`, reasons are counted from them."""
         wide, numbers, question = self._wide.findings, self._wide.numbers + self._parts.numbers, self._question
         slow = [group for each in wide for group in each.groups]
         in_parts = [each.groups for each in self._parts.findings]
@@ -173,6 +175,9 @@ class _Searches:
                 on_members(recount.add(table))
         with self._team.phase("describe", "evidence"):
             groups = recount.groups(start, end) if self._edges else slow
+            if whole is not None and self._edges and recount:
+                reasons = recount.reasons(index_of(whole, question, self._team))
+                groups = [replace(one, reasons=reasons.get(at, one.reasons)) for at, one in enumerate(groups)]
         if not self._team.is_root:
             return None
         rejected = [one for each in wide for one in each.rejected]

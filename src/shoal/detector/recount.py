@@ -9,12 +9,13 @@ import numpy as np
 import scipy.sparse
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct
+from shoal.arrays.runs import distinct, matches
 from shoal.collectives.team import Team, add
 from shoal.detector.describe import rates_of
+from shoal.detector.figures import figures_of
 from shoal.detector.findings import Group, Timeline
 from shoal.detector.index.bins import FINEST_S, MAX_BINS
-from shoal.detector.index.tokens import word_of
+from shoal.detector.index.tokens import Index, word_of
 from shoal.identity.copies import among
 from shoal.records.keywords import keyword_hash
 from shoal.records.record import mixed, stable_hashes
@@ -76,14 +77,29 @@ class Recount:
         self._by_members += self._belongs @ _marked(person, word[theirs], (len(self._people), width))
         return table.take(is_members)
 
+    def reasons(self, index: Index) -> dict[int, list[str]]:
+        """A collective operation, on an index of the whole range. They are given by the campaigns' places."""
+        [everything] = Acts.of_each(index.table, [index.row])
+        order = np.argsort(everything.message)
+        ordered = everything.message[order]
+        campaigns = self._team.broadcast([at for at, group in enumerate(self._groups) if group.probability is not None])
+        hashes = (self._of(self._asked[at][0], self._asked[at][2]).message for at in campaigns)
+        acts = [np.sort(order[matches(ordered, each)[0]]) for each in hashes]
+        return {campaigns[at]: figures.reasons for at, figures in figures_of(index, acts, self._team).items()}
+
+    def _of(self, members: Array, finds: list[int]) -> Acts:
+        """These members' acts in these finds, each once."""
+        acts = Acts(*map(np.concatenate, zip(*(self._acts[at] for at in finds), strict=True)))
+        once = np.unique(acts.message, return_index=True)[1]
+        once = once[np.isin(acts.person[once], members)]
+        return Acts(*(column[once] for column in acts))
+
     def groups(self, start: int, end: int) -> list[Group]:
         """Once every message has been added. A collective operation, in which only the root gets any."""
         bin_s = FINEST_S * math.ceil((end - start) / MAX_BINS / FINEST_S)
 
         def count(number: int, members: Array, words: Array, finds: list[int]) -> tuple[Array, Array]:
-            message, person, ts = map(np.concatenate, zip(*(self._acts[at] for at in finds), strict=True))
-            once = np.unique(message, return_index=True)[1]
-            bins = ((ts[once[np.isin(person[once], members)]] - start) // bin_s).astype(int)
+            bins = ((self._of(members, finds).ts - start) // bin_s).astype(int)
             columns = np.append(np.searchsorted(self._words, words), len(self._words))
             said = np.stack([self._by_members[[number]].toarray()[0, columns], self._by_everyone[columns]])
             return said, np.bincount(bins, minlength=math.ceil((end - start) / bin_s))

@@ -12,14 +12,14 @@ from shoal.detector.confirm.profile import LONG_TEXT, PHRASE, RARE, SAME_SCRIPT
 from shoal.detector.everyday import is_everyday
 from shoal.detector.findings import Group
 from shoal.detector.index.tokens import is_address, word_of
-from shoal.records.keywords import keyword_hash
+from shoal.records.keywords import ADDRESS, keyword_hash
 
 SAME_PEOPLE = 0.7
 """Two finds are of one crew at this member F1, and a crew is nothing new if others hold this share of it."""
 SAME_KEYWORDS = 0.6
 """The share of the shorter list of keywords that the other holds."""
 SELDOM = 1 / 3
-"""Whoever is in a smaller share of a crew's finds was a bystander in those."""
+"""Whoever is in a smaller share of a crew's finds may have been there by chance, or be another crew's."""
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 
 
@@ -83,14 +83,24 @@ def _crews(finds: list[_Find]) -> list[_Stitched]:
         crew.finds.append(find)
     in_parts = {member for find in finds if find.part is not None for member in find.group.members}
     for crew in crews:
-        votes = [find.group.members for find in crew.finds if find.part is not None]
-        times = Counter(member for members in votes for member in members)
+        votes = [find.group for find in crew.finds if find.part is not None]
+        times = Counter(member for group in votes for member in group.members)
         crew.members = {member for member, count in times.items() if count >= SELDOM * len(votes)}
+    regulars = {member for crew in crews for member in crew.members}
+    for crew in crews:
+        votes = [find.group for find in crew.finds if find.part is not None]
+        crew.members |= {member for group in filter(_is_no_chance, votes) for member in group.members} - regulars
         # The whole range blends crews more often than its parts do, so it only adds those whom no part saw.
         slow = {member for find in crew.finds if find.part is None for member in find.group.members}
         crew.members |= slow - in_parts if votes else slow
         crew.words = {keyword_hash(word) for find in crew.finds for word in find.group.keywords}
     return crews
+
+
+def _is_no_chance(find: Group) -> bool:
+    """Whether being in it once is enough, since its members post a link or a script, or post again and again."""
+    has_link = any(keyword_hash(word) & ADDRESS for word in find.keywords)
+    return has_link or len(find.keywords) >= PHRASE or (bool(find.keywords) and find.messages > 2 * len(find.members))
 
 
 def _campaign_of(crew: _Stitched, near: list[_Stitched]) -> _Stitched | None:
@@ -140,8 +150,10 @@ def _group(campaign: _Stitched) -> Group:
     rooms: Counter[str] = Counter()
     for group in groups:
         rooms.update({room: group.messages // place for place, room in enumerate(group.rooms, 1)})
+    clearest = max(sides[0] or sides[1], key=lambda group: (patterns[group.pattern], group.score))
     return msgspec.structs.replace(
-        max(sides[0] or sides[1], key=lambda group: (patterns[group.pattern], group.score)),
+        clearest,
+        reasons=[f"{_extent(clearest)}: {reason}" for reason in clearest.reasons],
         members=sorted(campaign.members),
         keywords=_keywords(groups),
         rooms=[room for room, _ in rooms.most_common(SHOWN_ROOMS)],
@@ -149,12 +161,20 @@ def _group(campaign: _Stitched) -> Group:
     )
 
 
+def _extent(find: Group) -> str:
+    """What one find's reasons are true of."""
+    return f"Where it is clearest, with {len(find.members):,} members and {find.messages:,} messages"
+
+
 def _keywords(groups: list[Group]) -> list[str]:
-    """Those that are high in the most lists come first."""
+    """Those that are high in the most lists come first. A link stays if its lists stand for most of the messages."""
     spelled: dict[int, str] = {}
-    standing: Counter[int] = Counter()
+    standing, messages = Counter[int](), Counter[int]()
     for group in groups:
         for place, keyword in enumerate(group.keywords):
             spelled.setdefault(word := keyword_hash(keyword), keyword)
             standing[word] += 2 * SHOWN_WORDS - place
-    return [spelled[word] for word, _ in standing.most_common(SHOWN_WORDS)]
+            messages[word] += group.messages * bool(word & ADDRESS)
+    ranked, in_all = [word for word, _ in standing.most_common()], sum(group.messages for group in groups)
+    kept = sorted(ranked, key=lambda word: 2 * messages[word] <= in_all)[:SHOWN_WORDS]
+    return [spelled[word] for word in ranked if word in kept]

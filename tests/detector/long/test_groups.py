@@ -114,6 +114,20 @@ def test_crews_with_one_script_and_their_own_sites_stay_apart():
     assert crews_in(long_findings(town)) == in_order(*crews)
 
 
+@pytest.mark.parametrize(("host", "are_joined"), [("slow{}.example", False), ("u{}.slow7.example", True)])
+def test_two_scripts_are_joined_by_one_domain_but_not_by_domains_that_differ_in_digits(host, are_joined):
+    town = small_town()
+    scripts = "has anybody here tried the new savings plan at", "weekly chess night starts soon so come and play on"
+    crews = [dripping(town, f"{script} https://{host.format(n)}/p{n}".strip) for n, script in enumerate(scripts)]
+    assert crews_in(long_findings(town)) == (in_order(set().union(*crews)) if are_joined else in_order(*crews))
+
+
+def test_a_crew_that_numbers_its_domains_is_still_found():
+    town = small_town()
+    crew = dripping(town, lambda: town.tongue.line(f"https://zorblax{town.rng.randrange(10**6)}.example"))
+    assert crews_in(long_findings(town)) == in_order(crew)
+
+
 def test_scripts_that_push_one_link_are_one_campaign():
     town = small_town()
     scripts = "has anybody here tried the new savings plan at", "they paid me twice this week and it was quick so visit"

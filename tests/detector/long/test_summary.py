@@ -83,7 +83,7 @@ def test_an_hour_with_next_to_no_words(texts):
     ("link", "sites"),
     [
         ("shop.example/a", ["shop.example"]),
-        ("u7.shop12.co.uk/a", ["u7.shop12.co.uk", "shop.co.uk"]),
+        ("u7.shop12.co.uk/a", ["u7.shop12.co.uk", "shop12.co.uk", "shop * .co.uk"]),
         ("github.com/someone/thing", ["github.com/someone", "github.com"]),
         ("t.me/somebody", ["t.me"]),
         ("10.1.2.3/a", ["10.1.2.3"]),

@@ -93,7 +93,7 @@ def _describe(report: Report, evidence: Evidence | str, most_members: int | None
         *render.outage_lines(report.coverage.outages),
     ]
     lines += annotations.about(group, report, full=most_members is None)
-    yield "\n".join([*lines, *annotations.hidden_lines(report), *_notes(evidence)])
+    yield "\n".join([*lines, *annotations.hidden_lines(report), *_notes(evidence, report)])
     yield _keywords(group, evidence)
     yield _samples(each for each in evidence.samples if not each.is_weakest)
     if weakest := [each for each in evidence.samples if each.is_weakest]:
@@ -101,7 +101,12 @@ def _describe(report: Report, evidence: Evidence | str, most_members: int | None
     yield _members(evidence, annotations.cover(group, report), most_members)
 
 
-def _notes(evidence: Evidence) -> Iterator[str]:
+def _notes(evidence: Evidence, report: Report) -> Iterator[str]:
+    if evidence.start > report.start:
+        yield (
+            f"PARTIAL: the messages before {moment(evidence.start)} have expired, so the evidence below is only from"
+            " the rest of the range. It may lack what the group was reported for."
+        )
     yield f"The members wrote {counted(evidence.messages, 'message')}, {evidence.with_keywords:,} with the keywords."
     if evidence.missing:
         own = sum(bool(window.members) for window in evidence.missing)

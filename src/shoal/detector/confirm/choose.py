@@ -230,7 +230,11 @@ def _by_route(groups: Sequence[Verdict]) -> Iterator[list[int]]:
     if not enough.any():
         return
     follower, leader = (side[enough] for side in beyond_chance.coords)
-    by_chance = _meetings_by_chance([groups[at] for at in touring.tolist()], follower, leader)
+    tours = [groups[at] for at in touring.tolist()]
+    by_habit = [
+        _meetings_by_habit(tours[one].route, tours[other].route) for one, other in zip(follower, leader, strict=True)
+    ]
+    by_chance = np.maximum(_meetings_by_chance(tours, follower, leader), by_habit)
     surprise = sigmas(np.minimum(met[follower, leader], lengths[follower]), lengths[follower], by_chance)
     yield from touring[np.column_stack([follower, leader])[surprise > IN_TOW_SIGMAS]].tolist()
 
@@ -242,6 +246,14 @@ def _meetings_by_chance(groups: list[Verdict], follower: Array, leader: Array) -
     at_one_time = sum(by_bin[follower, at] * just_before[leader, at] for at in range(MAX_BINS))
     room_share = np.array([group.room_share for group in groups])
     return np.asarray(np.minimum(room_share[follower], room_share[leader]) * at_one_time / by_bin.sum(1)[follower])
+
+
+def _meetings_by_habit(follower: Array, leader: Array) -> float:
+    """The same for two routes, if the leader kept its rooms and its times, but came to any of them at any of those."""
+    (room, bin_), (its_room, its_bin) = (np.divmod(route.astype(np.int64), MAX_BINS) for route in (follower, leader))
+    lag = bin_[:, None] - its_bin
+    is_out = ((lag == 0) | (lag == 1)).mean(1)
+    return float(np.minimum((room[:, None] == its_room).sum(1) * is_out, 1 - _ROUNDING).mean())
 
 
 def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:

@@ -42,8 +42,13 @@ class Counter:
     def __init__(self, index: Index, entries: Entries) -> None:
         self._index, self._entries, self._sender = index, entries, index.user.take(entries.message)
 
-    def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies:
-        """Leads and lone acts serve learning. Manner, history, stops, overlaps and sites serve judging."""
+    def count(
+        self, matches: MatchedMessages, signatures: Signatures, *, judging: bool, every_act: bool = False
+    ) -> Tallies:
+        """Leads and lone acts serve learning. Manner, history, stops, overlaps and sites serve judging.
+
+        Manner and sites are read from `every_act`, or else from one of each member's.
+        """
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
         sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
@@ -51,7 +56,8 @@ class Counter:
         starts, lone = runs(candidate << 32 | index.user[message])[0], matches.lone[sampled]
         tokens = index.tokens_in(message)
         uses = self._uses(word_of(tokens))
-        read = self._read(message, starts) if judging else np.zeros((len(starts), len(Manner._fields) + 1), np.int64)
+        chosen = np.arange(len(message)) if every_act else self._one_each(message, starts) if judging else starts[:0]
+        read = self._read(message[chosen])
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
         history = self._history(message, starts) if judging else np.zeros((len(Surroundings._fields), len(starts)))
@@ -64,7 +70,8 @@ class Counter:
             (candidate, length * length),
             (candidate, np.bincount(act, minlength=len(message))),
             (candidate[act[uses == 1]], None),
-            *((candidate[starts], column) for column in (*manner.T, *history)),
+            *((candidate[chosen], column) for column in (None, *manner.T)),
+            *((candidate[starts], column) for column in history),
         ]
         return Tallies(
             self._numbers(matches, [np.bincount(of, weights, len(shares)) for of, weights in sample]),
@@ -75,7 +82,7 @@ class Counter:
             self._stops(candidate, message) if judging else no_rows(1),
             no_rows(MOMENT_COUNTS),
             self._overlaps(matches) if judging else no_rows(3),
-            rows_of(candidate[starts][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
+            rows_of(candidate[chosen][site > 0], site[site > 0], [np.ones(np.count_nonzero(site))]),
             self._texts(candidate, message, np.flatnonzero(index.copied[message] | judging)),
             self._traits(candidate, message, starts, tokens, signatures),
         )
@@ -125,12 +132,15 @@ class Counter:
         numbers = np.column_stack([column[present] for column in sums + tables]).astype(np.int64)
         return keys_of(present, np.uint64(0)), numbers, np.zeros(len(present), np.uint8)
 
-    def _read(self, message: Array, starts: Array) -> Array:
-        """The manner and site of one act of each member, chosen by its content and not by its place on this seat."""
+    def _one_each(self, message: Array, starts: Array) -> Array:
+        """The place of one act of each member, chosen by its content and not by its place on this seat."""
         table, row = self._index.table, self._index.row[message]
         member = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(row)))
-        chosen = row[np.lexsort((table.ts[row], table.id[row] ^ table.text[row], member))[starts]]
-        rows, place = np.unique(chosen, return_inverse=True)
+        return np.asarray(np.lexsort((table.ts[row], table.id[row] ^ table.text[row], member))[starts])
+
+    def _read(self, message: Array) -> Array:
+        """The manner and site of each."""
+        table, (rows, place) = self._index.table, np.unique(self._index.row[message], return_inverse=True)
         read = np.array([(*Manner.of(one), site_of(one)) for one in map(table.message, rows.tolist())], np.int64)
         return read.reshape(len(rows), len(Manner._fields) + 1)[place]
 

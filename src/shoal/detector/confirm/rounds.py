@@ -12,7 +12,7 @@ from shoal.arrays import Array
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm import tally
 from shoal.detector.confirm.match import MatchedMessages
-from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
+from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
 from shoal.detector.index.tokens import Index
@@ -57,10 +57,7 @@ def confirm(
     model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
 ) -> tuple[list[Verdict], MatchedMessages]:
     """A verdict on each candidate that lasted, and this seat's acts. Only its judge has a rejection's features."""
-    bins = len(model.index.bins)
-    nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
-    blank = Signatures.of([Signature(*nothing, key=0, size=0, least_evidence=0)], bins)
-    signatures = blank.take(np.zeros(len(seeds), int))._replace(size=np.array([seed.size for seed in seeds], np.int32))
+    signatures = Signatures.blank([seed.size for seed in seeds], len(model.index.bins))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(FEWER_ROUNDS if model.index.totals.users >= LARGE_NETWORK else ROUNDS)):
         signatures = _learned(model, matches, signatures, rounds_left, rider, team)
@@ -73,7 +70,7 @@ def confirm(
         own.update((one.candidate, one) for one in model.verdicts(each))
         return as_columns([one.for_others() for one in own.values()])
 
-    shares = _shared(model.count(matches, signatures, judging=True), signatures, NO_RIDER, team, judge)
+    shares = added_up(model.count(matches, signatures, judging=True), signatures, NO_RIDER, team, judge)
     return [own.get(one.candidate, one) for share in shares for one in from_columns(share)], matches
 
 
@@ -88,11 +85,11 @@ def _learned(
         return Signatures.of(learned + [one for row in ridden for one in rider.signatures(row)], bins).as_bytes()
 
     tallies = model.count(matches, signatures, judging=False)
-    learned = Signatures.joined(_shared(tallies, signatures, rider, team, learn), bins)
+    learned = Signatures.joined(added_up(tallies, signatures, rider, team, learn), bins)
     return learned.affordable(model.index.totals.messages)
 
 
-def _shared(
+def added_up(
     tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array, Array], R]
 ) -> list[R]:
     """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough."""

@@ -115,6 +115,13 @@ class Signatures(NamedTuple):
         )
 
     @classmethod
+    def blank(cls, sizes: Sequence[float], bins: int) -> "Signatures":
+        """For candidates of these sizes, whose acts are known without matching."""
+        nothing = np.zeros(0, np.uint64), np.zeros((0, 2)), np.zeros(bins), no_leaning(bins)
+        one = cls.of([Signature(*nothing, key=0, size=0, least_evidence=0)], bins)
+        return one.take(np.zeros(len(sizes), int))._replace(size=np.array(sizes, np.int32))
+
+    @classmethod
     def joined(cls, parts: Sequence[Sequence[bytes]], bins: int) -> "Signatures":
         """From parts `as_bytes`. One of each key, in order of key, which also spreads costly candidates evenly."""
         columns = zip(map(b"".join, zip(*parts, strict=True)), cls.of([], bins), strict=True)

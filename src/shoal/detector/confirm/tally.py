@@ -29,7 +29,7 @@ class Sums(NamedTuple):
     """`silent` members say nothing else, `reticent` ones at most FEW_LINES, and those `at_home` also talk in a room
     where they act. `visits` counts each member's rooms. `fingerprint` stands for the set of members. Of the `lone`
     acts, those `in_passing` are from users with a message or two in all. The `sampled_` acts' words are counted with
-    repeats, squared, once a message, and if nobody else says them.
+    repeats, squared, once a message, and if nobody else says them. So many acts were `read` for their manner.
     """
 
     members: int
@@ -54,6 +54,7 @@ class Sums(NamedTuple):
     sampled_squares: int
     sampled_tokens: int
     sampled_one_offs: int
+    read: int
 
 
 class Surroundings(NamedTuple):
@@ -147,7 +148,7 @@ class Tally:
     `words` counts the acts, `lone` the lone acts with each of those, and `leads` whatever the screen kept of the
     members. `stops` are the places of the sampled acts: part of a room's hash above a bin. `moments` counts all their
     messages by tick, if they matched `by_ticks`.
-    `manner` counts one act of each sampled member, and most of those link to `site`. Until the candidate is judged,
+    `manner` counts the acts that were read, and most of those link to `site`. Until the candidate is judged,
     `texts` has only copied ones. For each sampled member, in order of value, `arrivals` has the millisecond of their
     first act, and `traits` has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks.
     `leaning` is that of the signature that they matched.

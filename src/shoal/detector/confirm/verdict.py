@@ -9,6 +9,8 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.detector.confirm.profile import ALONE, Profile
+from shoal.detector.confirm.tally import Tally
+from shoal.detector.index.tokens import is_address
 
 SHOWN_WORDS, SHOWN_ROOMS = 20, 10
 REJECTED_WORDS, REJECTED_ROOMS, NEAR = 8, 3, 0.2
@@ -18,6 +20,8 @@ AMPLE = 16.0
 """Beyond so many nats in an act, a longer script is no better."""
 FEWEST_ON_ROUTE, MOST_ON_ROUTE, ROUTE_SHARE = 6, 100, 0.5
 """A group tours if it has several stops, and at least this many for each act."""
+SHORTEST_TOUR_S = 60
+"""A group that is done sooner hit its rooms at once, and nobody can be said to follow it."""
 
 
 class Verdict(NamedTuple):
@@ -64,8 +68,7 @@ class Verdict(NamedTuple):
     @classmethod
     def of(cls, profile: Profile, pattern: str, probability: float, features: Array, *, divisible: bool) -> "Verdict":
         """The strength is not the score, which a candidate that has only just grown earned under its old signature."""
-        tally = profile.tally
-        shown = slice(0 if tally.by_ticks else SHOWN_WORDS)
+        tally, shown = profile.tally, _shown_words(profile)
         return cls(
             candidate=tally.candidate,
             pattern=pattern,
@@ -81,7 +84,7 @@ class Verdict(NamedTuple):
             words=profile.words[shown],
             said=np.stack([profile.inside[shown], profile.ours[shown]]).astype(np.float32),
             site=tally.site,
-            rooms=tally.rooms.room[np.argsort(-tally.rooms.acts, kind="stable")[:SHOWN_ROOMS]],
+            rooms=busiest_rooms(tally),
             route=_route(profile),
             others=tally.overlaps.other.astype(np.int32),
             common=tally.overlaps.members.astype(np.int32),
@@ -139,10 +142,22 @@ def from_columns(columns: list[Any]) -> list[Verdict]:
     return list(map(Verdict._make, zip(*columns, strict=True)))
 
 
+def busiest_rooms(tally: Tally) -> Array:
+    return np.asarray(tally.rooms.room[np.argsort(-tally.rooms.acts, kind="stable")[:SHOWN_ROOMS]])
+
+
+def _shown_words(profile: Profile) -> Array:
+    """The places of the strongest, in order. A link that most acts have is among them, however many others post it."""
+    is_pushed = is_address(profile.words) & (profile.inside > 0.5)
+    return np.sort(np.argsort(~is_pushed, kind="stable")[: 0 if profile.tally.by_ticks else SHOWN_WORDS])
+
+
 def _route(profile: Profile) -> Array:
     stops = profile.tally.stops
     tours = len(stops) >= max(FEWEST_ON_ROUTE, ROUTE_SHARE * profile.tally.sums.sampled_acts)
-    return np.asarray(stops[: MOST_ON_ROUTE * tours], np.uint32)
+    bins = profile.index.bins
+    lasts_s = np.ptp(bins.numbers[profile.tally.acts_by_bin > 0]) * bins.length_s
+    return np.asarray(stops[: MOST_ON_ROUTE * (tours and lasts_s >= SHORTEST_TOUR_S)], np.uint32)
 
 
 def _room_share(profile: Profile) -> float:
@@ -161,11 +176,12 @@ def _strength(profile: Profile) -> float:
 
 @dataclass(frozen=True)
 class Found:
-    """The `verdict` stands for all its `parts`. `acts` are this seat's."""
+    """The `verdict` stands for all its `parts`. `acts` are this seat's. Only a campaign has `reasons` here."""
 
     verdict: Verdict
     parts: Sequence[Verdict]
     acts: Array
+    reasons: Sequence[str] = ()
 
     @property
     def share(self) -> float:

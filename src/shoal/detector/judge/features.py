@@ -44,6 +44,9 @@ class Case:
     def of_sample(self, count: float) -> float:
         return count / self.profile.tally.sums.sampled_members
 
+    def of_read(self, count: float) -> float:
+        return count / self.profile.tally.sums.read
+
     @cached_property
     def ticks(self) -> Array:
         """Sampled members x ticks."""
@@ -218,15 +221,15 @@ FEATURES = (
     Feature(
         "one_offs", Sign.CAMPAIGN, lambda c: c.profile.tally.sums.sampled_one_offs / c.profile.tally.sums.sampled_acts
     ),
-    Feature("link", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.link)),
-    Feature("own_name", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.own_name)),
-    Feature("command", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.command)),
-    Feature("address", Sign.EITHER, lambda c: c.of_sample(c.profile.tally.manner.address)),
-    Feature("tag", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.tag)),
-    Feature("quote", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.quote)),
-    Feature("event", Sign.CROWD, lambda c: c.of_sample(c.profile.tally.manner.event)),
-    Feature("pitch", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.pitch)),
-    Feature("disguise", Sign.CAMPAIGN, lambda c: c.of_sample(c.profile.tally.manner.disguise)),
+    Feature("link", Sign.CAMPAIGN, lambda c: c.of_read(c.profile.tally.manner.link)),
+    Feature("own_name", Sign.CROWD, lambda c: c.of_read(c.profile.tally.manner.own_name)),
+    Feature("command", Sign.CROWD, lambda c: c.of_read(c.profile.tally.manner.command)),
+    Feature("address", Sign.EITHER, lambda c: c.of_read(c.profile.tally.manner.address)),
+    Feature("tag", Sign.CROWD, lambda c: c.of_read(c.profile.tally.manner.tag)),
+    Feature("quote", Sign.CROWD, lambda c: c.of_read(c.profile.tally.manner.quote)),
+    Feature("event", Sign.CROWD, lambda c: c.of_read(c.profile.tally.manner.event)),
+    Feature("pitch", Sign.CAMPAIGN, lambda c: c.of_read(c.profile.tally.manner.pitch)),
+    Feature("disguise", Sign.CAMPAIGN, lambda c: c.of_read(c.profile.tally.manner.disguise)),
     # When
     Feature("waves", Sign.CAMPAIGN, lambda c: c.profile.waves),
     Feature("turnout", Sign.CAMPAIGN, _turnout),
@@ -239,6 +242,8 @@ FEATURES = (
     Feature("evidence", Sign.CAMPAIGN, lambda c: c.of_members(c.profile.score)),
 )
 NAMES = [feature.name for feature in FEATURES]
+OF_THE_SEARCH = "outsiders", "evidence"
+"""These cannot be counted from a group's messages, so they are never among its reasons."""
 
 
 def measure(profile: Profile) -> Array:

@@ -14,7 +14,7 @@ from scipy.special import expit
 
 from shoal.arrays import Array
 from shoal.detector.confirm.manner import Manner
-from shoal.detector.judge.features import NAMES
+from shoal.detector.judge.features import NAMES, OF_THE_SEARCH
 from shoal.detector.judge.reasons import sentence
 
 PARTS_OF_A_NAT = 1000
@@ -69,6 +69,7 @@ class Judge:
         """
         weight = self.contributions(values[None])[0] * (1 if reported else -1)
         weight[np.isin(NAMES, Manner._fields) & (values == 0) & reported] = 0
+        weight[np.isin(NAMES, OF_THE_SEARCH) & reported] = 0
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
         return [sentence(NAMES[at], float(values[at])) for at in strongest if weight[at] > 0]
 

@@ -3,14 +3,16 @@
 import math
 
 ANY = math.inf
-NONE, ALL = 0.005, 0.995
-"""Shares that round to 0% and to 100%."""
+NONE, ALL = 1e-7, 1 - 1e-7
+NEXT_TO_NONE, NEARLY_ALL = 0.00501, 0.99499
+"""Shares that would round to 0% and to 100%."""
 
 _Wordings = tuple[tuple[float, str], ...]
 
 
 def _share(whole: str, does: str) -> _Wordings:
-    return (NONE, f"None of {whole} {does}."), (ALL, f"{{:.0%}} of {whole} {does}."), (ANY, f"All of {whole} {does}.")
+    shares = (NONE, "None"), (NEXT_TO_NONE, "Under 1%"), (NEARLY_ALL, "{:.0%}"), (ALL, "Over 99%"), (ANY, "All")
+    return tuple((bound, f"{share} of {whole} {does}.") for bound, share in shares)
 
 
 def _members(do: str) -> _Wordings:
@@ -24,13 +26,13 @@ def _messages(do: str) -> _Wordings:
 WORDINGS: dict[str, _Wordings] = {
     "members": ((ANY, "{:,.0f} accounts take part."),),
     "repeats": (
-        (1.05, "Each member posts this about once."),
+        (1 + NONE, "Each member posts this once."),
         (1.5, "Most members post this only once."),
-        (ANY, "Each member posts this about {:,.0f} times."),
+        (ANY, "Each member posts this about {:,.0f} times, on average."),
     ),
     "once": ((NONE, "Every member posts this more than once."), *_members("post this only once")[1:]),
     "unevenness": (
-        (0.5, "The members all post this about equally often."),
+        (0.5, "The members post this about equally often, apart from the busiest."),
         (1.5, "Some members post this more often than others."),
         (ANY, "A few members post this far more often than the rest."),
     ),
@@ -44,29 +46,31 @@ WORDINGS: dict[str, _Wordings] = {
     ),
     "devotion": (
         (0.01, "These messages are a tiny part of what the members say."),
-        (ALL, "These messages are {:.0%} of all that the members say."),
+        (NEARLY_ALL, "These messages are {:.0%} of all that a member says, on average."),
+        (ALL, "The members say next to nothing else."),
         (ANY, "The members say nothing else."),
     ),
     "small_talk": (
         (0.05, "The members send next to no ordinary messages."),
         (0.5, "Most members send no ordinary messages."),
-        (1.5, "Each member also sends about one ordinary message."),
-        (ANY, "Each member also sends about {:,.0f} ordinary messages."),
+        (1.5, "Each member also sends about one ordinary message, on average."),
+        (ANY, "Each member also sends about {:,.0f} ordinary messages, on average."),
     ),
     "other_scripts": (
         (NONE, "The members post nothing else that looks scripted."),
-        *_share("the members' other messages", "look scripted too")[1:],
+        (0.51, "Some of the members' other messages look scripted too."),
+        (ANY, "Most of the members' other messages look scripted too."),
     ),
     "before": _members("had said something else before they began"),
     "after": _members("go on talking afterwards"),
     "at_home": _members("also chat in a room where they post this"),
     "room_talk": (
-        (NONE, "The members take next to no part in the other talk in those rooms."),
-        (ANY, "The members write {:.0%} of the other talk in those rooms."),
+        (NEXT_TO_NONE, "The members take next to no part in the other talk in those rooms."),
+        (ANY, "The members write {:.0%} of the other talk in the room of an average post."),
     ),
     "room_habit": (
         (1.5, "Most other people in those rooms speak only once."),
-        (ANY, "Other people in those rooms send about {:,.0f} messages each."),
+        (ANY, "An ordinary speaker in those rooms is expected to send about {:,.0f} messages."),
     ),
     "strangers": (
         (2, "The members stay to chat in those rooms about as much as other people do, or more."),
@@ -74,12 +78,12 @@ WORDINGS: dict[str, _Wordings] = {
         (ANY, "The members post this and say nothing else in the room far more often than is usual there."),
     ),
     "takeover": (
-        (0.01, "These messages are a tiny part of all that is said in their rooms."),
-        (ANY, "These messages are {:.0%} of all that is said in their rooms."),
+        (0.01, "These messages are a tiny part of all that is said in the room of an average post."),
+        (ANY, "These messages are {:.0%} of all that is said in the room of an average post."),
     ),
     "busy_room": (
         (1.5, "Next to nothing else is said in their rooms."),
-        (ANY, "Their rooms have about {:,.0f} other messages each."),
+        (ANY, "The room of an average post has about {:,.0f} other messages."),
     ),
     "one_room": (
         (0.1, "No room gets more than a tenth of the messages."),
@@ -87,9 +91,9 @@ WORDINGS: dict[str, _Wordings] = {
         *_messages("are in one room")[1:],
     ),
     "roaming": (
-        (1.05, "Each member keeps to one room with this."),
+        (1 + NONE, "Each member keeps to one room with this."),
         (1.5, "Most members keep to one room with this."),
-        (ANY, "Each member posts this in about {:,.0f} rooms."),
+        (ANY, "Each member posts this in about {:,.0f} rooms, on average."),
     ),
     "script": (
         (NONE, "The messages follow no script."),
@@ -97,8 +101,8 @@ WORDINGS: dict[str, _Wordings] = {
     ),
     "shared_words": (
         (0.5, "Two of the messages seldom have a keyword in common."),
-        (1.5, "Any two of the messages have about one keyword in common."),
-        (ANY, "Any two of the messages have about {:,.0f} keywords in common."),
+        (1.5, "Two of the messages have about one keyword in common, on average."),
+        (ANY, "Two of the messages have about {:,.0f} keywords in common, on average."),
     ),
     "twins": (
         (NONE, "No two members send exactly the same text."),
@@ -106,7 +110,7 @@ WORDINGS: dict[str, _Wordings] = {
     ),
     "same_again": (
         (1.5, "A member seldom sends the same text twice."),
-        (ANY, "A member sends the same text about {:,.0f} times."),
+        (ANY, "A member sends the same text about {:,.0f} times, on average."),
     ),
     "vocabulary": (
         (0.5, "The group has no keywords of its own."),
@@ -135,8 +139,8 @@ WORDINGS: dict[str, _Wordings] = {
     ),
     "one_offs": (
         (0.5, "The messages seldom hold a word that appears nowhere else."),
-        (1.5, "Each message has about one word that appears nowhere else, such as random padding."),
-        (ANY, "Each message has about {:,.0f} words that appear nowhere else, such as random padding."),
+        (1.5, "An average message has about one word that appears nowhere else, such as random padding."),
+        (ANY, "An average message has about {:,.0f} words that appear nowhere else, such as random padding."),
     ),
     "link": _messages("carry a link"),
     "own_name": _messages("name their own sender, as a platform's notices do"),
@@ -152,7 +156,7 @@ WORDINGS: dict[str, _Wordings] = {
         (1.5, "Much of the group posts in one wave."),
         (ANY, "Much of the group posts together in {:.0f} separate waves."),
     ),
-    "turnout": ((NONE, "The members do not come back for a second wave."), *_members("join each wave")[1:]),
+    "turnout": ((NONE, "The members do not come back for a second wave."), *_members("join an average wave")[1:]),
     "moments": (
         (0.5, "There is no moment at which much of the group posts at once."),
         (1.5, "There is one moment at which much of the group posts at once."),

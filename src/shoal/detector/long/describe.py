@@ -20,6 +20,7 @@ from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, least, paired, places
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.keys import KeyKind, kind_of, spelt_keys
+from shoal.detector.long.own_keys import OwnKeys
 from shoal.detector.long.summary import HOUR_S
 from shoal.records.keywords import keyword_hash
 from shoal.records.record import Message, mixed, stable_hash
@@ -86,12 +87,13 @@ def _shown_keys(acts: LongActs, grower: Grower) -> tuple[list[int], list[int], _
 
     A keyword is something that was said, so a site with many pages is shown as several of those.
     """
-    own, history = grower.own_keys(acts), acts.history
+    [sizes] = grower.team.sum(acts.totals([acts.ones]))
+    own, history = OwnKeys.of(acts, grower.owned, grower.team, sizes), acts.history
     telling, kind = own.uses * own.weight, kind_of(own.key)
     is_single = ~np.isin(kind, (KeyKind.PHRASE, KeyKind.PAIR))
     is_worthy = telling >= LEAST_SHOWN * telling[np.arange(len(kind)) - places(own.candidate)]
-    at = np.flatnonzero(is_worthy | (kind == KeyKind.LINK) & (2 * own.uses > own.in_all))
-    at = at[np.lexsort((-(telling * (1 + 3 * is_single))[at], own.candidate[at]))]
+    at = np.flatnonzero(is_worthy | own.is_pushed(sizes) | (kind == KeyKind.LINK) & (2 * own.uses > own.in_all))
+    at = at[np.lexsort((-(telling * (1 + 3 * is_single))[at], ~own.is_pushed(sizes)[at], own.candidate[at]))]
     at = np.append(at, np.tile(at[(is_worthy & (kind == KeyKind.SITE))[at]], MOST_KEYS))
     at = at[np.argsort(own.candidate[at], kind="stable")]
     own = own.take(at[places(own.candidate[at]) < MOST_KEYS])

@@ -14,12 +14,16 @@ from shoal.detector.long.survey import LongSurvey
 
 
 class LongFeature(NamedTuple):
-    """`wording` makes a sentence of the value. A feature without one is in `SAID_AS`."""
+    """`wording` makes a sentence of the value. A feature without one is in `SAID_AS`.
+
+    Where the value is smoothed, or counts visits for posts, the sentence has the plain `figure` in its place.
+    """
 
     name: str
     sign: Sign
     value: Callable[[LongSurvey], Array]
     wording: str = ""
+    figure: Callable[[LongSurvey], Array] | None = None
 
 
 def _evidence(survey: LongSurvey, manner: str) -> Array:
@@ -76,78 +80,93 @@ def _spread(survey: LongSurvey, sharing: str) -> Array:
     return np.asarray(survey.sums["acts"] / np.maximum(survey.per(sharing, "acts"), 1))
 
 
+def _of_pairs(survey: LongSurvey, pairs: Array, among: str) -> Array:
+    return np.asarray(pairs / np.maximum(survey.sums[among] * (survey.sums[among] - 1), 1))
+
+
+_VISITS = "the visits in which this is posted"
+"""Those are the acts. A visit is somebody's messages in one room and hour."""
 _FOR, _EITHER, _AGAINST = Sign.CAMPAIGN, Sign.EITHER, Sign.CROWD
 # fmt: off
 LONG_FEATURES = [LongFeature(*each) for each in (
     # How do the members take part?
     ("members", _EITHER, lambda s: s.sums["people"], "{:,.0f} accounts take part."),
-    ("repeats", _FOR, lambda s: s.typical("log_acts"), "A typical member posts this on {:.1f} separate occasions."),
+    ("repeats", _FOR, lambda s: s.typical("log_acts"), "A typical member posts this in {:.1f} separate visits."),
     ("repeaters", _FOR, lambda s: s.per("repeaters", "people"),
-     "{:.0%} of the members post this on more than one occasion."),
+     "{:.0%} of the members post this in more than one room or hour."),
     ("concentration", _FOR, _concentration),
     ("evenness", _FOR, lambda s: _spread(s, "acts_squared") / np.maximum(s.sums["people"], 1),
-     "The posts are shared out as if {:.0%} of the members did them all."),
+     f"It is as if {{:.0%}} of the members made all {_VISITS}."),
     ("outsiders", _AGAINST, lambda s: 1 - s.per("people", "all_people"),
      "{:.0%} of the people who post this behave unlike the members."),
     ("bunched", _EITHER, lambda s: s.per("messages", "acts"),
-     "A member who posts this in a room does so {:.1f} times in that hour."),
+     "A member who posts this in a room does so {:.1f} times in that hour, on average."),
     # What else do they say?
     ("devotion", _FOR, lambda s: s.per("devotion", "people") / WHOLE,
-     "The members post this in {:.0%} of their visits to any room."),
+     "A member posts this in {:.0%} of their visits to any room, on average."),
     ("other_talk", _EITHER, lambda s: s.typical("log_others") - 1, "A typical member sends {:,.0f} other messages."),
     ("at_once", _EITHER, lambda s: s.per("at_once", "people"),
      "{:.0%} of the members post this in the first hour in which they are seen."),
-    ("lone", _FOR, lambda s: s.per("lone", "acts"), "{:.0%} of the posts stand outside any talk of their sender's."),
+    ("lone", _FOR, lambda s: s.per("lone", "acts"),
+     f"In {{:.0%}} of {_VISITS}, it stands outside any talk of its sender's."),
     ("lone_evidence", _FOR, lambda s: _evidence(s, "lone")),
     ("out_of_character", _FOR, lambda s: s.per("lone", "acts") - s.per("other_one_liners", "other_visits")),
     ("talk_around", _AGAINST, lambda s: s.typical("log_in_visit", "acts") - 1,
      "A typical post comes with {:.1f} other messages from its sender in that room and hour."),
     # Where do they post?
     ("strange", _FOR, lambda s: s.per("strange", "stays"),
-     "The members say nothing else in {:.0%} of the rooms where they post this."),
+     "A member who posts this in a room says next to nothing else there in {:.0%} of cases."),
     ("strangers", _FOR, lambda s: s.per("strangers", "all_people"),
-     "{:.0%} of those who post this bring it to a room where they say nothing else."),
+     "{:.0%} of the members bring this to a room where they say next to nothing else.",
+     lambda s: s.per("strangers", "people")),
     ("strange_evidence", _FOR, lambda s: _evidence(s, "strange")),
     ("passing", _FOR, lambda s: s.per("all_passing", "all_stays"),
-     "Those who post this come to {:.0%} of its rooms only to do so."),
+     "A member who posts this in a room comes only to do so in {:.0%} of cases.", lambda s: s.per("passing", "stays")),
     ("passing_evidence", _FOR, lambda s: _evidence(s, "passing")),
     ("out_of_place", _FOR, _out_of_place),
     ("unknown", _AGAINST, _unknown),
-    ("rooms", _FOR, lambda s: _spread(s, "in_room"), "The posts are spread as if evenly over {:,.1f} rooms."),
+    ("rooms", _FOR, lambda s: _spread(s, "in_room"), "Their visits are spread as if evenly over {:,.1f} rooms."),
     ("of_network", _FOR, lambda s: _spread(s, "in_room") / min(s.acts.history.in_all.rooms, 20)),
     ("rooms_each", _FOR, lambda s: s.typical("log_stays"), "A typical member posts this in {:.1f} rooms."),
     ("roamers", _FOR, lambda s: s.per("roamers", "people"), "{:.0%} of the members post this in more than one room."),
     ("fresh_rooms", _FOR, lambda s: s.per("stays", "acts"),
-     "{:.0%} of the posts are in a room where their sender had not posted it before."),
+     "{:.0%} of the posts are in a room where their sender had not posted it before.",
+     lambda s: s.per("stays", "messages")),
     ("residents", _AGAINST, lambda s: s.per("residents", "people"),
      "{:.0%} of the members stay for hours in one room, and speak in no other."),
-    ("of_room", _AGAINST, lambda s: s.per("of_room", "acts") / WHOLE, "The posts are {:.1%} of their rooms' messages."),
+    ("of_room", _AGAINST, lambda s: s.per("of_room", "acts") / WHOLE,
+     "The posts are {:.1%} of the messages in the room of an average visit."),
     ("of_regulars", _AGAINST, lambda s: s.per("of_regulars", "acts") / WHOLE,
-     "Fellow members are {:.0%} of the regulars of the rooms where this is posted."),
+     "Fellow members are about {:.0%} of the regulars of the rooms where this is posted."),
     ("fellows", _AGAINST, lambda s: s.per("fellows", "acts") / np.maximum(s.sums["people"], 1),
-     "A typical post is in a room where {:.0%} of the other members are regulars."),
+     "An average visit is to a room where about {:.0%} of the other members post this and are regulars."),
     ("belonging", _AGAINST, lambda s: _belonging(s, "stays")),
     ("own_rooms", _AGAINST, lambda s: _belonging(s, "other_rooms")),
     ("housemates", _AGAINST, lambda s: s.per("housemates", "people") / (s.sums["people"] + 5),
-     "About {:.0%} of the pairs of members chat most in the same room."),
+     "{:.0%} of the pairs of members chat, and do so most in the same room.",
+     lambda s: _of_pairs(s, s.sums["housemates"], "people")),
     ("passers", _AGAINST, lambda s: s.per("passers", "acts") / WHOLE,
      "{:.0%} of the other people in those rooms only pass through."),
     # What do they write?
     ("purity", _FOR, _purity, "The members account for {:.0%} of all noted uses of these words and links."),
     ("script", _FOR, lambda s: s.over_keys(s.own.uses * s.own.weight) / WHOLE,
-     "A typical post has {:.1f} words, phrases or links that hardly anybody else uses."),
+     "An average visit has about {:.1f} noted words, phrases or links that hardly anybody else uses."),
     ("alike", _FOR, lambda s: s.over_keys(s.own.uses**2) / np.maximum(s.sums["acts"], 1),
-     "Any two of the posts have about {:.1f} uncommon words, phrases or links in common."),
-    ("linked", _FOR, lambda s: s.per("linked", "acts"), "{:.0%} of the posts have a link or site that members share."),
-    ("phrased", _FOR, lambda s: s.per("phrased", "acts"), "{:.0%} of the posts have a phrase that members share."),
+     f"Two of {_VISITS} share about {{:.1f}} noted words, phrases or links, on average."),
+    ("linked", _FOR, lambda s: s.per("linked", "acts"),
+     f"{{:.0%}} of {_VISITS} have a link or site that members share."),
+    ("phrased", _FOR, lambda s: s.per("phrased", "acts"),
+     f"{{:.0%}} of {_VISITS} have a noted phrase that members share."),
     # When do they post?
-    ("hours", _EITHER, lambda s: _spread(s, "in_hour"), "The posts are spread as if evenly over {:.1f} hours."),
+    ("hours", _EITHER, lambda s: _spread(s, "in_hour"), "Their visits are spread as if evenly over {:.1f} hours."),
     ("at_one_time", _EITHER, lambda s: 1 / np.maximum(_spread(s, "in_moment"), 1),
-     "A typical post falls in the same ten minutes as {:.0%} of the rest."),
+     "In {:.0%} of the pairs of visits, this is first posted in the same ten minutes.",
+     lambda s: _of_pairs(s, s.sums["in_moment"] - s.sums["acts"], "acts")),
     ("in_step", _FOR, lambda s: (s.per("in_instant", "acts") - 1) / (s.per("in_hour", "acts") + 1),
-     "About {:.0%} of the pairs of posts that share an hour also share its minute."),
+     "In {:.0%} of the pairs of visits that share an hour, this is first posted in the same minute.",
+     lambda s: (s.sums["in_instant"] - s.sums["acts"]) / np.maximum(s.sums["in_hour"] - s.sums["acts"], 1)),
     ("in_company", _EITHER, lambda s: s.per("in_company", "acts"),
-     "{:.0%} of the posts share their room and hour with another member's."),
+     f"{{:.0%}} of {_VISITS} share their room and hour with another."),
 )]
 # fmt: on
 LONG_NAMES = [feature.name for feature in LONG_FEATURES]
@@ -160,6 +179,11 @@ SAID_AS |= dict.fromkeys(["passing_evidence", "belonging", "own_rooms", "out_of_
 def features_of(survey: LongSurvey) -> Array:
     """Candidates x features, rounded so that every processor gives the same."""
     return np.stack([feature.value(survey) for feature in LONG_FEATURES], 1).round(5)
+
+
+def figures_of(survey: LongSurvey) -> Array:
+    """The same for what the features' sentences say."""
+    return np.stack([(feature.figure or feature.value)(survey) for feature in LONG_FEATURES], 1).round(5)
 
 
 def scores(features: Array) -> Array:

@@ -39,12 +39,13 @@ class LongJudge(NamedTuple):
     def is_member(self, actors: Actors) -> Array:
         return np.asarray(actors.has_evidence & (_in_batches(self.members, actors.features) >= self.members.threshold))
 
-    def reasons(self, values: Array, *, reported: bool) -> list[str]:
+    def reasons(self, values: Array, figures: Array, *, reported: bool) -> list[str]:
         """What counted most for one candidate, if it is `reported`, or else against it."""
         moved = self.groups.contributions(values[None])[0] * (1 if reported else -1)
         weight = np.bincount([LONG_NAMES.index(SAID_AS.get(name, name)) for name in LONG_NAMES], moved)
+        weight[LONG_NAMES.index("outsiders")] *= not reported  # a group is measured without them
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
-        return [LONG_FEATURES[at].wording.format(values[at]) for at in strongest if weight[at] > 0]
+        return [LONG_FEATURES[at].wording.format(figures[at]) for at in strongest if weight[at] > 0]
 
 
 def _in_batches(judge: Judge, features: Array) -> Array:

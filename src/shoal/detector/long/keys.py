@@ -30,6 +30,7 @@ MOST_LINKS, MOST_WORDS, MOST_PHRASES, MOST_PAIRED = 3, 6, 3, 4
 EVERYDAY_LEVELS = 3
 """An everyday word counts as this many levels commoner than the hour shows it to be."""
 
+_ANY_DIGITS = " * "
 _SECOND_LEVELS = frozenset(["ac", "co", "com", "edu", "gov", "net", "org"])
 
 
@@ -119,7 +120,7 @@ def spelt_keys(text: str) -> dict[int, list[str]]:
 
 
 def sites_of(link: str) -> list[str]:
-    """Its host, its first folder, and its domain without digits."""
+    """Its host, its first folder, its domain, and that with a mark in place of its digits."""
     if (host := host_in(link)) is None:
         return []
     labels, path = host.split("."), link.split("/", 2)
@@ -127,8 +128,9 @@ def sites_of(link: str) -> list[str]:
     sites = ["/".join(path[:2])] * (len(path) > 2)
     if domain in HOSTS:
         return [*sites, domain]
-    stem = re.sub(r"(?<=[^\W\d]{3})\d+", "", domain)
-    return [*sites, host] if stem == host or host[-1] in "0123456789]" else [*sites, host, stem]
+    if host[-1] in "0123456789]":
+        return [*sites, host]
+    return list(dict.fromkeys([*sites, host, domain, re.sub(r"(?<=[^\W\d]{3})\d+", _ANY_DIGITS, domain)]))
 
 
 def _as_keys(hashes: Array, kind: Array | int) -> Array:
@@ -141,8 +143,14 @@ def _single(hashes: Array, everyday: Array) -> Array:
 
 
 def _site_keys(sites: list[str]) -> Array:
-    """A host on which anybody has a page says no more than an everyday word."""
-    return _as_keys(stable_hashes(sites), np.array([KeyKind.WORD if site in HOSTS else KeyKind.SITE for site in sites]))
+    return _as_keys(stable_hashes(sites), np.array(list(map(_kind_of_site, sites))))
+
+
+def _kind_of_site(site: str) -> KeyKind:
+    """A host on which anybody has a page says no more than an everyday word. Domains that differ only in their digits
+    may have different owners, so like a name, what they share can mark a crew but cannot join two.
+    """
+    return KeyKind.WORD if site in HOSTS else KeyKind.NAME if _ANY_DIGITS in site else KeyKind.SITE
 
 
 def _pairs(one: Array, other: Array) -> Array:

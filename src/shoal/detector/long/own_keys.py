@@ -30,8 +30,11 @@ class OwnKeys(NamedTuple):
     in_all: Array
 
     @classmethod
-    def of(cls, acts: LongActs, owned: OwnedKeys, team: Team) -> "OwnKeys":
-        """A collective operation. Each key's owner knows its uses in all, and so can say whose own it is."""
+    def of(cls, acts: LongActs, owned: OwnedKeys, team: Team, sizes: Array | None = None) -> "OwnKeys":
+        """A collective operation. Each key's owner knows its uses in all, and so can say whose own it is.
+
+        Given the candidates' `sizes` in acts, a link that most acts have is theirs however many others post it.
+        """
         entry, act = acts.history.entries_in(acts.rows.visit)
         candidate, key, uses, voices = shared_keys(acts.history, acts.rows.candidate[act], entry, team)
         every = cls(candidate, key, uses, voices, looked_up(owned.keys, owned.totals.uses, key))
@@ -41,7 +44,8 @@ class OwnKeys(NamedTuple):
             own = own.take(np.lexsort((own.key, -own.uses * own.weight, own.candidate)))
             return list(own.take(places(own.candidate) < min(MOST_OWN_KEYS, MOST_IN_ALL // max(acts.count, 1))))
 
-        own = every.take((voices >= FEWEST_VOICES) & (uses >= LEAST_PURITY * every.in_all))
+        is_own = (uses >= LEAST_PURITY * every.in_all) | (sizes is not None and every.is_pushed(sizes))
+        own = every.take((voices >= FEWEST_VOICES) & is_own)
         return cls(*team.combine(list(own), strongest))
 
     @property
@@ -58,6 +62,10 @@ class OwnKeys(NamedTuple):
     def binds(self) -> Array:
         """Whether each makes one crew of those who use it. What looks like a name may be common in another language."""
         return np.asarray(self.is_distinctive & (kind_of(self.key) != KeyKind.NAME))
+
+    def is_pushed(self, sizes: Array) -> Array:
+        """Whether each is a link that most of its candidate's acts have."""
+        return np.asarray((kind_of(self.key) == KeyKind.LINK) & (2 * self.uses > sizes[self.candidate]))
 
     def take(self, at: Array) -> "OwnKeys":
         return OwnKeys(*(column[at] for column in self))

@@ -4,11 +4,12 @@ A summary does not show whether a post has words of its sender's own, so some po
 """
 
 from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts
+from shoal.arrays.runs import distinct, firsts
 from shoal.collectives.team import Team
 from shoal.detector.confirm.manner import is_quotation
 from shoal.detector.confirm.profile import FEWEST_MEMBERS
@@ -17,6 +18,7 @@ from shoal.detector.index.tokens import FEWEST_COPIERS, PASSING, SHORTEST_COPY
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import LOW_HALF, cheapest, places
 from shoal.detector.long.describe import Reader
+from shoal.detector.long.grow import Grower
 from shoal.detector.long.own_keys import OwnKeys
 from shoal.detector.long.survey import LongSurvey
 from shoal.detector.quoters import ActorPosts, quoters
@@ -29,9 +31,9 @@ LEAST_READS, VISITS_A_READ = 4096, 4096
 """So many actors are read for likely candidates, or one for so many visits if that is more. Others get half as many."""
 
 
-def without_quoters(survey: LongSurvey, is_likely: Array, team: Team, read: Reader) -> LongActs:
-    """A collective operation. A quotation is no act in any candidate."""
-    acts = survey.acts.take(survey.acts.is_full)
+def without_quoters(survey: LongSurvey, is_likely: Array, grower: Grower, read: Reader) -> tuple[LongActs, Grower]:
+    """A collective operation. A quotation is no act in any candidate, and makes no key less of a candidate's own."""
+    team, acts = grower.team, survey.acts.take(survey.acts.is_full)
     acts = acts.take(_are_read(survey, acts, is_likely, team))
     first, actor, posts = acts.new_actor, np.cumsum(acts.new_actor) - 1, acts.of_actor(acts.rows.times)
     some = np.flatnonzero(places(actor) < PASSING)
@@ -55,8 +57,10 @@ def without_quoters(survey: LongSurvey, is_likely: Array, team: Team, read: Read
         ),
         team,
     )
-    is_quoted = np.isin(survey.acts.rows.visit, acts.rows.visit[ruled.is_quotation[actor]])
-    return survey.acts.take(~is_quoted & ~np.isin(survey.acts.ids, acts.ids[ruled.is_out[actor]]))
+    quotations = distinct(acts.rows.visit[ruled.is_quotation[actor]])
+    is_out = np.isin(survey.acts.rows.visit, quotations) | np.isin(survey.acts.ids, acts.ids[ruled.is_out[actor]])
+    quoted = acts.history.keys.key[acts.history.entries_in(quotations)[0]]
+    return survey.acts.take(~is_out), replace(grower, owned=grower.owned.less(quoted, team))
 
 
 def _are_read(survey: LongSurvey, acts: LongActs, is_likely: Array, team: Team) -> Array:

@@ -11,7 +11,7 @@ from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.findings import Findings, Group, Rejected
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.describe import Portrait, Reader, described
-from shoal.detector.long.features import LONG_NAMES, features_of, is_beyond_chance, scores
+from shoal.detector.long.features import LONG_NAMES, features_of, figures_of, is_beyond_chance, scores
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.history import LongHistory
 from shoal.detector.long.joining import following, same_people, same_site, wholes
@@ -30,6 +30,7 @@ PLAUSIBLE = 0.02
 """A less likely candidate is not looked at again, nor shown as rejected."""
 MOST_PLAUSIBLE, PARTINGS = 2048, 4
 MOST_REJECTED = 10
+_OUTSIDERS = LONG_NAMES.index("outsiders")
 
 
 class LongFound(NamedTuple):
@@ -64,12 +65,14 @@ def long_pass(
     """A collective operation. All of one person's summaries must be on one seat, under one name."""
     found = candidates(summaries, team, kept)
     with team.phase("judge", "counts"):
-        ruling = ruled(_cleared(found, read), long_judge())
+        found = _cleared(found, read)
+        ruling = ruled(found, long_judge())
+        final = LongSurvey.of(ruling.acts.changed(is_core=ruling.acts.ones), found.grower)
     with team.phase("describe", "evidence"):
         shown = described(ruling.acts, ruling.is_campaign, found.grower, start, end, read)
     users = ruling.acts.user[ruling.is_campaign[ruling.acts.rows.candidate]]
     members = {ruling.acts.history.names[user] for user in users.tolist()}
-    return LongFound(None if shown is None else _findings(ruling, shown, found.fit), members, found.kept)
+    return LongFound(None if shown is None else _findings(ruling, final, shown, found.fit), members, found.kept)
 
 
 def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | None = None) -> LongCandidates:
@@ -87,11 +90,10 @@ def candidates(summaries: Iterable[HourSummary], team: Team, kept: KeptSums | No
 
 def _cleared(found: LongCandidates, read: Reader) -> LongCandidates:
     """Without those who only quote a script, among whom the judge might take its senders for a crowd."""
-    team = found.grower.team
-    acts = without_quoters(found.survey, _likely(found.survey, long_judge()) >= PLAUSIBLE, team, read)
-    if team.agree(len(acts.ones) == len(found.survey.acts.ones), all):
+    acts, grower = without_quoters(found.survey, _likely(found.survey, long_judge()) >= PLAUSIBLE, found.grower, read)
+    if grower.team.agree(len(acts.ones) == len(found.survey.acts.ones), all):
         return found
-    return found._replace(survey=LongSurvey.of(acts, found.grower))
+    return found._replace(survey=LongSurvey.of(acts, grower), grower=grower)
 
 
 def ruled(found: LongCandidates, judge: LongJudge) -> LongVerdicts:
@@ -158,15 +160,19 @@ def _with_members(survey: LongSurvey, probability: Array, judge: LongJudge, team
     return LongVerdicts(acts.only(kept), is_campaign[kept], probability[kept], features[kept])
 
 
-def _findings(ruling: LongVerdicts, shown: list[Portrait], fit: float) -> Findings:
-    groups, rejected = [], []
-    for one, is_campaign, probability, features in zip(shown, *ruling[1:], strict=True):
+def _findings(ruling: LongVerdicts, final: LongSurvey, shown: list[Portrait], fit: float) -> Findings:
+    """A group's reasons are from the `final` survey, which has only its members. A near miss has those that it had."""
+    groups, rejected, of_members, figures = [], [], features_of(final), figures_of(final)
+    figures[:, _OUTSIDERS] = ruling.features[:, _OUTSIDERS]
+    for at, (one, is_campaign, probability, features) in enumerate(zip(shown, *ruling[1:], strict=True)):
         value = dict(zip(LONG_NAMES, features.tolist(), strict=True))
         shared: dict[str, Any] = {
             "keywords": one.keywords,
             "rooms": one.rooms,
             "probability": round(float(probability), 3),
-            "reasons": long_judge().reasons(features, reported=is_campaign),
+            "reasons": long_judge().reasons(
+                of_members[at] if is_campaign else features, figures[at], reported=is_campaign
+            ),
         }
         if is_campaign:
             score = float(scores(features))

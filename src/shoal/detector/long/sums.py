@@ -15,7 +15,7 @@ from shoal.arrays.runs import firsts
 from shoal.collectives import codec
 from shoal.collectives.keyed_sum import merge_runs, narrowed
 from shoal.collectives.team import Team
-from shoal.detector.long.columns import at_owners, end_to_end, run_totals, totals_by
+from shoal.detector.long.columns import at_owners, end_to_end, looked_up, run_totals, totals_by
 from shoal.detector.long.history import LongHistory
 from shoal.detector.long.keys import SCRIPTED, SPARE, SPARE_BITS, KeyKind, kind_of
 
@@ -84,6 +84,11 @@ class OwnedKeys(NamedTuple):
     totals: KeyTotals
     rooms: Array
     chances: Chances
+
+    def less(self, uses: Array, team: Team) -> "OwnedKeys":
+        """A collective operation, which takes one use off the total for each of this seat's keys in `uses`."""
+        keys, times = at_owners(team, uses, np.ones(len(uses), np.int64), SPARE_BITS)
+        return self._replace(totals=self.totals._replace(uses=self.totals.uses - looked_up(keys, times, self.keys)))
 
 
 @dataclass(frozen=True)

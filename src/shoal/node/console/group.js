@@ -108,11 +108,16 @@ function isOfOthers(evidence, group) {
   return evidence.members.length !== members.size || evidence.members.some(({ name }) => !members.has(name));
 }
 
-const overview = (found, report) => [touches(found, report), section("Members against time", totals(found), membersPlot(found))];
+const overview = (found, report) => [expiredPart(found, report), touches(found, report), section("Members against time", totals(found), membersPlot(found))];
 
 function whyReported({ reasons = [], probability }) {
   const odds = probability > 0 && `, with a likelihood of ${probability > 0.99 ? "over 99%" : percent(probability)}`;
   return reasons.length > 0 && [el("p", "It is reported", odds, ":"), el("ul", reasons.map((each) => el("li", said(each))))];
+}
+
+function expiredPart({ from }, report) {
+  if (from <= report.from) return null;
+  return el("p.callout.bad", `The messages before ${moment(from)} have expired, so the evidence below is only from the rest of the range. It may lack what the group was reported for.`);
 }
 
 function totals({ messages, keywords, with_keywords: marked }) {
