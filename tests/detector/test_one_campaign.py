@@ -16,10 +16,10 @@ def one_advert_once_each_all_period(chat):
     return [people]
 
 
-def a_role_for_each_account_and_one_link(chat):
+def a_role_for_each_account_and_one_link(chat, shared="https://stall.example"):
     crews = [chat.newcomers(size) for size in (30, 12, 3, 3, 3)]
     for crew in crews:
-        line = [*chat.rare(7), "https://stall.example"]
+        line = [*chat.rare(7), shared]
         post(chat, crew, lambda line=line: line, times=2)
     return [[person for crew in crews for person in crew]]
 
@@ -192,6 +192,13 @@ def test_each_campaign_is_exactly_one_group(campaign, seed):
     chat = Chat(users=1200, seed=seed)
     crews = campaign(chat)
     assert sorted(group.members for group in central(chat.table()).groups) == sorted(map(sorted, crews))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No count tells a name from a word of another language.")
+def test_roles_that_share_only_a_name_are_one_group():
+    chat = Chat(users=1200, seed=0)
+    [crew] = a_role_for_each_account_and_one_link(chat, shared="quorvex")
+    assert [group.members for group in central(chat.table()).groups] == [sorted(crew)]
 
 
 def test_a_crowd_is_rejected_with_reasons_and_no_names_on_any_number_of_seats(seed):
