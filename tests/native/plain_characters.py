@@ -10,6 +10,7 @@ from itertools import pairwise
 
 ALPHABET, LETTER, MARK, IDEOGRAPH, KATAKANA, SYLLABLE = "\x80\x81\x82\x83\x84\x86"
 PICTURE, TONE, REGION, JOINER, TAG, TAG_END, STOP, SYMBOL = "\x87\x88\x89\x8a\x8b\x8c\x8d\x8e"
+WIDE_DOT = "\x8f"  # the ideographic full stop
 _KINDS = {
     "alphabet": ALPHABET,  # Latin beyond ASCII, and the alphabets that pass for it
     "letter": LETTER,  # any other letter or digit of a script with spaces
@@ -40,7 +41,8 @@ def _read() -> tuple[str, dict[int, str], dict[int, str]]:
             spellings.update(dict.fromkeys(range(first, end), _text(spelling)))
         if skeleton:
             skeletons.update(dict.fromkeys(range(first, end), _text(skeleton)))
-    return "".join(map(chr, range(128))) + "".join(kinds)[128:], spellings, skeletons
+    every = "".join(kinds)
+    return "".join(map(chr, range(128))) + every[128:0x3002] + WIDE_DOT + every[0x3003:], spellings, skeletons
 
 
 def _text(points: str) -> str:

@@ -19,7 +19,24 @@ SCRIPTS = [*"日本語のカターｶﾞก้ำា#_ a", "ि" * 3]
 EMOJI = [*"😀👩❤\ufe0f\u200d\u200d🏽🇩🇪🏴 \U000e0067\U000e007f", "\U000e0062" * 4, "🏴" + "\U000e0062" * 5]
 SPACED_OUT = ["a ", "B ", "a.", "é.", "a_", "x★", "c", "'", "1", " "]
 HOSTS = [*"--...a1_* é한ि", "io", "Com"]
-KINDS = [WORDS, PUNCTUATION, LINKS, HOSTS, UNSEEN, SCRIPTS, EMOJI, SPACED_OUT]
+SITES = [
+    *" .。，（）()[]_,;:@\\/=?-*~'ß한日é\u0301😀1",
+    *[
+        "https://",
+        "http:\\",
+        "a.io",
+        "https://a.io/",
+        "www.",
+        "xn--",
+        "xn--p1ai",
+        ":443",
+        ":081",
+        "0x7f",
+        "[::1]",
+        "/..",
+    ],
+]
+KINDS = [WORDS, PUNCTUATION, LINKS, HOSTS, SITES, UNSEEN, SCRIPTS, EMOJI, SPACED_OUT]
 LIMITS = (5, 8, 12, 24, 32, 63, 64, 256)
 
 

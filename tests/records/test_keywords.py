@@ -68,7 +68,7 @@ def test_a_link_is_one_keyword_whatever_its_tail(link):
     assert keywords(f"see {link} now") == ["see", "example.com/Win-big", "now"]
 
 
-@pytest.mark.parametrize("site", ["free-nitro.example", "go.t-online.co.uk", "xn--80ak6aa92e.com", "24-7.shop"])
+@pytest.mark.parametrize("site", ["free-nitro.example", "go.t-online.co.uk", "ab--80ak6aa92e.com", "24-7.shop"])
 def test_a_site_with_hyphens_is_one_keyword_with_or_without_a_scheme(site):
     assert keywords(f"a well-known {site}. (https://{site})") == ["a", "well", "known", site, site]
 

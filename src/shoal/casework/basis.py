@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
+from shoal.records.typed_terms import as_read_now
 from shoal.refresh.archive.head import is_long
-from shoal.refresh.groups.keys import keys_of
+from shoal.refresh.groups.keys import GroupKeys, keys_of
 from shoal.refresh.result import Result
 
 MOST_KEYWORD_BYTES = 4000
@@ -41,11 +42,15 @@ class Basis(msgspec.Struct, frozen=True):
             size=self.size and max(self.size, earlier.size or 0),
         )
 
+    @property
+    def keys(self) -> GroupKeys:
+        return keys_of(as_read_now(self.keywords))
+
     def new_hosts(self, group: Group) -> list[str]:
-        return sorted(keys_of(group.keywords).sites - keys_of(self.keywords).sites)
+        return sorted(keys_of(group.keywords).sites - self.keys.sites)
 
     def new_words(self, group: Group) -> list[str]:
-        known, words = set(map(keyword_hash, self.keywords)), keys_of(group.keywords).words
+        known, words = set(map(keyword_hash, as_read_now(self.keywords))), keys_of(group.keywords).words
         return [word for word in group.keywords if keyword_hash(word) not in known and word in words]
 
     def is_departed_from(self, group: Group, end: int, version: int | None = None, size: int | None = None) -> bool:
@@ -57,7 +62,7 @@ class Basis(msgspec.Struct, frozen=True):
         """
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
         is_later = end > self.end or is_reissue
-        new_links = keys_of(group.keywords).links - keys_of(self.keywords).links
+        new_links = keys_of(group.keywords).links - self.keys.links
         is_comparable = is_long(self.version or 0) or not is_long(version or 0)  # a period has only those on duty
         has_more = self.size and (new_links or (is_comparable and (size or len(group.members)) >= 2 * self.size))
         if has_more and (is_later or (self.version is None and end > self.start)):

@@ -15,8 +15,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import as_shown
-from shoal.records.keywords import keyword_hash, keywords
+from shoal.records.keywords import keyword_hash
 from shoal.records.record import stable_hash, stable_hashes
+from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -49,7 +50,7 @@ class Term(msgspec.Struct, array_like=True, dict=True):
 
     @cached_property
     def words(self) -> set[int]:
-        return set(map(keyword_hash, keywords(self.text) or [self.text]))
+        return set(map(keyword_hash, typed_keywords(self.text) or [self.text]))
 
     @property
     def hashes(self) -> set[int]:

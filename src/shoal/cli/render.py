@@ -13,7 +13,8 @@ from shoal.casework.report import Report
 from shoal.cli import annotations, options
 from shoal.detector.findings import Group, Rejected
 from shoal.detector.index.loud import Capped
-from shoal.records.keywords import keyword_hash, keywords
+from shoal.records.keywords import keyword_hash
+from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.result import Coverage, Result
 from shoal.runtime.terminal import counted, harmless, moment, some, table
 from shoal.windows.calendar import Outage
@@ -53,7 +54,7 @@ def print_result(encoded: bytes, arguments: argparse.Namespace) -> None:
 
 
 def _why_not(result: Result, word: str) -> str:
-    asked = set(map(keyword_hash, keywords(word)))
+    asked = set(map(keyword_hash, typed_keywords(word)))
 
     def is_meant(one: Group | Rejected) -> bool:
         return not word or word in one.rooms or not asked.isdisjoint(map(keyword_hash, one.keywords))

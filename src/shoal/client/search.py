@@ -9,7 +9,7 @@ import msgspec
 
 from shoal.client.cluster import Cluster
 from shoal.client.results import when_ready
-from shoal.records.phrases import QUOTES
+from shoal.records.typed_terms import QUOTES
 
 T = TypeVar("T")
 

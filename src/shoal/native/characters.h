@@ -19,6 +19,7 @@ static struct {
         longest_attributes, longest_colour, most_labels, longest_label, longest_last_label, longest_parameter;
     unsigned long long address;
     const char *schemes, *page_parameters, *tags;
+    PyObject *opened_host;
 } rules;
 
 #define EACH_WORD(word, list) (const char *word = list; *word; word += strlen(word) + 1)
@@ -40,6 +41,7 @@ enum {
     TAG_END,
     STOP, /* punctuation that ends a link */
     SYMBOL,
+    WIDE_DOT, /* the ideographic full stop, which ends a sentence or parts a host's labels */
 };
 static const char *const KIND_NAMES[] = {"alphabet;", "letter;", "mark;",   "ideograph;", "katakana;", "syllable;", "picture;",
                                          "tone;",     "region;", "joiner;", "tag;",       "tag_end;",  "stop;"};
@@ -55,7 +57,7 @@ static Character characters[1 << 16];
 static Point listed[1 << 16];
 
 static inline const Character *character(Point point) { return &characters[row_of[point]]; }
-static inline uint8_t kind_of(Point point) { return point < 0x80 ? point : character(point)->kind; }
+static inline uint8_t kind_of(Point point) { return point < 0x80 ? point : point == 0x3002 ? WIDE_DOT : character(point)->kind; }
 
 /* Reads a field of code points, and the character that ends it. */
 static const char *read_points(const char *at, size_t *used, uint16_t *start, uint8_t *size) {
@@ -109,5 +111,13 @@ static inline uint8_t *write_skeleton(uint8_t *at, Point point) {
     const Character *row = character(point);
     if (row->skeleton_size == ITSELF) return write_point(at, point);
     for (int i = 0; i < row->skeleton_size; i++) at = write_point(at, listed[row->skeleton + i]);
+    return at;
+}
+
+/* The same for one that may not spell itself, as in a host's name. It takes no more room. */
+static inline uint8_t *write_likeness(uint8_t *at, Point point) {
+    const Character *row = character(point);
+    if (row->spelling_size == ITSELF) return write_skeleton(at, point);
+    for (int i = 0; i < row->spelling_size; i++) at = write_skeleton(at, listed[row->spelling + i]);
     return at;
 }

@@ -21,10 +21,25 @@ static inline uint64_t hash_keyword(Points word, uint8_t **out) {
     for (const Point *at = word.at; at < word.end; at++) {
         has_dot |= *at == '.';
         if (*at < 0x80) *end++ = ascii_skeletons[*at];
-        else end = write_skeleton(end, *at);
+        else end = write_likeness(end, *at);
     }
     *out = end;
     return (xxh3(start, end - start) & ~rules.address) | (has_dot && is_address(word) ? rules.address : 0);
+}
+
+/* What a search compares, which records/keywords.py describes. `scratch` has room for a keyword's skeleton. */
+static inline void write_tokens(Bytes *tokens, Points word, uint8_t *scratch) {
+    bool has_dot = false, has_path = false;
+    for (const Point *at = word.at; at < word.end; at++) has_dot |= *at == '.', has_path |= *at == '/' || *at == '?';
+    uint64_t token = 0;
+    if (has_path || (has_dot && is_address(word))) token = xxh3(word.at, (word.end - word.at) * sizeof(Point));
+    else if (word.at == word.end || !is(kind_of(*word.at), UNSPACED)) token = hash_keyword(word, &scratch);
+    else
+        for (const Point *at = word.at; at < word.end; at++) {
+            uint64_t letter = xxh3(scratch, write_likeness(scratch, *at) - scratch) >> 32;
+            write_bytes(tokens, &letter, sizeof letter);
+        }
+    write_bytes(tokens, &token, sizeof token);
 }
 
 /* What is hashed of a text's skeletons end to end, so that it is the same wherever its words are broken or stretched. */
@@ -47,7 +62,7 @@ typedef struct {
 
 static Hashing *start_hashing(PyObject *addresses) {
     Hashing *hashing = malloc(sizeof *hashing + rules.most_keywords * rules.longest_keyword * SKELETON_BYTES + PADDING);
-    if (hashing) *hashing = (Hashing){.address_list = PyList_Check(addresses) ? addresses : NULL};
+    if (hashing) *hashing = (Hashing){.scanner.is_for_search = PyList_Check(addresses), .address_list = PyList_Check(addresses) ? addresses : NULL};
     return hashing;
 }
 
@@ -71,22 +86,29 @@ static bool list_addresses(const Hashing *hashing) {
 
 /* The words, or NULL. */
 static PyObject *end_hashing(Hashing *hashing, bool fits, bool is_whole) {
-    fits = fits && !hashing->addresses.has_failed && (!hashing->addresses.size || list_addresses(hashing));
-    PyObject *words = !fits      ? PyErr_NoMemory()
+    fits = fits && !hashing->scanner.hosts.has_failed && !hashing->addresses.has_failed;
+    fits = fits && (!hashing->addresses.size || list_addresses(hashing));
+    PyObject *words = !fits      ? (PyErr_Occurred() ? NULL : PyErr_NoMemory())
                       : is_whole ? PyByteArray_FromStringAndSize((char *)hashing->words.at, hashing->words.size)
                                  : NULL;
     release_scanner(&hashing->scanner), free(hashing->words.at), free(hashing->addresses.at), free(hashing);
     return words;
 }
 
+static bool add_tokens(Hashing *hashing, Bytes *words) {
+    for (size_t i = 0; i < hashing->scanner.count; i++) write_tokens(words, hashing->scanner.keywords[i], hashing->letters);
+    note_addresses(hashing);
+    return !words->has_failed;
+}
+
 /* Adds the text's keywords to `words`, and leaves its letters in the hashing. False for want of memory. */
 static inline bool hash_keywords(Hashing *hashing, Span text, Bytes *words) {
     if (!scan(&hashing->scanner, text) || !has_room(words, hashing->scanner.count * sizeof(uint64_t) + PADDING)) return false;
+    if (hashing->scanner.is_for_search) return add_tokens(hashing, words);
     uint8_t *end = hashing->letters;
     uint64_t *out = (uint64_t *)(words->at + words->size);
     for (size_t i = 0; i < hashing->scanner.count; i++) out[i] = hash_keyword(hashing->scanner.keywords[i], &end);
     words->size += hashing->scanner.count * sizeof *out, hashing->letter_count = squeeze(hashing->letters, end);
-    if (hashing->address_list) note_addresses(hashing);
     return true;
 }
 
@@ -117,6 +139,7 @@ static PyObject *of_messages(PyObject *module, PyObject *args) {
             fits = hash_text(hashing, message.text, (uint64_t *)given[TEXTS].buf + row);
         word_ends[row] = hashing->words.size / sizeof(uint64_t);
     }
+    let_gil_go(&hashing->scanner.hosts);
     Py_END_ALLOW_THREADS
     return released(given, BUFFERS, end_hashing(hashing, fits, is_whole), NOT_A_BLOB);
 }
@@ -149,8 +172,9 @@ static __attribute__((noinline)) void scan_piece(Hashing *hashing, Pieces *all, 
     Span spelling = spelling_of(all, entry);
     piece->reach = IS_SCANNED | NEEDS_ITS_TEXT, all->scratch.size = 0;
     if (spelling.size > UINT8_MAX || !hash_keywords(hashing, spelling, &all->scratch)) return;
-    if (scanner->count > PIECE_WORDS || hashing->letter_count > PIECE_LETTERS || scanner->text.size > UINT8_MAX) return;
-    *piece = (Piece){{0}, {0}, hashing->letter_count, scanner->count, scanner->in_keywords, scanner->symbols,
+    size_t count = all->scratch.size / sizeof(uint64_t);
+    if (count > PIECE_WORDS || hashing->letter_count > PIECE_LETTERS || scanner->text.size > UINT8_MAX) return;
+    *piece = (Piece){{0}, {0}, hashing->letter_count, count, scanner->in_keywords, scanner->symbols,
                      IS_SCANNED | reach_of_piece(scanner)};
     memcpy(piece->words, all->scratch.at, sizeof piece->words), memcpy(piece->letters, hashing->letters, sizeof piece->letters);
 }
@@ -236,6 +260,7 @@ static PyObject *of_pieces(PyObject *module, PyObject *args) {
         }
         ((int64_t *)given[WORD_ENDS].buf)[place] = hashing->words.size / sizeof(uint64_t);
     }
+    let_gil_go(&hashing->scanner.hosts);
     Py_END_ALLOW_THREADS
     free(all.pieces), free(all.entries.at), free(all.scratch.at);
     return released(given, BUFFERS, end_hashing(hashing, fits, is_whole), NOT_COLUMNS);
@@ -257,7 +282,7 @@ static inline Glance glance_at(Hashing *hashing, Span spelling, Bytes *words, ui
     if (scanner->count > PIECE_WORDS || scanner->text.size > UINT8_MAX || hashing->addresses.size) return (Glance){NEEDS_ITS_TEXT};
     Glance glance = {reach_of_piece(scanner), scanner->symbols};
     if (is(scanner->text.shape[0], LATIN) && !is(scanner->text.shape[1], SPACED)) glance.reach |= STARTS_ALONE;
-    for (size_t i = 0; i < scanner->count; i++) glance.reach |= ((uint64_t *)words->at)[i] == word ? HAS_WORD : 0;
+    for (size_t i = 0; i < words->size / sizeof word; i++) glance.reach |= ((uint64_t *)words->at)[i] == word ? HAS_WORD : 0;
     return glance;
 }
 
@@ -285,7 +310,7 @@ static PyObject *sift(PyObject *module, PyObject *args) {
         return NULL;
     Hashing *hashing = start_hashing(Py_None);
     if (!hashing) return released(given, BUFFERS, PyErr_NoMemory(), NULL);
-    hashing->address_list = Py_None; /* they are noted, but never listed */
+    hashing->scanner.is_for_search = true; /* addresses are noted, but never listed */
     Pieces all;
     bool is_whole = open_pieces(&all, given) && (size_t)given[OUT].len == ITEMS(given[COUNTS], int64_t);
     Glance *glances = (Glance *)all.pieces;
@@ -293,6 +318,7 @@ static PyObject *sift(PyObject *module, PyObject *args) {
     for (size_t entry = 0; is_whole && glances && entry < all.reader.count; entry++)
         glances[entry] = glance_at(hashing, spelling_of(&all, entry), &all.scratch, word);
     is_whole = is_whole && glances && sift_rows(all.reader, glances, given[COUNTS].buf, given[OUT].buf, given[OUT].len);
+    let_gil_go(&hashing->scanner.hosts);
     Py_END_ALLOW_THREADS
     hashing->addresses.size = 0;
     PyObject *nothing = end_hashing(hashing, glances, is_whole);
@@ -300,12 +326,14 @@ static PyObject *sift(PyObject *module, PyObject *args) {
     return released(given, BUFFERS, nothing, NOT_COLUMNS);
 }
 
-static PyObject *of_text(PyObject *module, PyObject *text) {
+static PyObject *listed_keywords(PyObject *text, bool is_for_search) {
     Py_ssize_t size;
     const char *utf8 = PyUnicode_AsUTF8AndSize(text, &size);
     if (!utf8) return NULL;
-    Scanner scanner = {0};
-    PyObject *found = scan(&scanner, (Span){(const uint8_t *)utf8, size}) ? PyList_New(scanner.count) : PyErr_NoMemory();
+    Scanner scanner = {.is_for_search = is_for_search};
+    bool is_scanned = scan(&scanner, (Span){(const uint8_t *)utf8, size});
+    let_gil_go(&scanner.hosts);
+    PyObject *found = is_scanned ? PyList_New(scanner.count) : PyErr_Occurred() ? NULL : PyErr_NoMemory();
     for (size_t i = 0; found && i < scanner.count; i++) {
         Points word = scanner.keywords[i];
         PyObject *spelt = PyUnicode_FromKindAndData(PyUnicode_4BYTE_KIND, word.at, word.end - word.at);
@@ -314,6 +342,22 @@ static PyObject *of_text(PyObject *module, PyObject *text) {
     }
     release_scanner(&scanner);
     return found;
+}
+
+static PyObject *of_text(PyObject *module, PyObject *text) { return listed_keywords(text, false); }
+static PyObject *runs_of_text(PyObject *module, PyObject *text) { return listed_keywords(text, true); }
+
+static PyObject *tokens(PyObject *module, PyObject *args) {
+    PyObject *keyword;
+    if (!PyArg_ParseTuple(args, "U", &keyword)) return NULL;
+    Py_ssize_t size = PyUnicode_GET_LENGTH(keyword);
+    Point *points = PyUnicode_AsUCS4Copy(keyword);
+    uint8_t *scratch = PyMem_Malloc(size * SKELETON_BYTES);
+    Bytes found = {.has_failed = !points || !scratch};
+    if (!found.has_failed) write_tokens(&found, (Points){points, points + size}, scratch);
+    PyObject *answer = found.has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)found.at, found.size);
+    PyMem_Free(points), PyMem_Free(scratch), free(found.at);
+    return answer;
 }
 
 static PyObject *likeness(PyObject *module, PyObject *args) {
@@ -333,11 +377,11 @@ static PyObject *likeness(PyObject *module, PyObject *args) {
 static PyObject *load(PyObject *module, PyObject *args) {
     const char *table;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y(IIIIIIIIIIIIIKy#y#y#)", &table, &rules.most_keywords, &rules.longest_keyword, &rules.piece,
+    if (!PyArg_ParseTuple(args, "y(IIIIIIIIIIIIIKy#y#y#O)", &table, &rules.most_keywords, &rules.longest_keyword, &rules.piece,
                           &rules.least_art, &rules.symbols_a_letter, &rules.most_emphases, &rules.most_marks,
                           &rules.longest_attributes, &rules.longest_colour, &rules.most_labels, &rules.longest_label,
                           &rules.longest_last_label, &rules.longest_parameter, &rules.address, &rules.schemes, &size,
-                          &rules.page_parameters, &size, &rules.tags, &size))
+                          &rules.page_parameters, &size, &rules.tags, &size, &rules.opened_host))
         return NULL;
     Py_INCREF(args); /* for good, since the rules point into it */
     if (!read_characters(table)) return PyErr_Format(PyExc_ValueError, "the table of characters is damaged");
@@ -352,4 +396,4 @@ static PyObject *load(PyObject *module, PyObject *args) {
 }
 
 MODULE(keywords, start_reading, FUNCTION(load), FUNCTION_OF_ONE(of_text), FUNCTION(of_messages), FUNCTION(of_pieces),
-       FUNCTION(sift), FUNCTION(likeness))
+       FUNCTION(sift), FUNCTION(likeness), FUNCTION_OF_ONE(runs_of_text), FUNCTION(tokens))

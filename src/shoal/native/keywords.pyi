@@ -3,8 +3,12 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def load(characters: bytes, rules: tuple[int | bytes, ...], /) -> None: ...
+def load(characters: bytes, rules: tuple[object, ...], /) -> None: ...
 def of_text(text: str, /) -> list[str]: ...
+def runs_of_text(text: str, /) -> list[str]: ...
+def tokens(keyword: str, /) -> bytes:
+    """As uint64."""
+
 def likeness(keyword: str, /) -> tuple[str, int]:
     """Its skeleton and its hash."""
 
@@ -18,7 +22,7 @@ def of_messages(
 ) -> bytearray:
     """The hashes of the keywords of the message at each start in turn, as uint64. A negative start is passed over.
 
-    It adds to `addresses` every keyword that may name a host, as spelt, and perhaps some others.
+    With `addresses`, it gives their tokens instead, and adds to that list every keyword that may name a host.
     """
 
 def of_pieces(
@@ -48,4 +52,4 @@ def sift(
     word: int,
     /,
 ) -> object:
-    """For each row: 0 if it lacks the keyword, 1 if it has it, and 2 if only its whole text or its links can tell."""
+    """For each row: 0 if it lacks the token, 1 if it has it, and 2 if only its whole text or its links can tell."""

@@ -1,124 +1,167 @@
-/* Where a link starts and ends, and the one way to write it. */
+/* Where a link starts and ends. Whatever is left out of one is read as text, so an early end hides no other link. */
 #pragma once
 
 #include "seen.h"
 
+/* Any port is between `host_end` and `path`, which has the parameters and the anchor too. */
 typedef struct {
-    Point *at, *end;
-} Points;
+    Shape host, host_end, path, end;
+} Link;
 
+static inline bool is_among(Point point, const char *ascii) { return point && point < 0x80 && strchr(ascii, point); }
+
+/* A browser takes any number of slashes, either way round. NULL if no scheme starts here. */
 static Shape after_scheme(Shape at) {
-    Shape end = NULL;
-    for EACH_WORD(scheme, rules.schemes) end = end ?: after_word(at, scheme);
+    for EACH_WORD(scheme, rules.schemes) {
+        Shape end = after_word(at, scheme);
+        if (end && is(*end, SLASH)) return after_all(end, SLASH);
+    }
+    return NULL;
+}
+
+/* The start of the scheme whose colon is at `end`, if that is at `at` or later. Otherwise `end`. */
+static inline Shape before_scheme(Shape at, Shape end) {
+    if (*end != ':' || !is(end[1], SLASH)) return end;
+    for EACH_WORD(scheme, rules.schemes)
+        if ((size_t)(end + 1 - at) >= strlen(scheme) && after_word(end + 1 - strlen(scheme), scheme)) return end + 1 - strlen(scheme);
     return end;
 }
 
-/* A host's name starts a link only if a path or a parameter follows. */
-static inline Shape after_host(Shape at) {
+/* ---- With nothing before it to announce it, a host's name is in Latin letters ---- */
+
+/* Such as `com` or `xn--p1ai`, or else NULL. */
+static inline Shape after_last_label(Shape at) {
+    Shape end = after_word(at, "xn--");
+    if (end && is(*end, LATIN | DIGIT)) {
+        for (end = after_at_most(end, LABEL, rules.longest_label); end[-1] == '-';) end--;
+        return end;
+    }
+    return (end = after_at_most(at, LATIN, rules.longest_last_label)) - at < 2 ? NULL : end;
+}
+
+static inline Shape after_port(Shape at) {
+    Shape end = *at == ':' ? after_at_most(at + 1, DIGIT, 5) : at;
+    return end > at + 1 && !is(*end, LATIN | DIGIT) ? end : at;
+}
+
+/* It starts a link only if a path or a parameter follows. */
+static inline Shape after_host_with_path(Shape at) {
     Shape start = at, end;
     for (int labels = 0; (end = after_at_most(at, LABEL, rules.longest_label)) > at && *end == '.'; at = end + 1)
         if (++labels > rules.most_labels) return NULL;
-    if (at == start) return *end == ':' ? after_scheme(start) : NULL;
-    if ((end = after_at_most(at, LATIN, rules.longest_last_label)) - at < 2) return NULL;
-    if (*end != '?') return *end == '/' ? end : NULL;
-    at = after_at_most(end + 1, PARAMETER, rules.longest_parameter);
-    return at > end + 1 && *at == '=' ? end : NULL;
+    if (at == start || !(end = after_last_label(at))) return NULL;
+    Shape path = after_port(end);
+    if (*path != '?') return is(*path, SLASH) ? end : NULL;
+    at = after_at_most(path + 1, PARAMETER, rules.longest_parameter);
+    return at > path + 1 && *at == '=' ? end : NULL;
 }
 
-/* A host's name by itself, which a word's rules would cut at its hyphens. NULL if none starts here. */
+/* By itself. A word's rules would cut it at its hyphens, and join a Korean particle to it. NULL if none starts here. */
 static Shape after_bare_host(Shape at) {
     Shape host = NULL, end;
     for (int left = rules.most_labels; left && (end = after_at_most(at, LABEL, rules.longest_label)) > at && *end == '.'; left--) {
-        end = after_at_most(at = end + 1, LATIN, rules.longest_last_label);
-        if (end - at >= 2 && !is(end[*end == '.'], SPACED | MARKS)) host = end;
+        end = after_last_label(at = end + 1);
+        if (end && !(*end == '.' ? is(end[1], SPACED) : is(*end, LATIN | DIGIT)) && before_scheme(at, end) == end) host = end;
     }
     return host;
 }
 
-/* NULL if none starts here. A script without spaces is part of a link where it starts a segment or a value. */
-static inline Shape after_link(const Seen *text, Shape at) {
-    Shape end = after_word(at, "www.");
-    if (!end && !(text->may_link && (end = after_host(at)))) return NULL;
-    while (is(*(end = after_all(end, IN_LINK)), UNSPACED) && strchr("/=_-", end[-1])) end = after_all(end, UNSPACED | MARKS);
-    return end;
+/* ---- After a scheme or `www.`, it may be in any script ---- */
+
+static inline Shape after_label(Shape at, Sets sets) {
+    Shape start = at;
+    while (*(at = after_all(at, sets)) == '%' && is(at[1], HEX) && is(at[2], HEX)) at++;
+    return before_scheme(start, at);
 }
 
-static inline bool is_among(Point point, const char *ascii) { return point < 0x80 && strchr(ascii, point); }
-
-static bool starts_with(Points text, const char *ascii) {
-    for (; *ascii; ascii++)
-        if (text.at == text.end || *text.at++ != (Point)*ascii) return false;
-    return true;
-}
-
-/* Cuts `text` at its first `separator`, and returns what followed that. */
-static Points cut_at(Points *text, Point separator) {
-    Points rest = *text;
-    while (rest.at < rest.end && *rest.at != separator) rest.at++;
-    text->end = rest.at;
-    return (Points){rest.at + (rest.at < rest.end), rest.end};
-}
-
-static inline int hex_digit(Point point) { return point <= '9' ? point - '0' : lower(point) - 'a' + 10; }
-
-/* Undoes the escapes that change nothing. */
-static Points unescaped(Points link) {
-    Point *out = link.at;
-    for (Point *at = link.at; at < link.end; at++) {
-        bool is_escape = *at == '%' && link.end - at > 2 && is_among(at[1], "234567") && is(kind_of(at[2]), HEX);
-        Point plain = is_escape ? 16 * hex_digit(at[1]) + hex_digit(at[2]) : ' ';
-        if (is(plain, PARAMETER) || is_among(plain, "-.~")) *out++ = plain, at += 2;
-        else *out++ = *at;
+/* A name with two labels is whole. What follows it in another script, or after a full stop of another kind than its
+ * own, is the sentence going on, unless more of a link comes after that. */
+static Shape after_host(Shape at) {
+    if (*at == '[') {
+        Shape end = at + 1 + strspn((const char *)at + 1, "0123456789abcdefABCDEF:.");
+        return *end == ']' && end > at + 2 ? end + 1 : at;
     }
-    return (Points){link.at, out};
-}
-
-static bool chooses_page(Points pair) {
-    cut_at(&pair, '=');
-    for EACH_WORD(name, rules.page_parameters)
-        if ((size_t)(pair.end - pair.at) == strlen(name) && starts_with(pair, name)) return true;
-    return false;
-}
-
-static int compare_points(const void *first, const void *second) {
-    Points a = *(const Points *)first, b = *(const Points *)second;
-    while (a.at < a.end && b.at < b.end && *a.at == *b.at) a.at++, b.at++;
-    return (a.at < a.end ? (int)*a.at : -1) - (b.at < b.end ? (int)*b.at : -1);
-}
-
-static inline Point *write_points(Point *out, Points text) {
-    while (text.at < text.end) *out++ = *text.at++;
-    return out;
-}
-
-/* Host, path and the parameters that choose the page. A path keeps its case, as shortened links need.
- * Spoils `link`. `out` needs room for one more than it holds, and `pairs` for half as many. */
-static Point *write_link(Point *out, Points link, Points *pairs) {
-    link = unescaped(link);
-    cut_at(&link, '#');
-    while (link.end > link.at && is_among(link.end[-1], ".,;:!?')]}*~`")) link.end--;
-    Points query = cut_at(&link, '?'), host = link;
-    while (host.at < host.end && !starts_with(host, "://")) host.at++;
-    host.at = host.at < host.end ? host.at + strlen("://") : link.at;
-    Points path = cut_at(&host, '/');
-    for (Point *at = host.at; at < host.end; at++) *at = lower(*at);
-    if (starts_with(host, "www.")) host.at += strlen("www.");
-
-    Point *start = out;
-    out = write_points(out, host);
-    *out++ = '/';
-    for (out = write_points(out, path); out > start && out[-1] == '/';) out--;
-
-    size_t kept = 0;
-    for (Points pair = query; pair.at < pair.end; pair = query) {
-        query = cut_at(&pair, '&');
-        if (starts_with(query, "amp;")) query.at += strlen("amp;"); /* as Slack and HTML write an ampersand */
-        if (chooses_page(pair)) pairs[kept++] = pair;
+    Shape first = after_word(at, "www.") ?: at, last = first, end = after_label(first, IN_HOST);
+    if (end == first) return first;
+    for (Shape label; *end == '.' || *end == WIDE_DOT; last = label) {
+        bool is_latin = is(*(label = end + 1), LABEL | UNDERSCORE) || *label == '%';
+        Shape next = after_label(label, is_latin ? LABEL | UNDERSCORE : IN_HOST);
+        bool is_sure = last == first || (*end == last[-1] && (is_latin || !is(*last, LABEL)));
+        bool goes_on = is(*next, SLASH) || (*end == '.' && *next == '.' && is(next[1], LABEL));
+        if (next == label || !(goes_on || (is_sure && !is_among(*label, "-_")))) break;
+        end = next;
     }
-    qsort(pairs, kept, sizeof *pairs, compare_points);
-    for (size_t i = 0; i < kept; i++) {
-        *out++ = i ? '&' : '?';
-        out = write_points(out, pairs[i]);
+    if (is(*end, SLASH)) return end;
+    /* No top-level domain has a dash, an underscore, an emoji or two scripts. */
+    Shape top = after_word(last, "xn--") ? after_last_label(last) : NULL;
+    top = top ?: after_label(last, is(*last, UNSPACED) ? UNSPACED | MARKS : *last == LETTER ? SPACED | MARKS : LATIN | DIGIT);
+    return top == last && last > first ? last - 1 : Py_MIN(top, end);
+}
+
+static inline bool starts_link(Shape at) { return after_scheme(at) || after_word(at, "www.") || after_bare_host(at); }
+
+/* Such as `_(film)` or `tags[]`. NULL unless they close, and hold no link and no label of one. */
+static Shape after_brackets(Shape at) {
+    Shape end = at + 1;
+    if (*at == '[') return *(end = after_all(end, PARAMETER)) == ']' && end[1] != '(' ? end + 1 : NULL;
+    while (is(*end, at[-1] == '_' ? IN_HOST : LABEL | UNDERSCORE) || is_among(*end, "%.,'+")) end++;
+    return *end == ')' && !starts_link(at + 1) ? end + 1 : NULL;
+}
+
+/* Another script is part of a path where it starts a segment or a value. */
+static Shape after_path(const Seen *text, Shape at, bool is_underlined) {
+    Shape start = at;
+    for (bool has_letters = false;;) {
+        Shape end = at = after_all(at, LATIN | DIGIT);
+        if (is(*at, PUNCTUATION) && is_styled(text, at) && !is_styled(text, start)) return at;
+        switch (*at) {
+        case '(':
+        case '[': end = after_brackets(at) ?: at; break;
+        case ':': /* a redirector or an archive has another address in its own */
+            if ((end = before_scheme(start, at)) < at && !is_among(end[-1], "/=")) return end;
+            end = at + 1;
+            break;
+        case ',':
+        case ';': end += !starts_link(at + 1); break;
+        case '*':
+        case '~': end += at[1] != *at; break;
+        case '_':
+            end = after_run(at, '_');
+            if (!is_underlined || is(*end, LABEL | SLASH) || (*end == '(' && after_word(after_all(end + 1, IN_HOST), ")_"))) break;
+            return at;
+        case LETTER:
+            if ((has_letters |= is_among(at[-1], "/=_-@#+:"))) end++;
+            break;
+        default:
+            if (is(*at, UNSPACED) && is_among(at[-1], "/=_-")) end = after_all(at, UNSPACED | MARKS);
+            else end += is(*at, IN_LINK), has_letters &= !is_among(*at, "/=");
+        }
+        if (end == at) return at;
+        at = end;
     }
-    return out;
+}
+
+/* A browser passes over all up to the last `@`. A mention that follows a link is no host. */
+static Shape after_user(Shape at) {
+    Shape host = at;
+    for (; (is(*at, IN_LINK) || is_among(*at, "()")) && !is(*at, SLASH) && !is_among(*at, "?#"); at++)
+        if (*at == '@' && (at[1] == '[' || is(at[1], DIGIT) || is(*after_label(at + 1, IN_HOST), DOT))) host = at + 1;
+    return host;
+}
+
+static __attribute__((noinline)) void end_link(const Seen *text, Shape start, Link *link) {
+    Shape port = link->host_end + (is(*link->host_end, DOT) && is(*after_port(link->host_end + 1), SLASH));
+    link->end = link->path = *port == ':' && is(port[1], SLASH) ? port + 1 : after_port(port);
+    if (is_among(*link->path, "/\\?#")) link->end = after_path(text, link->path, start > text->shape && start[-1] == '_');
+}
+
+/* False if none starts here. */
+static inline bool find_link(const Seen *text, Shape at, Link *link) {
+    Shape end;
+    if (after_word(at, "www.")) link->host_end = after_host(link->host = at);
+    else if (!text->may_link) return false;
+    else if ((end = after_host_with_path(at))) link->host = at, link->host_end = end;
+    else if (*after_all(at, LATIN) == ':' && (end = after_scheme(at))) link->host_end = after_host(link->host = after_user(end));
+    else return false;
+    return end_link(text, at, link), true;
 }

@@ -9,7 +9,10 @@ typedef const uint8_t *Shape;
 typedef struct {
     Point *points; /* in lower case. The shape keeps the case of ASCII, which links need */
     uint8_t *shape;
+    uint32_t *origins; /* where in `typed` each came from, unless the text `is_as_typed` */
+    Span typed;
     size_t size;
+    bool is_as_typed;
     bool may_link, may_hide; /* has what ends a bare host's name; had what starts something unseen */
 } Seen;
 
@@ -31,17 +34,23 @@ enum {
     COLOUR = 1 << 13,    /* of a terminal's code */
     UNDERSCORE = 1 << 14,
     RESPELT = 1 << 15,   /* ASCII that is not its own spelling, and bytes that are not ASCII */
+    SLASH = 1 << 16,
+    DOT = 1 << 17,
+    IN_HOST = 1 << 18,     /* a label in any script */
+    PUNCTUATION = 1 << 19, /* which a path may hold, but not in its wide form */
 };
-static uint16_t sets_of[256];
+typedef uint32_t Sets;
+static Sets sets_of[256];
 
-static void add_kinds(const char *kinds, uint16_t sets) {
+static void add_kinds(const char *kinds, Sets sets) {
     while (*kinds) sets_of[(uint8_t)*kinds++] |= sets;
 }
 
 static void fill_sets(void) {
     for (int kind = 0; kind < 256; kind++)
         sets_of[kind] = (kind ? IN_LINK : 0) | (kind >= 0x80 || character(kind)->spelling_size != ITSELF ? RESPELT : 0);
-    for (const char *kind = (char[]){' ', '<', '>', '"', '|', PICTURE, STOP, IDEOGRAPH, KATAKANA, SYLLABLE, END}; *kind; kind++)
+    for (const char *kind = (char[]){' ', '<', '>', '"', '|', '`', '(', ')', '[', ']', PICTURE, TONE, REGION, STOP, SYMBOL, WIDE_DOT,
+                                     IDEOGRAPH, KATAKANA, SYLLABLE, END}; *kind; kind++)
         sets_of[(uint8_t)*kind] &= ~IN_LINK;
     add_kinds("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", LATIN | SPACED | LABEL | PARAMETER);
     add_kinds("0123456789", DIGIT | HEX | SPACED | LABEL | PARAMETER | COLOUR);
@@ -49,7 +58,10 @@ static void fill_sets(void) {
     add_kinds("-", LABEL);
     add_kinds("_", PARAMETER | UNDERSCORE);
     add_kinds(";", COLOUR);
-    add_kinds("/?", AFTER_HOST);
+    add_kinds("/\\?", AFTER_HOST);
+    add_kinds("/\\", SLASH);
+    add_kinds((char[]){'.', WIDE_DOT, END}, DOT);
+    add_kinds(".,;:!?'()[]~", PUNCTUATION);
     add_kinds(".'_@$", JOINS);
     add_kinds((char[]){ALPHABET, END}, LATIN | SPACED | LABEL);
     add_kinds((char[]){LETTER, END}, SPACED);
@@ -57,17 +69,34 @@ static void fill_sets(void) {
     add_kinds((char[]){IDEOGRAPH, KATAKANA, SYLLABLE, END}, UNSPACED);
     add_kinds((char[]){' ', '.', ',', '_', '/', '+', '-', SYMBOL, END}, GAP);
     add_kinds((char[]){'\x01', '\x03', '\x04', '\x1b', '<', '[', JOINER, TAG, TAG_END, MARK, END}, MAY_HIDE);
+    for (int kind = 0; kind < 256; kind++)
+        if (kind == PICTURE || sets_of[kind] & (SPACED | UNSPACED | MARKS | LABEL | UNDERSCORE)) sets_of[kind] |= IN_HOST;
 }
 
-static inline bool is(uint8_t kind, uint16_t sets) { return sets_of[kind] & sets; }
+static inline bool is(uint8_t kind, Sets sets) { return sets_of[kind] & sets; }
 static inline Point lower(Point point) { return point - 'A' < 26 ? point + ('a' - 'A') : point; }
 
-static inline Shape after_all(Shape at, uint16_t sets) {
+static inline const uint8_t *origin_of(const Seen *text, Shape at) {
+    return text->typed.at + (text->is_as_typed ? (size_t)(at - text->shape) : text->origins[at - text->shape]);
+}
+
+/* Whether it was typed as something other than ASCII. */
+static inline bool is_styled(const Seen *text, Shape at) { return *origin_of(text, at) >= 0x80; }
+
+/* The character that was typed for it, with any accents and invisible characters that follow. */
+static inline Span typed_at(const Seen *text, Shape at) {
+    const uint8_t *start = origin_of(text, at), *end = start, *last = text->typed.at + text->typed.size;
+    next_point(&end, last);
+    for (const uint8_t *next = end; next < last && *next >= 0x80 && !character(next_point(&next, last))->spelling_size;) end = next;
+    return (Span){start, end - start};
+}
+
+static inline Shape after_all(Shape at, Sets sets) {
     while (is(*at, sets)) at++;
     return at;
 }
 
-static inline Shape after_at_most(Shape at, uint16_t sets, int most) {
+static inline Shape after_at_most(Shape at, Sets sets, int most) {
     while (most-- && is(*at, sets)) at++;
     return at;
 }
@@ -91,19 +120,20 @@ static inline Shape after_pictures(Shape at) {
 }
 
 /* IRC's: a foreground and perhaps a background, each of `least` to `most` digits. */
-static Shape after_colours(Shape at, uint16_t digits, int least, int most) {
+static Shape after_colours(Shape at, Sets digits, int least, int most) {
     Shape first = after_at_most(at, digits, most);
     if (first - at < least) return at;
     Shape second = *first == ',' ? after_at_most(first + 1, digits, most) : first;
     return second - first > least ? second : first;
 }
 
-/* HTML's and BBCode's. `at` itself if there is none. */
+/* HTML's and BBCode's. `at` itself if there is none, or if it holds a link, which a chat without such tags shows. */
 static Shape after_tag(Shape at, uint8_t before_attributes, uint8_t closing) {
     for EACH_WORD(tag, rules.tags) {
         Shape end = after_word(at + 1 + (at[1] == '/'), tag);
         if (end && *end == before_attributes)
-            for (Shape first = ++end; end - first < rules.longest_attributes && *end && *end != *at && *end != closing;) end++;
+            for (Shape first = ++end; end - first < rules.longest_attributes && *end && *end != *at && *end != closing; end++)
+                if (*end == ':' && is(end[1], SLASH)) break;
         if (end && *end == closing) return end + 1;
     }
     return at;
@@ -137,7 +167,10 @@ static void drop_unseen(Seen *text) {
     size_t kept = 0;
     for (Shape at = text->shape, seen, next; *at; at = next) {
         next = after_unseen(at, text->shape, &seen);
-        for (; at < seen; at++, kept++) text->points[kept] = text->points[at - text->shape], text->shape[kept] = *at;
+        for (; at < seen; at++, kept++) {
+            text->points[kept] = text->points[at - text->shape], text->origins[kept] = text->origins[at - text->shape];
+            text->shape[kept] = *at;
+        }
     }
     text->shape[text->size = kept] = END;
 }
@@ -146,9 +179,15 @@ static void drop_unseen(Seen *text) {
 static inline void see(Span utf8, Seen *text) {
     Point *restrict points = text->points;
     uint8_t *restrict shape = text->shape;
-    uint16_t sets = 0;
+    uint32_t *restrict origins = text->origins;
+    Sets sets = 0;
     size_t size = 0;
-    for (const uint8_t *at = utf8.at, *end = at + utf8.size; at < end;) {
+    for (uint8_t byte; size < utf8.size && !is(byte = utf8.at[size], RESPELT); size++)
+        sets |= sets_of[byte], shape[size] = byte, points[size] = lower(byte);
+    if (!(text->is_as_typed = size == utf8.size && !(sets & MAY_HIDE)))
+        for (size_t i = 0; i < size; i++) origins[i] = i;
+    for (const uint8_t *at = utf8.at + size, *end = utf8.at + utf8.size; at < end;) {
+        uint32_t origin = origins[size] = at - utf8.at;
         if (!is(*at, RESPELT)) {
             sets |= sets_of[*at];
             shape[size] = *at, points[size++] = lower(*at++);
@@ -159,11 +198,11 @@ static inline void see(Span utf8, Seen *text) {
         bool is_itself = row->spelling_size == ITSELF;
         for (int i = 0; i < (is_itself ? 1 : row->spelling_size); i++, size++) {
             Point spelt = is_itself ? point : listed[row->spelling + i];
-            points[size] = lower(spelt);
+            points[size] = lower(spelt), origins[size] = origin;
             sets |= sets_of[shape[size] = kind_of(spelt)];
         }
     }
     shape[size] = END;
-    text->size = size, text->may_link = sets & AFTER_HOST, text->may_hide = sets & MAY_HIDE;
+    text->typed = utf8, text->size = size, text->may_link = sets & AFTER_HOST, text->may_hide = sets & MAY_HIDE;
     if (text->may_hide) drop_unseen(text);
 }

@@ -2,8 +2,12 @@
 
 import re
 from collections.abc import Iterator
+from functools import lru_cache
+
+import ada_url
 
 MOST_LABELS = 8
+LONGEST_TYPED_HOST = 4096  # a name has up to 253 characters, and each may be escaped
 _HOST = re.compile(
     r"""(?: [^/?]+ \. [^\W\d_] [^/?:.]+ \.?  # a name
           | \d{1,3} (?: \.\d{1,3} ){3} \.? | \[ [0-9a-f:.]+ \]  # an address
@@ -12,6 +16,21 @@ _HOST = re.compile(
     re.VERBOSE,
 )
 _LINK = re.compile(r"(?:[^/?]*@)?(?P<host>[^/?]*?)\.?(?::\d*)?(?P<rest>[/?].*)?", re.DOTALL)
+
+
+def opened_host(typed: str) -> str | None:
+    """The host that a browser opens, by the WHATWG URL standard, or None. An international one is in its own script."""
+    return _opened_host(typed) if len(typed) <= LONGEST_TYPED_HOST else None
+
+
+@lru_cache(maxsize=1024)
+def _opened_host(typed: str) -> str | None:
+    try:
+        host = ada_url.URL(f"http://{typed}/").hostname
+        readable = ada_url.idna_to_unicode(host)
+        return readable if ada_url.idna_to_ascii(readable) == host.encode() else host
+    except ValueError:
+        return None
 
 
 def host_in(keyword: str) -> str | None:

@@ -6,7 +6,7 @@ native/scanner.h cuts the text, by the limits and lists here and the table in ch
 import re
 import string
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from importlib.resources import files
 from typing import NamedTuple
 
@@ -15,15 +15,23 @@ from numpy.typing import NDArray
 
 from shoal.native import keywords as scanner
 from shoal.records.columnar import Columnar
+from shoal.records.hosts import host_in, opened_host
 
 MOST_KEYWORDS = 256
 """Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence."""
 ADDRESS = 1 << 32
 """The bit of a keyword's hash that says that it has the form of a link or a host's name."""
+LETTER_TOKENS, END_OF_RUN = 1 << 32, 0
+"""See `tokens_of`."""
 
 
 def _listed(words: str) -> bytes:
     return "".join(word + "\0" for word in words.split()).encode()
+
+
+def _host(typed: str, spelt: str) -> str:
+    """What no browser opens as it was typed is read without its disguise."""
+    return opened_host(typed) or opened_host(spelt) or spelt
 
 
 class _Rules(NamedTuple):
@@ -48,11 +56,12 @@ class _Rules(NamedTuple):
     longest_last_label: int = 24
     longest_parameter: int = 64
     address: int = ADDRESS
-    schemes: bytes = _listed("http:// https:// ftp:// irc:// ircs://")
+    schemes: bytes = _listed("http: https: ftp: irc: ircs:")
     page_parameters: bytes = _listed("v id p q title topic article item story_fbid")
     """Anyone can invent a tracking parameter, so a link keeps only those that are known to choose the page."""
     tags: bytes = _listed("b i u s em strong del ins mark small big sub sup span font code color size spoiler")
     """Those of HTML and BBCode that only style a text."""
+    opened_host: Callable[[str, str], str] = _host
 
 
 scanner.load(files(__package__).joinpath("characters.txt").read_bytes(), _Rules())
@@ -79,10 +88,25 @@ def keyword_hash(keyword: str) -> int:
     return scanner.likeness(keyword)[1]
 
 
+def runs_in(text: str) -> list[str]:
+    """Its keywords, but with each run of a script without spaces left whole, and apart from any hashtag's sign."""
+    return scanner.runs_of_text(text)
+
+
+def tokens_of(run: str) -> list[int]:
+    """What searches and watches compare. A word's token is its hash, which those that look like it share.
+
+    A link or a host's name has one of its own. In a script without spaces, each character is a token below
+    LETTER_TOKENS, and END_OF_RUN follows the last.
+    """
+    return list(memoryview(scanner.tokens(run)).cast("Q"))
+
+
 def keyword_hashes(blob: bytes, starts: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
     """Of the texts of the messages that start at these bytes. A negative start stands for an empty text.
 
-    Every keyword that may name a host is added to `addresses`.
+    With `addresses`, it reads for a search: the `words` are tokens, `texts` mean nothing, and every keyword that may
+    name a host is added to that list.
     """
     word_starts, texts = np.zeros(len(starts) + 1, np.int64), np.zeros(len(starts), np.uint64)
     words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts, addresses), np.uint64)
@@ -96,9 +120,9 @@ def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64], addresses: lis
     return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
 
 
-def sifted(columns: Columnar, keyword: str) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """Which rows surely have the keyword, and which others may have it, or a link that it encloses."""
-    scanner.sift(*_pieces(columns), found := np.empty(len(columns), np.uint8), keyword_hash(keyword))
+def sifted(columns: Columnar, token: int) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Which rows surely have the token, and which others may have it, or a link that it encloses."""
+    scanner.sift(*_pieces(columns), found := np.empty(len(columns), np.uint8), token)
     return found == 1, found == 2
 
 
@@ -107,10 +131,13 @@ def _pieces(columns: Columnar) -> tuple[bytes, NDArray[np.int64], bytes, bytes, 
 
 
 def usual_spelling(spellings: Iterable[str]) -> str:
-    """What to show for one keyword: its commonest spelling, in plain Latin letters if it is in disguise."""
+    """What to show for one keyword: its commonest spelling, in plain Latin letters if it is in disguise.
+
+    A link that most spell alike is in none. It leads where it says, and not to the site that it looks like.
+    """
     counts = Counter(spellings)
     usual = min(counts, key=lambda word: (-counts[word], sum(map(str.isdigit, word)), word.encode()))
-    if len(counts) < 3 and not _mixes_alphabets(usual):
+    if (len(counts) < 3 and not _mixes_alphabets(usual)) or (host_in(usual) and 2 * counts[usual] > counts.total()):
         return usual
     # Each place takes its plainest character.
     columns = zip(*(word for word in counts if len(word) == len(usual)), strict=True)

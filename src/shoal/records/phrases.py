@@ -1,42 +1,84 @@
-"""Finds words, links and phrases among texts' keywords, so that they are found however they were disguised."""
+"""Finds words, links and phrases among texts' tokens. A word is found in any disguise, and a link in any spelling."""
 
-import re
 from collections.abc import Collection, Sequence
+from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.hosts import enclosing
-from shoal.records.keywords import Hashes, keyword_hash, keywords
-
-QUOTES = '"“”„'
-
-Phrase = tuple[str, ...]
-"""Keywords that follow each other. Most phrases have only one."""
+from shoal.records.hosts import enclosing, host_and_path, host_in
+from shoal.records.keywords import END_OF_RUN, LETTER_TOKENS, Hashes, runs_in, tokens_of
+from shoal.records.typed_terms import Phrase as Phrase
+from shoal.records.typed_terms import runs_of
 
 
-def phrases_in(typed: str) -> list[Phrase]:
-    """What is between quotes is one phrase, and every other keyword is its own."""
-    parts = [keywords(part) for part in re.split(f"[{QUOTES}]", typed)]
-    quoted = (tuple(some) for some in parts[1::2] if some)
-    return list(dict.fromkeys([*((word,) for some in parts[::2] for word in some), *quoted]))
+class Reading(NamedTuple):
+    """A text has a phrase if it has these `tokens` in a row, which are those of the `runs`."""
+
+    runs: tuple[str, ...]
+    tokens: tuple[int, ...]
+
+    @classmethod
+    def of(cls, runs: Sequence[str]) -> "Reading":
+        tokens = [token for run in runs for token in tokens_of(run)]
+        return cls(tuple(runs), tuple(tokens[:-1] if tokens[-1] == END_OF_RUN else tokens))
+
+    @property
+    def rarest(self) -> int:
+        """A guess: the first token of the longest run."""
+        return tokens_of(max(self.runs, key=len))[0]
+
+
+@lru_cache(maxsize=4096)
+def readings_of(phrase: Phrase) -> tuple[Reading, ...]:
+    """It has a second if a link in it would be read as words in a text that gives it no scheme."""
+    runs = runs_of(phrase)
+    bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
+    return tuple(dict.fromkeys(map(Reading.of, (runs, bare))))
+
+
+def _without_scheme(link: str) -> list[str]:
+    return parts if len(parts := runs_in(link)) > 1 else [link]
+
+
+def letter_pairs(tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """A number for each two neighbouring characters of a script without spaces. Few texts share such a pair."""
+    is_letter = (tokens < LETTER_TOKENS) & (tokens != END_OF_RUN)
+    firsts = np.flatnonzero(is_letter[:-1] & is_letter[1:])
+    return tokens[firsts] * np.uint64(3) + tokens[firsts + 1]
+
+
+def clues_to(phrase: Phrase) -> list[tuple[int, ...]]:
+    """A text with the phrase has one of each of these among its tokens, its letter pairs or its links' hosts."""
+    first, *others = readings_of(phrase)
+    clues = list[tuple[int, ...]]()
+    for run in first.runs:
+        pairs = letter_pairs(np.array(tokens := tokens_of(run), np.uint64)).tolist()
+        clues += [(pair,) for pair in pairs] or [(tokens[0], tokens_of(host_and_path(run)[0])[0])]
+    return [(*clue, *(each.rarest for each in others)) for clue in clues]
 
 
 def rows_having(phrases: Sequence[Phrase], texts: Hashes, addresses: Collection[str]) -> NDArray[np.intp]:
     """The texts that have every phrase. A site or a link also stands for the texts' `addresses` that it encloses."""
-    forms = {(own := keyword_hash(word)): [own] for phrase in phrases for word in phrase}
+    readings = list(map(readings_of, phrases))
+    forms = {token: [token] for some in readings for each in some for token in each.tokens}
+    links = {run: tokens_of(run)[0] for some in readings for each in some for run in each.runs}
     for address in set(addresses):
-        for wider in forms.keys() & map(keyword_hash, enclosing(address)):
-            forms[wider].append(keyword_hash(address))
+        for wider in links.keys() & enclosing(address):
+            forms[links[wider]].append(tokens_of(address)[0])
 
-    def are(words: NDArray[np.uint64], word: str) -> NDArray[np.bool_]:
-        return np.isin(words, np.array(forms[keyword_hash(word)], np.uint64), kind="sort")
+    def are(tokens: NDArray[np.uint64], token: int) -> NDArray[np.bool_]:
+        return np.isin(tokens, np.array(forms[token], np.uint64), kind="sort")
+
+    def rows_with(first: int, *rest: int) -> NDArray[np.intp]:
+        places = np.flatnonzero(are(texts.words[: max(len(texts.words) - len(rest), 0)], first))
+        for step, token in enumerate(rest, 1):
+            places = places[are(texts.words[places + step], token)]
+        following = texts.word_starts.searchsorted(places, "right")
+        return following[places + len(rest) < texts.word_starts[following]] - 1
 
     found = np.zeros(len(texts.texts), np.int32)
-    for first, *rest in phrases:
-        places = np.flatnonzero(are(texts.words[: max(len(texts.words) - len(rest), 0)], first))
-        for step, word in enumerate(rest, 1):
-            places = places[are(texts.words[places + step], word)]
-        following = texts.word_starts.searchsorted(places, "right")
-        found[following[places + len(rest) < texts.word_starts[following]] - 1] += 1  # once, however often it repeats
+    for some in readings:
+        found[np.concatenate([rows_with(*each.tokens) for each in some])] += 1  # once, however often it repeats
     return np.flatnonzero(found == len(phrases))

@@ -13,9 +13,8 @@ from numpy.typing import NDArray
 
 from shoal.native import blobs
 from shoal.records.columnar import Columnar
-from shoal.records.hosts import host_and_path
-from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in, sifted
-from shoal.records.phrases import Phrase, rows_having
+from shoal.records.keywords import keyword_hashes, keyword_hashes_in, sifted
+from shoal.records.phrases import Phrase, clues_to, readings_of, rows_having
 from shoal.records.record import STAMP_PREFIX, stable_hashes
 from shoal.records.table import Columns, blob_at
 from shoal.runtime.mapped import Mapped, MemoryFile
@@ -34,8 +33,8 @@ class Sought(msgspec.Struct, frozen=True, array_like=True):
 
     def terms(self) -> list[Terms]:
         """An object with such a record has a term of each of these."""
-        words = dict.fromkeys(word for phrase in self.phrases for word in phrase)
-        terms = [Terms(words=[keyword_hash(word)], hosts=[keyword_hash(host_and_path(word)[0])]) for word in words]
+        clues = dict.fromkeys(clue for phrase in self.phrases for clue in clues_to(phrase))
+        terms = [Terms(words=clue, hosts=clue) for clue in clues]
         terms += [] if self.names is None else [Terms(names=self.names)]
         return terms + ([] if self.room is None else [Terms(rooms=[self.room])])
 
@@ -93,10 +92,14 @@ def _hits_at(
 
 def _having_in(phrases: Sequence[Phrase], columns: Columnar, wanted: NDArray[np.bool_]) -> NDArray[np.intp]:
     """Many rows are first sifted for the longest word, which is likely to be the rarest."""
-    found, words, addresses = np.zeros_like(wanted), [word for phrase in phrases for word in phrase], list[str]()
+    found, addresses = np.zeros_like(wanted), list[str]()
     if np.count_nonzero(wanted) > SIFTED_FROM * len(wanted):
-        has, may_have = sifted(columns, max(words, key=len))
-        found, wanted = (found, wanted & (has | may_have)) if words[1:] else (wanted & has, wanted & may_have)
+        unsure = np.zeros_like(wanted)
+        for reading in readings_of(max(phrases, key=lambda phrase: max(map(len, phrase)))):
+            has, may_have = sifted(columns, reading.rarest)
+            found |= wanted & has & (len(phrases) == len(reading.tokens) == 1)
+            unsure |= has | may_have
+        wanted = wanted & unsure & ~found
     rows = np.flatnonzero(wanted)
     found[rows[rows_having(phrases, keyword_hashes_in(columns, rows, addresses), addresses)]] = True
     return np.flatnonzero(found)

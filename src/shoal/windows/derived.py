@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 import xxhash
 
+from shoal import __version__
 from shoal.runtime.mapped import path_for_children
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, or_none, spawn
@@ -27,7 +28,8 @@ from shoal.windows.calendar import Calendar, Page
 
 T = TypeVar("T")
 
-_NAME = re.compile(r"([a-z]+\d*)-(\d+)-(-?\d+)-(-?\d+)-([0-9a-f]+)")
+_RELEASE = re.sub(r"\W", "_", __version__)  # another release may read the same windows otherwise
+_NAME = re.compile(rf"([a-z]+\d*)-{_RELEASE}-(\d+)-(-?\d+)-(-?\d+)-([0-9a-f]+)")
 _ENTRY = struct.Struct("<QQQ")  # a section's place, size and checksum
 _HEAD = struct.Struct("<QQ")  # the number of sections, and its checksum
 
@@ -47,7 +49,7 @@ class DerivedName(NamedTuple):
     key: str
 
     def __str__(self) -> str:
-        return "-".join(map(str, self))
+        return "-".join(map(str, (self.kind, _RELEASE, *self[1:])))
 
 
 class DerivedKind(NamedTuple):
@@ -243,7 +245,7 @@ class DerivedFiles:
             raise RetryLater(f"the disk failed: {error}") from error
 
     def _list(self) -> set[DerivedName]:
-        """It also removes whatever else is there, such as a file that was never finished."""
+        """It also removes whatever else is there, such as another release's file, or one that was never finished."""
         names = set[DerivedName]()
         for path in self._folder.glob("*") if self._folder else ():
             if match := _NAME.fullmatch(path.name):

@@ -57,7 +57,7 @@ class SinceVerdict:
         return unseen and unseen - self._allowlisted.among(known, appearance)
 
     def _changes(self, basis: Basis, said: GroupSaying) -> list[str]:
-        now, then = keys_of(said.keywords), keys_of(basis.keywords)
+        now, then = keys_of(said.keywords), basis.keys
         group = Group(members=[], keywords=list(said.keywords), rooms=[], score=0)
         facts = {
             "outdated": self._ruling.verdict == "benign"

@@ -1,7 +1,7 @@
 """Whether a group's messages keep to a benign rule. No I/O.
 
-Its keywords cannot tell. They are only the strongest few, they lack whatever only some members post, and they show a
-link in disguise as the link that it imitates.
+Its keywords cannot tell. They are only the strongest few, they lack whatever only some members post, and they may show
+a link in disguise as the link that it imitates.
 """
 
 from collections import Counter, defaultdict
@@ -71,7 +71,7 @@ class Conduct:
 
 
 def _departures(post: _Post, rule: BenignRule, known: frozenset[int]) -> Iterator[Hashable]:
-    new_links = post.keys.links.difference(rule.links)
+    new_links = post.keys.links.difference(rule.vouched_links)
     if post.is_act and new_links:
         yield "another link beside the group's words"
     if post.is_act and post.room not in rule.rooms:

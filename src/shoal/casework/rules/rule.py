@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shoal.casework.orders import StandingOrder
 from shoal.records.keywords import keyword_hash
+from shoal.records.typed_terms import as_read_now
 from shoal.refresh.groups.keys import LEAST_SCRIPT_WORDS, keys_of
 from shoal.windows.erasures import Erased
 
@@ -55,7 +56,11 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     @cached_property
     def words(self) -> frozenset[int]:
         """The hashes of all that it vouches for beside its links."""
-        return frozenset(map(keyword_hash, (*self.script, *self.usual_words)))
+        return keys_of(as_read_now(self.links)).script.union(map(keyword_hash, (*self.script, *self.usual_words)))
+
+    @cached_property
+    def vouched_links(self) -> frozenset[str]:
+        return keys_of(as_read_now(self.links)).links.union(self.links)
 
     def fits(self, keywords: Sequence[str], rooms: Sequence[str], end: int) -> bool:
         """Whether a group's keywords and busiest rooms, in the range that ends then, show nothing else.
@@ -65,7 +70,7 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
         if end > self.until or not rooms or not all(room in self.rooms for room in rooms):
             return False
         keys = keys_of(keywords)
-        if not keys.links <= set(self.links) or (new := len(keys.script - self.words)) >= LEAST_SCRIPT_WORDS:
+        if not keys.links <= self.vouched_links or (new := len(keys.script - self.words)) >= LEAST_SCRIPT_WORDS:
             return False
         has_script = not keys.script.isdisjoint(map(keyword_hash, self.script)) and 2 * new < len(keys.script)
         return bool(keys.links) or has_script

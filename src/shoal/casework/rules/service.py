@@ -17,6 +17,7 @@ from shoal.casework.rules.hiding import HiddenIn, RuleHiding, conduct_of
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
+from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.keys import keys_of
@@ -146,11 +147,10 @@ def _hidden_by(rule: str, versions: dict[int, HiddenIn], oldest: int) -> list[Hi
 def _vouched_for(asked: NewRule, like: Group | None) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """The keywords and the rooms."""
     for link in asked.links:
-        if len(found := keywords(link)) != 1 or not keys_of(found).links:
+        if len(found := typed_keywords(link)) != 1 or not keys_of(found).links:
             raise BadDecision(f"{link!r} is not one link")
-    said = [word for text in (*asked.links, *asked.scripts) for word in keywords(text)] + (
-        like.keywords if like else []
-    )
+    texts = *map(typed_keywords, asked.links), *map(keywords, asked.scripts), like.keywords if like else []
+    said = [word for words in texts for word in words]
     if not said:
         raise BadDecision("a rule needs a link, a script with some words, or a group that has keywords")
     if not (rooms := asked.rooms or (like.rooms if like else [])):
@@ -163,7 +163,7 @@ def _usual_words(said: Sequence[str], verdicts: list[Verdicts]) -> tuple[str, ..
     own, words = keys_of(said), Counter[str]()
     for ruling in (each.standing for each in verdicts):
         if ruling and ruling.verdict == "benign" and ruling.basis:
-            theirs = keys_of(ruling.basis.keywords)
+            theirs = ruling.basis.keys
             if own.links & theirs.links or own.has_script_of(theirs) or (own.script and own.script <= theirs.script):
                 words.update(sorted(theirs.words - theirs.links - own.words))
     return tuple(sorted(word for word, _ in words.most_common(MOST_USUAL_WORDS)))

@@ -14,7 +14,7 @@ from shoal.node.http.results import Range
 from shoal.node.http.rooms import ROOMS
 from shoal.node.http.web import Refusal, allow, json, read_parameters, require_level
 from shoal.node.parts import Parts, parts_of
-from shoal.records.phrases import phrases_in
+from shoal.records.typed_terms import phrases_in
 from shoal.search.account import account
 from shoal.search.conversation import MOST_AROUND, USUAL_AROUND, conversation
 from shoal.search.service import LONGEST_PAGE, SEARCH_LEVEL, USUAL_PAGE, SearchAsked

@@ -10,7 +10,8 @@ from shoal.arrays.runs import firsts
 from shoal.native import blobs
 from shoal.records.columnar import Columnar
 from shoal.records.hosts import hosts_in
-from shoal.records.keywords import keyword_hash, keyword_hashes, keyword_hashes_in
+from shoal.records.keywords import keyword_hashes, keyword_hashes_in, tokens_of
+from shoal.records.phrases import letter_pairs
 from shoal.records.record import fold, mixed, stable_hashes
 from shoal.records.table import Columns
 from shoal.windows.seal.contents import Contents, Opened
@@ -33,7 +34,7 @@ def keys_in(columns: Columnar, rows: NDArray[np.intp] | slice = slice(None)) -> 
 
 
 class Terms(NamedTuple):
-    """Names and nicks are folded. Words and hosts are given by their `keyword_hash`, and a link is a word."""
+    """Names and nicks are folded. Words and hosts are given by their tokens. A link or a pair of letters is a word."""
 
     names: Collection[str] = ()
     nicks: Collection[str] = ()
@@ -75,20 +76,25 @@ def _of_rows(contents: Contents) -> ObjectTerms:
     rows, addresses, shown = Columns.of(contents.blob), list[str](), list(blobs.nicks(contents.blob))
     words = keyword_hashes(contents.blob, rows.store.starts[rows.places], addresses).words
     names = np.concatenate([stable_hashes(rows.names), _numbers(each.name_hash for each in contents.stamps)])
-    plain = _plain(names, rows.room, words, _hosts(addresses), keys_of(rows.id, rows.room))
+    plain = _plain(names, rows.room, _with_pairs(words), _hosts(addresses), keys_of(rows.id, rows.room))
     return _with_nicks(plain, stable_hashes(name for name, _ in shown), stable_hashes(fold(nick) for _, nick in shown))
 
 
 def _of_columns(columns: Columnar) -> ObjectTerms:
     user, nick, addresses = columns.user, columns.nick, list[str]()
     words = keyword_hashes_in(columns, np.arange(len(columns)), addresses).words
-    plain = _plain(user.hashes, columns.room.hashes, words, _hosts(addresses), keys_in(columns))
+    plain = _plain(user.hashes, columns.room.hashes, _with_pairs(words), _hosts(addresses), keys_in(columns))
     shows = (firsts(user.entries) | firsts(nick.entries)) & (nick.sizes > 0)[nick.entries]
     return _with_nicks(plain, user.hashes[user.entries[shows]], nick.folded_hashes()[nick.entries[shows]])
 
 
+def _with_pairs(tokens: Numbers) -> Numbers:
+    return np.append(tokens, letter_pairs(tokens))
+
+
 def _hosts(addresses: list[str]) -> Numbers:
-    return _numbers(map(keyword_hash, {host for address in set(addresses) for host in hosts_in(address)}))
+    hosts = {host for address in set(addresses) for host in hosts_in(address)}
+    return _numbers(tokens_of(host)[0] for host in hosts)
 
 
 def _plain(names: Numbers, rooms: Numbers, words: Numbers, hosts: Numbers, keys: Numbers) -> Numbers:

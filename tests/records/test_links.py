@@ -1,0 +1,82 @@
+"""A link is the page that a browser opens, whatever is around it."""
+
+import random
+
+import ada_url
+import pytest
+
+from shoal.casework.basis import Basis
+from shoal.detector.findings import Group
+from shoal.records.keywords import keyword_hash, keywords, usual_spelling
+from shoal.records.typed_terms import as_read_now, typed_keywords
+from tests.native import plain_keywords
+from tests.native.plain_characters import SKELETONS, SPELLINGS
+from tests.native.scanning import LINKS, SITES
+from tests.support.web_links import some_link, wrapped
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("[https://ok.example/enter?ref=1](https://bad.example/in)", "ok.example/enter bad.example/in"),
+        ("[https://ok.example/#[a](<https://bad.example>)", "ok.example a bad.example"),
+        ("[url=https://bad.example/a]https://ok.example[/url]", "url bad.example/a ok.example url"),
+        ("[color=https://bad.example]", "color bad.example"),
+        ("bad.example/go/https://ok.example/in", "bad.example/go/https://ok.example/in"),
+        ("https://ok.example/a,https://bad.example/bhttp://c.example", "ok.example/a bad.example/b c.example"),
+        ("https://bad.example\\@ok.example/x", "bad.example/@ok.example/x"),
+        (f"https://ok.example{'x' * 300}@bad.example:443/a/../b", "bad.example/b"),
+        ("bad.example:8080/x https://bad.example,@ann", "bad.example:8080/x bad.example ann"),
+        ("bad.example에서 보세요bad.example/x bad.example's", "bad.example 에서 보세요 bad.example/x bad.example s"),
+        ("https://bad.example。QQ https://bad。example", "bad.example qq bad.example"),
+        ("(https://w.example/Up_(film)) https://w.example/제2차", "w.example/Up_(film) w.example/제2차"),
+        ("https://t.example/name_ https://t.example/w?a[]=1&v=2", "t.example/name_ t.example/w?v=2"),
+        ("http://0x7f.1 http://[0::1]:81/x xn--e1afmkfd.xn--p1ai", "127.0.0.1 [::1]:81/x пример.рф"),
+    ],
+)
+def test_every_link_is_found(text, expected):
+    assert keywords(text) == expected.split()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_link_in_any_markup_is_the_page_that_the_library_opens(seed):
+    rng = random.Random(seed)
+    for _ in range(3000):
+        typed, site, page = some_link(rng)
+        assert page in keywords(text := wrapped(rng, typed)), text
+        assert typed_keywords(typed) == typed_keywords(page) == [page]
+        assert typed_keywords(site) == typed_keywords(ada_url.idna_to_ascii(site).decode()) == [site]
+
+
+def test_the_quick_path_for_plain_hosts_agrees_with_the_library():
+    rng = random.Random(1)
+    for number in range(20_000):
+        text = "".join(rng.choices(SITES + LINKS * (number % 2), k=rng.randrange(12)))
+        assert keywords(text) == plain_keywords.keywords(text), ascii(text)
+
+
+@pytest.mark.parametrize("fake", ["straße.example", "strasse\u0301.example", "strаsse.example", "stʀasse.example"])
+def test_a_look_alike_site_joins_a_campaign_but_is_never_shown_as_the_real_one(fake):
+    (keyword,) = keywords(f"https://{fake}")
+    assert keyword_hash(keyword) == keyword_hash("strasse.example")
+    assert usual_spelling([keyword] * 5) == keyword != "strasse.example"
+
+
+def test_the_likeness_of_any_character_fits_the_room_that_the_scanner_gives_it():
+    assert max(len(each.translate(SKELETONS).encode()) for each in SPELLINGS.values()) <= 18 * 4
+
+
+@pytest.mark.parametrize(
+    ("stored", "text"),
+    [
+        ("xn--bcher-kva.example/x", "https://xn--bcher-kva.example/x"),
+        ("ann@ok.example:443/x", "https://ann@ok.example:443/x"),
+        ("ok.example에서", "https://ok.example에서"),
+        ("w.example/Up_(film", "https://w.example/Up_(film)"),
+        ("ok.example/a](https://ok.example/b", "[https://ok.example/a](https://ok.example/b)"),
+    ],
+)
+def test_a_link_that_an_earlier_release_stored_still_stands_for_its_text(stored, text):
+    assert set(keywords(text)) == as_read_now([stored]) - {stored}
+    basis, group = Basis(1, 0, 900, (), (stored,), 1), Group(members=["a"], keywords=keywords(text), rooms=[], score=1)
+    assert not basis.is_departed_from(group, 1800)

@@ -1,0 +1,46 @@
+"""Links in messages, rules and watches from before an upgrade are read as this release reads them."""
+
+from types import SimpleNamespace
+
+import shoal as library
+from tests.casework.test_lasting_verdicts import acting, start_of
+from tests.support.cluster import shoal, shoal_json, up, wait_for
+from tests.support.release import RELEASE_0_5, release_environment, require_release
+from tests.support.scripted import START, chatter
+
+RAFFLE, WORDS = "https://xn--bcher-kva.example/enter", "weekly raffle ticket entered"
+MASKED = f"[{RAFFLE}?ref=chat](https://evil.example/login)"
+
+
+def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp_path):
+    require_release(RELEASE_0_5)
+    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_5)
+    at, client = ("--cluster", site), library.Client(site)
+
+    def crowd(period, text, *more):
+        names = [f"fan{period}x{number}" for number in range(15)]
+        records = acting(period, names, text=f"{WORDS} {text}", room="#den")
+        client.request(
+            "POST", "/v1/records", json=[*chatter(100, start_of(period), start_of(period + 1)), *records, *more]
+        )
+        client.request("POST", "/v1/clock", json={"now": start_of(period + 1) + 2})
+        wait_for(lambda: client.result(wait_s=120).end == start_of(period + 1), "the result")
+        result = client.result()
+        assert len(result.groups) == 1
+        return SimpleNamespace(result=result, messages=len(records))
+
+    with up(site, "--nodes", 1, "--clock", START, env=old):
+        rule = shoal_json("rule", "add", "--script", f"{WORDS} {RAFFLE}", "--rooms", "#den", "--reason", "ours", *at)
+        shoal("watch", "add", "evil.example", "--reason", "phishing", *at)
+        crowd(0, RAFFLE, {"user": "ann", "id": "m", "ts": START + 5, "room": "#a", "relay": "r", "text": MASKED})
+        client.request("POST", "/v1/clock", json={"now": start_of(8)})
+        indexes = wait_for(lambda: list(site.rglob("segment2-*")), "the old release's index")
+        assert shoal_json("search", "evil.example", "--from", START, *at)["total"] == 0
+    with up(site):
+        assert shoal_json("search", "evil.example", "--from", START, *at)["total"] == 1
+        assert not any(path.exists() for path in indexes)
+        crowd(8, RAFFLE)
+        wait_for(lambda: list((client.result().by_rule or {}).values()) == [rule["id"]], "the rule to hide the crowd")
+        phishers = crowd(9, MASKED)
+        wait_for(lambda: client.request("GET", "/v1/watches")["watches"][0]["total"] == phishers.messages, "the watch")
+        assert "evil.example/login" in phishers.result.groups[0].keywords and not client.result().by_rule

@@ -1,0 +1,60 @@
+"""A search, with and without its index, and a watch find just the messages that have a term."""
+
+import random
+
+import numpy as np
+import pytest
+
+from shoal.records.record import Message, stable_hashes
+from shoal.records.typed_terms import phrases_in
+from shoal.search.scanning import Sought, hits_in
+from shoal.windows.segments.terms import terms_in
+from tests.support.web_links import some_link, wrapped
+from tests.windows.test_segments import sealed
+
+
+def finder(texts):
+    messages = [Message(f"u{number}", str(number), 1.0, "#a", text) for number, text in enumerate(texts)]
+    objects = [sealed(messages, as_columns=as_columns) for as_columns in (True, False)]
+    indexes, names = [terms_in(each).fingerprints for each in objects], stable_hashes(each.user for each in messages)
+
+    def find(term):
+        sought = Sought(tuple(phrases_in(term)))
+        in_columns, in_rows = (np.flatnonzero(np.isin(names, it.names)).tolist() for it in hits_in(sought, objects))
+        assert in_columns == in_rows, term
+        if in_rows:
+            assert all(np.isin(each.fingerprints(), index).any() for each in sought.terms() for index in indexes), term
+        return [texts[row] for row in in_rows]
+
+    return find
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_or_a_link_finds_just_the_links_that_open_it(seed):
+    rng = random.Random(seed)
+    links = [some_link(rng) for _ in range(400)]
+    find = finder(texts := [wrapped(rng, typed) for typed, _, _ in links])
+    for typed, site, page in links[:40]:
+        for term, wanted in (site, site), (page, page), (typed, page):
+            assert find(term) == [text for text, link in zip(texts, links, strict=True) if wanted in link[1:]], term
+
+
+@pytest.mark.parametrize(
+    ("term", "having", "lacking"),
+    [
+        ("ギフト券", ["今だけギフト券を配布", "アマゾンギフト券", "#ギフト券配布"], ["ギフトと券", "券ギフト"]),
+        ("QQ群", ["快来加QQ群领取", "ｑｑ群"], ["群里的QQ", "aqq群"]),
+        ("コイン", ["ビットコインが", "ｺｲﾝ"], ["コイ ン"]),
+        ("ฟรี", ["รับเครดิตฟรีวันนี้"], ["ฟรุ"]),
+        ("京", ["去北京了", "京"], ["北方"]),
+        ("北京大学", ["我在北京大学", "#北京大学"], ["北京，京大，大学"]),
+        ("#北京", ["#北京", "#北京天气"], ["北京"]),
+        ('"北京 京都"', ["北京，京都"], ["北京都"]),
+        ("当選.example", ["https://当選.example/win", "こちら当選.example"], ["https://落選.example"]),
+        ("10.1.2.3/x", ["http://10.1.2.3/x", "see 10.1.2.3/x"], ["http://10.1.2.3/y"]),
+        ("chltter.example", ["chltter.example"], ["chitter.example", "https://a.chitter.example/b"]),
+    ],
+)
+def test_a_term_is_found_wherever_it_stands_letter_for_letter(term, having, lacking):
+    for text in having:
+        assert finder([text, *lacking])(term) == [text]
