@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Sequence
 
-import aiohttp
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
@@ -14,7 +13,7 @@ from shoal.casework.events.bodies import Event
 from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Logged, Subscription
 from shoal.casework.events.log_feed import LogFeed
-from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
+from shoal.casework.events.receiver import Backoff, CallFailure, may_count_milliseconds, post, request_for
 from shoal.casework.events.verdicts import verdict_event
 from shoal.casework.events.version_feed import VersionFeed
 from shoal.casework.events.webhooks import Webhook
@@ -41,6 +40,7 @@ class WebhookCalls:
         self._archive, self._casework = archive, casework
         self._any_call, self._repeats = Backoff(LONGEST_PAUSE_S), Backoff(LONGEST_RETRY_PAUSE_S)
         self.is_removed = self.is_failing = False
+        self._paused_until: float | None = None  # as the receiver last asked of this sender
 
     async def round(self) -> float | None:
         """Makes the calls that are due. Returns the seconds until the next are, or None if nothing is owed."""
@@ -56,7 +56,8 @@ class WebhookCalls:
         logged = self._log_feed(subscribed[0], before.webhook) if subscribed else None
         feeds: list[EventFeed] = [each for each in (logged, versions, long) if each]
         has_more = any([await feed.queue_more() for feed in feeds])
-        webhook = await self._call(before.webhook, [each for each in _owed(feeds) if not (has_more and each.tries)])
+        due = [each for each in _owed(feeds) if not (has_more and each.tries)]
+        webhook = await self._call(self._resumed(before.webhook), due)
 
         left, after = _owed(feeds), replace(before.at(versions.place), long=long.place if long else UNSET)
         trouble = webhook.trouble if left and left[-1].tries else None
@@ -98,6 +99,12 @@ class WebhookCalls:
         if after.expired > before.expired:
             log.warning("Webhook %s has now missed %d events or versions, which expired.", self._id, after.expired)
 
+    def _resumed(self, webhook: Webhook) -> Webhook:
+        """Release 0.5.0 took Discord's milliseconds for seconds, so another sender's pause is not trusted."""
+        if webhook.paused_until != self._paused_until and may_count_milliseconds(webhook.url, webhook.format):
+            return replace(webhook, paused_until=None)
+        return webhook
+
     def _wait_s(self, webhook: Webhook, owed: Owed) -> float:
         asked_s = (webhook.paused_until or 0) - time.time()
         return max(0.0, asked_s, self._any_call.left_s, self._repeats.left_s if owed.tries else 0.0)
@@ -105,22 +112,19 @@ class WebhookCalls:
     async def _call(self, webhook: Webhook, calls: Sequence[Owed]) -> Webhook:
         """Until it is time to pause or to note the progress, or an erasure has outdated what the round has read."""
         deadline, step = time.monotonic() + ROUND_S, self._calendar.page.erasure_step
-        async with aiohttp.ClientSession() as session:
-            for owed in calls:
-                if (
-                    self._wait_s(webhook, owed)
-                    or time.monotonic() > deadline
-                    or self._calendar.page.erasure_step > step
-                ):
-                    break
-                failure = await self._try(session, webhook, owed)
-                owed.settle(failure is None)
-                self._pace(owed, failure)
-                until = time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
-                webhook = replace(webhook, trouble=failure.trouble if failure else webhook.trouble, paused_until=until)
+        for owed in calls:
+            if self._wait_s(webhook, owed) or time.monotonic() > deadline or self._calendar.page.erasure_step > step:
+                break
+            failure = await self._try(webhook, owed)
+            owed.settle(failure is None)
+            self._pace(owed, failure)
+            until = self._paused_until = (
+                time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
+            )
+            webhook = replace(webhook, trouble=failure.trouble if failure else webhook.trouble, paused_until=until)
         return webhook
 
-    async def _try(self, session: aiohttp.ClientSession, webhook: Webhook, owed: Owed) -> CallFailure | None:
+    async def _try(self, webhook: Webhook, owed: Owed) -> CallFailure | None:
         try:
             event = await owed.make()
         except RetryLater as error:
@@ -129,7 +133,7 @@ class WebhookCalls:
             return None
         event.url = (webhook.console or self._console) + event.url
         request = await asyncio.to_thread(request_for, event, webhook.format, webhook.secret or None)
-        return await post(session, webhook.url, *request)
+        return await post(webhook.url, webhook.format, *request)
 
     def _pace(self, owed: Owed, failure: CallFailure | None) -> None:
         if failure and failure.is_general:

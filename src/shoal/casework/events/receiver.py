@@ -1,20 +1,22 @@
 """One call to a webhook's receiver, and how long to wait after one that fails."""
 
+import asyncio
 import base64
 import contextlib
 import hmac
 import random
+import re
 import secrets
 import time
 from collections.abc import Callable
 from email.utils import mktime_tz, parsedate_tz
 from typing import Literal, NamedTuple
 
-import aiohttp
 import msgspec
 
 from shoal.casework.events.bodies import Event
 from shoal.casework.events.chat import for_discord, for_slack
+from shoal.casework.events.posting import Answer, NotHttp, posted
 
 ANSWER_S = 10.0
 FIRST_PAUSE_S = 0.5
@@ -49,27 +51,51 @@ def request_for(event: Event, format: Format, secret: str | None) -> tuple[dict[
     return headers, body
 
 
-async def post(session: aiohttp.ClientSession, url: str, headers: dict[str, str], body: bytes) -> CallFailure | None:
-    timeout = aiohttp.ClientTimeout(total=ANSWER_S)
+async def post(url: str, format: Format, headers: dict[str, str], body: bytes) -> CallFailure | None:
     try:
-        async with session.post(url, data=body, headers=headers, allow_redirects=False, timeout=timeout) as answer:
-            if 200 <= answer.status < 300:
-                return None
-            is_general = answer.status >= 500 or answer.status in (408, 429)
-            asked_s = retry_after_s(answer.headers.get("Retry-After", ""), time.time())
-            return CallFailure(f"the receiver answered {answer.status}", is_general, asked_s)
+        async with asyncio.timeout(ANSWER_S):
+            answer = await posted(_confirming(url) if format == "discord" else url, headers, body)
     except TimeoutError:
         return CallFailure(f"the receiver did not answer within {ANSWER_S:.0f} s")
-    except aiohttp.ClientResponseError:
+    except NotHttp:
         return CallFailure("the receiver's answer was not HTTP")
-    except (aiohttp.ClientError, OSError, ValueError) as error:
+    except (OSError, ValueError) as error:
         return CallFailure(f"the call failed: {error}")
+    if 200 <= answer.status < 300:
+        return None
+    is_general = answer.status >= 500 or answer.status in (408, 429)
+    return CallFailure(f"the receiver answered {answer.status}", is_general, _asked_pause_s(answer, url, format))
 
 
-def retry_after_s(header: str, now: float) -> float:
-    """The header has seconds or a date. Anything else asks for no wait."""
+def _confirming(url: str) -> str:
+    """Unless it is told to wait, Discord answers 204 before it has saved the message, and even if it then fails to."""
+    address, _, query = url.partition("#")[0].partition("?")
+    others = [each for each in query.split("&") if each and each.partition("=")[0] != "wait"]
+    return f"{address}?{'&'.join([*others, 'wait=true'])}"
+
+
+def may_count_milliseconds(url: str, format: Format) -> bool:
+    """Discord does so before version 8 of its API, and where the URL names none. It also takes Slack's format."""
+    return format != "json" and bool(re.search(r"/api(/v[1-7])?/webhooks/", url))
+
+
+def _asked_pause_s(answer: Answer, url: str, format: Format) -> float:
+    """The proxy in front of Discord sends none of Discord's own headers, and always counts seconds."""
+    headers, now = {name.lower(): str(value) for name, value in answer.headers.items()}, time.time()
+    if (
+        format == "json"
+        or answer.status != 429
+        or not any(each.startswith(("x-ratelimit-", "via")) for each in headers)
+    ):
+        return retry_after_s(headers.get("retry-after", ""), now)
+    asked_s = retry_after_s(headers.get("retry-after", ""), now, 0.001 if may_count_milliseconds(url, format) else 1)
+    return max(asked_s, retry_after_s(headers.get("x-ratelimit-reset-after", ""), now))
+
+
+def retry_after_s(header: str, now: float, unit_s: float = 1) -> float:
+    """The header has a number or a date. Anything else asks for no wait."""
     with contextlib.suppress(ValueError, OverflowError):
-        seconds = mktime_tz(date) - now if (date := parsedate_tz(header)) else float(header)
+        seconds = mktime_tz(date) - now if (date := parsedate_tz(header)) else float(header) * unit_s
         if seconds > 0:
             return min(seconds, LONGEST_RETRY_AFTER_S)
     return 0.0

@@ -80,6 +80,7 @@ class Webhook(msgspec.Struct, frozen=True, kw_only=True):
     def changed_by(self, asked: NewWebhook, can_sign: bool) -> "Webhook":
         return replace(
             self,
+            paused_until=None,
             format=asked.format or self.format,
             events=tuple(kind for kind in EVERY_KIND if kind in (asked.events or self.events)),
             console=self.console if asked.console is None else asked.console.rstrip("/"),
