@@ -5,7 +5,10 @@ import random
 import numpy as np
 import pytest
 
-from shoal.records.record import Message, stable_hashes
+from shoal.casework.watches.matching import matching_in
+from shoal.casework.watches.watch import TextWatch
+from shoal.native import blobs
+from shoal.records.record import Message, decode_message, stable_hashes
 from shoal.records.typed_terms import phrases_in
 from shoal.search.scanning import Sought, hits_in
 from shoal.windows.segments.terms import terms_in
@@ -22,6 +25,9 @@ def finder(texts):
         sought = Sought(tuple(phrases_in(term)))
         in_columns, in_rows = (np.flatnonzero(np.isin(names, it.names)).tolist() for it in hits_in(sought, objects))
         assert in_columns == in_rows, term
+        if '"' not in term:
+            (watched,) = matching_in([term], None, objects[0])
+            assert sorted(int(decode_message(each).id) for each in blobs.split(watched)) == in_rows, term
         if in_rows:
             assert all(np.isin(each.fingerprints(), index).any() for each in sought.terms() for index in indexes), term
         return [texts[row] for row in in_rows]
@@ -58,3 +64,11 @@ def test_a_site_or_a_link_finds_just_the_links_that_open_it(seed):
 def test_a_term_is_found_wherever_it_stands_letter_for_letter(term, having, lacking):
     for text in having:
         assert finder([text, *lacking])(term) == [text]
+
+
+def test_a_watch_renews_one_on_the_same_site_and_not_one_on_a_look_alike():
+    def essence(text):
+        return TextWatch(id="w", reason="", by="", at=0, since=0, until=1, text=text, keywords=(text,)).essence
+
+    assert essence("bücher.example") == essence("https://xn--bcher-kva.example") != essence("bucher.example")
+    assert essence("nitro") == essence("N1TR0")

@@ -22,7 +22,8 @@ def phrases_in(typed: str) -> list[Phrase]:
     return list(dict.fromkeys([*(term for part in parts[::2] for term in terms_in(part)), *quoted]))
 
 
-def terms_in(typed: str) -> list[Phrase]:
+@lru_cache(maxsize=1024)  # every watch is read again for every window
+def terms_in(typed: str) -> tuple[Phrase, ...]:
     """Each word, link and site. What touches a script without spaces is one term with it, as in `QQ群`."""
     terms, folded = list[list[str]](), fold(typed)
     for run in runs_in(_with_schemes(typed)):
@@ -31,7 +32,7 @@ def terms_in(typed: str) -> list[Phrase]:
             terms[-1].append(run)
         else:
             terms.append([run])
-    return list(dict.fromkeys(map(_phrase_of, terms)))
+    return tuple(dict.fromkeys(map(_phrase_of, terms)))
 
 
 def typed_keywords(typed: str) -> list[str]:

@@ -7,21 +7,22 @@ import numpy as np
 from shoal.identity.arrivals import repeats_among
 from shoal.identity.clocks import Clocks
 from shoal.identity.copies import sharing
-from shoal.records.keywords import keyword_hashes, keywords
+from shoal.records.keywords import keyword_hashes
 from shoal.records.phrases import rows_having
 from shoal.records.table import Columns, blob_at, records_at
+from shoal.records.typed_terms import terms_in
 from shoal.windows.seal.contents import Opened, records_in
 from shoal.windows.segments.terms import Numbers, keys_in, keys_of
 
 
 def matching(blob: bytes, texts: Sequence[str]) -> list[bytes]:
-    """For each text, the messages that have all its keywords, end to end.
+    """For each text, the messages that have all its terms, end to end.
 
     The refresh's tables would not do, since they leave the texts of very loud users unread.
     """
     columns, addresses = Columns.of(blob), list[str]()
     hashes = keyword_hashes(blob, columns.store.starts[columns.places], addresses)
-    rows = (rows_having([(word,) for word in keywords(text)], hashes, addresses) for text in texts)
+    rows = (rows_having(terms, hashes, addresses) if terms else np.empty(0, np.intp) for terms in map(terms_in, texts))
     return [blob_at([columns.store], columns.places[each]) for each in rows]
 
 

@@ -26,7 +26,7 @@ from shoal.casework.watches.watch import (
 )
 from shoal.casework.watches.watcher import Watcher
 from shoal.identity.clocks import Clocks
-from shoal.records.keywords import keywords
+from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
 from shoal.runtime.network import RetryLater
@@ -68,7 +68,7 @@ class Watches:
             at=int(self._wall()),
             until=int(self._now() + asked.days * DAY_S),
             text=asked.text,
-            keywords=tuple(dict.fromkeys(keywords(asked.text))),
+            keywords=tuple(dict.fromkeys(typed_keywords(asked.text))),
             since=(page.closed + 1) * page.settings.window_s,
         )
         return await self.book.add(watch)

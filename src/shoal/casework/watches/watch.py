@@ -7,7 +7,8 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.casework.orders import NewOrder, StandingOrder, Typed
-from shoal.records.keywords import keyword_hash, keywords
+from shoal.records.phrases import readings_of
+from shoal.records.typed_terms import terms_in, typed_keywords
 from shoal.windows.erasures import MASK, Erased
 
 MOST_KEYWORDS = 20
@@ -20,7 +21,7 @@ class NewWatch(NewOrder, kw_only=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        if not 0 < len(set(keywords(self.text))) <= MOST_KEYWORDS:
+        if not 0 < len(set(typed_keywords(self.text))) <= MOST_KEYWORDS:
             raise ValueError(f"a watch needs a word, a link or a site, and takes up to {MOST_KEYWORDS} of them")
 
 
@@ -36,7 +37,7 @@ class TextWatch(StandingOrder, frozen=True, kw_only=True):
 
     @property
     def essence(self) -> Hashable:
-        return frozenset(map(keyword_hash, self.keywords))
+        return frozenset(readings_of(term)[0].tokens for term in terms_in(self.text) if self.keywords)
 
     @property
     def wording(self) -> Sequence[str]:
