@@ -13,14 +13,14 @@ from shoal.records.typed_terms import Phrase as Phrase
 from shoal.records.typed_terms import runs_of
 
 
-class Reading(NamedTuple):
+class PhraseReading(NamedTuple):
     """A text has a phrase if it has these `tokens` in a row, which are those of the `runs`."""
 
     runs: tuple[str, ...]
     tokens: tuple[int, ...]
 
     @classmethod
-    def of(cls, runs: Sequence[str]) -> "Reading":
+    def of(cls, runs: Sequence[str]) -> "PhraseReading":
         tokens = [token for run in runs for token in tokens_of(run)]
         return cls(tuple(runs), tuple(tokens[:-1] if tokens[-1] == END_OF_RUN else tokens))
 
@@ -31,11 +31,11 @@ class Reading(NamedTuple):
 
 
 @lru_cache(maxsize=4096)
-def readings_of(phrase: Phrase) -> tuple[Reading, ...]:
+def readings_of(phrase: Phrase) -> tuple[PhraseReading, ...]:
     """It has a second if a link in it would be read as words in a text that gives it no scheme."""
     runs = runs_of(phrase)
     bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
-    return tuple(dict.fromkeys(map(Reading.of, (runs, bare))))
+    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare))))
 
 
 def _without_scheme(link: str) -> list[str]:

@@ -32,14 +32,14 @@ class NotHttp(Exception):
     pass
 
 
-class Answer(NamedTuple):
+class AnswerHead(NamedTuple):
     """The `headers` are as many as had come when the status was enough."""
 
     status: int
     headers: Message
 
 
-async def posted(url: str, headers: dict[str, str], body: bytes) -> Answer:
+async def posted(url: str, headers: dict[str, str], body: bytes) -> AnswerHead:
     """Raises OSError, ValueError or NotHttp. It follows no redirect, and has no time limit."""
     parts, loop = URL(url), asyncio.get_running_loop()
     own = {"Host": parts.host_port_subcomponent, "User-Agent": f"Shoal/{__version__}", "Accept": "*/*"}
@@ -95,7 +95,7 @@ class _HeadReader(asyncio.Protocol):
         self._head, self._error = self._head and self._head + b"\n", exc
         self.is_done.set()
 
-    def answer(self) -> Answer:
+    def answer(self) -> AnswerHead:
         if status := self._status():
-            return Answer(status, BytesHeaderParser().parsebytes(self._head.lstrip().partition(b"\n")[2]))
+            return AnswerHead(status, BytesHeaderParser().parsebytes(self._head.lstrip().partition(b"\n")[2]))
         raise NotHttp if self._head else self._error or ConnectionError("the receiver hung up without an answer")

@@ -16,7 +16,7 @@ import msgspec
 
 from shoal.casework.events.bodies import Event
 from shoal.casework.events.chat import for_discord, for_slack
-from shoal.casework.events.posting import Answer, NotHttp, posted
+from shoal.casework.events.posting import AnswerHead, NotHttp, posted
 
 ANSWER_S = 10.0
 FIRST_PAUSE_S = 0.5
@@ -79,7 +79,7 @@ def may_count_milliseconds(url: str, format: Format) -> bool:
     return format != "json" and bool(re.search(r"/api(/v[1-7])?/webhooks/", url))
 
 
-def _asked_pause_s(answer: Answer, url: str, format: Format) -> float:
+def _asked_pause_s(answer: AnswerHead, url: str, format: Format) -> float:
     """The proxy in front of Discord sends none of Discord's own headers, and always counts seconds."""
     headers, now = {name.lower(): str(value) for name, value in answer.headers.items()}, time.time()
     if (
