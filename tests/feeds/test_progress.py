@@ -63,3 +63,13 @@ def test_after_a_restore_nothing_that_had_been_delivered_is_vouched_for(tmp_path
         for number in 2, 4, 5:
             deliver(spool, number, a=10.0 * number)
         assert spool.watermarks() == [Watermark("a", 0, 0), Watermark("a", 50, since=40.001)]
+
+
+def test_a_batch_that_was_refused_whole_is_a_gap(tmp_path):
+    with Spool.open(tmp_path) as spool:
+        add(spool, 4)
+        deliver(spool, 1, a=10.0)
+        spool.progress.note_refused(range(2, 3))
+        for number, times in (2, {}), (3, {"a": 30.0}), (4, {"a": 40.0}):
+            deliver(spool, number, **times)
+        assert spool.watermarks() == [Watermark("a", 10, OPENED), Watermark("a", 40, since=30.001)]

@@ -90,3 +90,8 @@ async def test_every_record_arrives_through_bad_lines_a_dead_host_an_outage_and_
         listing = await site.request("admin", "GET", "/v1/messages", params={"from": START, "to": START + 10})
         sent = {json.loads(line)["text"] for line in log.read_text().splitlines() if line.startswith("{")}
         assert {json.loads(line)["text"] for line in listing.splitlines()} == sent
+
+
+def test_the_buffer_keeps_room_for_a_whole_window_of_the_longest_lines():
+    sizes = {name: int(size) for name, size in re.findall(r"([\w-]+)-size\((\d+)\)", EXAMPLE.read_text())}
+    assert 2 * sizes["log-iw"] * sizes["log-msg"] <= sizes["mem-buf"] < sizes["disk-buf"]

@@ -151,8 +151,15 @@ class Delivery:
         finally:
             self._under_way.difference_update(chunks)
         for (numbers, batch), receipt in zip(batches, receipts, strict=True):
-            self._account(batch, receipt)
-            progress.note_delivered(numbers, saved_times(batch.body, receipt))
+            if isinstance(receipt, Refused):
+                progress.note_refused(numbers)
+                lines = range(1, len(batch.lines) + 1)
+                self._account(batch, Receipt(0, 0, [RejectedLine(line, receipt.reason) for line in lines]))
+            else:
+                progress.note_delivered(numbers, saved_times(batch.body, receipt))
+                self._account(batch, receipt)
+        if progress.has_changed:
+            self._spool.catch_up()  # what the chunks have shown is stored before they go
         self._spool.remove(chunks)
         if self._trouble:
             self._trouble = None
@@ -187,13 +194,14 @@ def _aliases_in(chunk: Chunk) -> Chunk:
     return chunk.only([at for at, line in enumerate(chunk.body.split(b"\n"), 1) if _ALIAS_FIELD in line])
 
 
-async def _save(cluster: Cluster, batch: Chunk, is_backlog: bool) -> Receipt:
+async def _save(cluster: Cluster, batch: Chunk, is_backlog: bool) -> Receipt | Refused:
+    """A whole body may be refused, as by a proxy."""
     try:
         return await cluster.save(batch.body, patience_s=WARN_EVERY_S, is_backlog=is_backlog)
     except Refused as refusal:
         if refusal.status not in _BODY_REFUSED:
             raise
-        return Receipt(0, 0, [RejectedLine(line + 1, refusal.reason) for line in range(len(batch.lines))])
+        return refusal
 
 
 def _batches(chunks: Iterable[Numbered]) -> Iterator[tuple[range, Chunk]]:

@@ -83,8 +83,8 @@ class FeedProgress:
         return next((run for run in runs if run.first <= number), None)
 
     def begin_run(self, run: FeedRun) -> None:
-        self.state.runs, self.has_changed = [*self.state.runs, run][-MOST_RUNS:], True
-        self._reached = {run: times for run, times in self._reached.items() if run in self.state.runs}
+        self.state.runs.append(run)
+        self._keep_newest_runs()
 
     def note_heard(self, before: float) -> None:
         self.state.runs[-1].heard_to, self.has_changed = before, True
@@ -131,6 +131,18 @@ class FeedProgress:
                     since = extent._replace(first=first).opened_at if run.opens_log else first + TICK_S
                     run.starts[relay], self.has_changed = (numbers[0], since), True
         self._claim(_Claim(numbers[-1], run, latest))
+
+    def note_refused(self, numbers: range) -> None:
+        """These chunks were not even read by the cluster, so their run ends before them, and another follows them."""
+        if run := self.run_of(numbers[0]):
+            after = FeedRun(numbers.stop, NEVER if run.since == NEVER else None, heard_to=run.heard_to)
+            self.state.runs.insert(self.state.runs.index(run) + 1, after)
+            self._waiting = [each for each in self._waiting if each.run is not run or each.number < numbers[0]]
+            self._keep_newest_runs()
+
+    def _keep_newest_runs(self) -> None:
+        self.state.runs, self.has_changed = self.state.runs[-MOST_RUNS:], True
+        self._reached = {run: times for run, times in self._reached.items() if run in self.state.runs}
 
     def watermarks(self, first_waiting: float) -> list[Watermark]:
         """Given the least number of a chunk that is still in the spool.

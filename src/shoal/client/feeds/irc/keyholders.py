@@ -6,17 +6,19 @@ But names may change hands in the gap, and only another listener would know. So 
 """
 
 import json
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-NOTE_PREFIX, COMPANY_PREFIX = "person ", "company "
+NOTE_PREFIX, COMPANY_PREFIX, SIGN_PREFIX = "person ", "company ", "signed on "
 
 
 @dataclass(eq=False)
 class Keyholder:
     """`key` is what their aliases point to, and `mask` the last that they wore. They hold the `announced` names too.
 
-    `company` is how many other connections were at their address when they were last heard.
+    `company` is how many other connections were at their address when they were last heard. Their connection had
+    `signed_on` at that time, if the server has told it.
     """
 
     key: str
@@ -24,20 +26,36 @@ class Keyholder:
     seen_at: float = 0.0
     announced: dict[str, float] = field(default_factory=dict)
     company: int = 0
+    signed_on: str = ""
+
+
+def _sign_on(person: Keyholder) -> tuple[str, str]:
+    return person.mask.partition("!")[2], person.signed_on
 
 
 class Keyholders:
-    """`notes` and `companies` are the latest from `changes`. They use `json`, since a nick may not be UTF-8."""
+    """The notes are the latest from `changes`. They use `json`, since a nick may not be UTF-8."""
 
-    def __init__(self, notes: Iterable[bytes] = (), companies: Iterable[bytes] = ()) -> None:
+    def __init__(
+        self, notes: Iterable[bytes] = (), companies: Iterable[bytes] = (), signs: Iterable[bytes] = ()
+    ) -> None:
         company = dict(map(json.loads, companies))
         people = [Keyholder(**each, company=company.get(each["key"], 0)) for each in map(json.loads, notes)]
+        signed_on = dict(map(json.loads, signs))
+        for person in people:
+            person.signed_on = signed_on.get(person.key, "")
         self._by_name = {name: person for person in people for name in (person.key, *person.announced)}
         self._changed_keys = set[str]()
         self._lost_sight_of = set[Keyholder]()
+        self._sign_ons = Counter[tuple[str, str]]()
 
     def lose_sight(self) -> None:
         self._lost_sight_of = set(self._by_name.values())
+        self._sign_ons = Counter(map(_sign_on, self._lost_sight_of))
+
+    def has_own_sign_on(self, person: Keyholder) -> bool:
+        """Whether nobody else at their address is known to have signed on in the same second, before the last gap."""
+        return self._sign_ons[_sign_on(person)] <= 1
 
     def is_out_of_sight(self, person: Keyholder) -> bool:
         return person in self._lost_sight_of
@@ -86,13 +104,14 @@ class Keyholders:
     def changes(self) -> dict[str, bytes | None]:
         """The notes of each key that has changed since the last call, or None for those that it no longer has.
 
-        The company has a note of its own, so that 0.4.0 can still read the spool.
+        The company and the sign-on have notes of their own, so that earlier releases can still read the spool.
         """
         keys, self._changed_keys = self._changed_keys, set()
         notes = dict[str, bytes | None]()
         for key in keys:
             fields = dict(vars(person)) if (person := self._by_name.get(key)) and person.key == key else {}
-            company = fields.pop("company", 0)
+            company, signed_on = fields.pop("company", 0), fields.pop("signed_on", "")
+            notes[SIGN_PREFIX + json.dumps(key)] = json.dumps([key, signed_on]).encode() if signed_on else None
             notes[NOTE_PREFIX + json.dumps(key)] = json.dumps(fields).encode() if fields else None
             notes[COMPANY_PREFIX + json.dumps(key)] = json.dumps([key, company]).encode() if company else None
         return notes

@@ -12,13 +12,14 @@ from dataclasses import dataclass
 import msgspec
 from irctokens.line import Line, build
 
-from shoal.client.feeds.irc.keyholders import COMPANY_PREFIX, NOTE_PREFIX, Keyholders
+from shoal.client.feeds.irc.keyholders import COMPANY_PREFIX, NOTE_PREFIX, SIGN_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session, WantsTls
 from shoal.client.feeds.irc.wire import bytes_of, line_from, readable
 from shoal.client.feeds.spool import Spool
 from shoal.client.watermarks import source_name
 from shoal.records.readers.chunk import Chunk
 from shoal.records.watermark import NEVER
+from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import first_done
 from shoal.runtime.terminal import moment, note
 
@@ -54,7 +55,7 @@ class Listener:
         spool.name_source(source_name("irc", " ".join([str(server), *sorted(rooms)])))
         self._shared = msgspec.json.decode(spool.checkpoint or b"{}", type=dict[str, float])
         self._shared_saved = len(self._shared)
-        self._holders = Keyholders(spool.recall_all(NOTE_PREFIX), spool.recall_all(COMPANY_PREFIX))
+        self._holders = Keyholders(*map(spool.recall_all, (NOTE_PREFIX, COMPANY_PREFIX, SIGN_PREFIX)))
         self._records, self._forgot_at = 0, -math.inf
         self._known_rooms = (spool.recall(ROOMS) or b"").decode(errors="surrogateescape").split(" ")
         self.trouble: str | None = None
@@ -100,11 +101,17 @@ class Listener:
         async with asyncio.timeout(QUIET_S):
             reader, writer = await asyncio.open_connection(server.host, server.port, ssl=server.tls)
         with contextlib.closing(writer):
-            await first_done(self._hear(session, reader, writer), self._ask(session, writer), self._watch(session))
+            try:
+                await first_done(self._hear(session, reader, writer), self._ask(session, writer), self._watch(session))
+            finally:
+                with contextlib.suppress(OSError, CommandError):
+                    self._catch_up(session, is_last=True)
 
     async def _ask(self, session: Session, writer: asyncio.StreamWriter) -> None:
         while True:
             await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
+            self._catch_up(session)
+            _send_replies(session, writer)
             if self._spool.progress.has_slot_ended(session.rooms.listed_at - IN_TRANSIT_S, time.time() - IN_TRANSIT_S):
                 session.rooms.list_early()
             if session.welcomed and (request := session.rooms.next_request() or self._ping(session)):
@@ -167,24 +174,32 @@ class Listener:
             if time.monotonic() - self._forgot_at > FORGET_EVERY_S:
                 self._forgot_at = time.monotonic()
                 session.speakers.forget_stale(time.time())
-            writer.write(b"".join(map(bytes_of, session.replies)))
-            session.replies.clear()
+            _send_replies(session, writer)
             *lines, rest = (rest + await _arrived(reader, writer)).split(b"\n")
-            pongs = list[Line]()
-            try:
-                for line in filter(bytes.strip, lines):
-                    try:
-                        session.hear(heard := line_from(line))
-                        pongs += [heard] if heard.command == "PONG" else []
-                    except (ValueError, IndexError):
-                        note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
-            finally:
-                if not session.hears_all:
-                    self._note_deafness()
-                self._save(session)
-            self._note_hearing(session, pongs)
+            for line in filter(bytes.strip, lines):
+                try:
+                    session.take(line_from(line))
+                except (ValueError, IndexError):
+                    note(f"warning: {self._server} sent a line that is not IRC: {line[:200]!r}")
+            self._catch_up(session)
             if len(rest) > READ_BYTES:
                 raise ConnectionError("what it sends is not IRC")
+
+    def _catch_up(self, session: Session, is_last: bool = False) -> None:
+        session.speakers.window_s = self._spool.progress.window_s
+        try:
+            while True:
+                try:
+                    session.catch_up(is_last)
+                    break
+                except (ValueError, IndexError) as error:
+                    note(f"warning: {self._server} sent a line that is not IRC: {error}")
+        finally:
+            if not session.hears_all:
+                self._note_deafness()
+            self._save(session)
+        self._note_hearing(session, session.pongs)
+        session.pongs.clear()
 
     def _save(self, session: Session) -> None:
         changed, notes = len(self._shared) != self._shared_saved, self._holders.changes()
@@ -199,6 +214,11 @@ class Listener:
             self._spool.add([Chunk(str(self._server), body, lines)], checkpoint, notes=notes)
             self._records, self._shared_saved = self._records + len(lines), len(self._shared)
             session.records.clear()
+
+
+def _send_replies(session: Session, writer: asyncio.StreamWriter) -> None:
+    writer.write(b"".join(map(bytes_of, session.replies)))
+    session.replies.clear()
 
 
 def _kind(trouble: str | None) -> str:

@@ -7,6 +7,7 @@ import re
 import string
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -15,6 +16,7 @@ from irctokens.hostmask import Hostmask, hostmask
 from irctokens.line import Line, build
 
 from shoal.client.feeds.irc.capabilities import RELAYED, Capabilities
+from shoal.client.feeds.irc.connections import Whois, WhoisQueue
 from shoal.client.feeds.irc.keyholders import Keyholders
 from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
@@ -37,6 +39,7 @@ _ERROR = re.compile(r"[459][0-9][0-9]")
 _COMMAND_REFUSED = ("263", "416", "421")  # each names the command
 _SASL_REFUSED = ("902", "904", "905")
 _SASL_PIECE = 400
+_REPEATS_S = 60  # equal lines with no shared id are numbered within stretches of this length
 
 
 @dataclass(frozen=True)
@@ -61,7 +64,7 @@ class WantsTls(ConnectionError):
 
 
 class Session:
-    """The caller sends `replies` and saves `records`, and empties both."""
+    """The caller sends `replies` and saves `records`, and empties those and the `pongs`."""
 
     def __init__(
         self,
@@ -80,6 +83,10 @@ class Session:
         self._supported = {"CASEMAPPING": "rfc1459", "CHANTYPES": "#&"}
         self._replayed: set[str] = set()
         self._gives_ids = False
+        self._own_ids = ""  # how those that InspIRCd makes on this server begin
+        self._repeats, self._repeats_at = Counter[int](), 0
+        self._whois = WhoisQueue(self._unknown_sender, lambda line: self.replies.append(line))
+        self.pongs = list[Line]()
         self._room_casemaps = _CASEMAPS
         self.welcomed = False
         self.records: list[Record] = []
@@ -103,6 +110,7 @@ class Session:
             "BATCH": self._batch,
             "INVITE": lambda line, _: self.rooms.invited(line.params[1]),
             "PING": lambda line, _: self.replies.append(build("PONG", line.params)),
+            "PONG": lambda line, _: self.pongs.append(line),
             "CAP": self._negotiate,
             "AUTHENTICATE": self._authenticate,
             "ERROR": self._closed,
@@ -140,10 +148,50 @@ class Session:
 
     def hear(self, line: Line) -> None:
         """Raises CommandError for a server that cannot be used, and ConnectionError when it hangs up."""
+        self.take(line)
+        self.catch_up()
+
+    def take(self, line: Line) -> None:
+        """As `hear`, but the line waits for the next `catch_up`."""
+        self._whois.hear(line, _time_of(line.tags or {}))
+
+    def catch_up(self, is_last: bool = False) -> None:
+        """Handles the lines that no longer wait for an answer. After an error, the others are still there."""
+        for line, ts in self._whois.ready(is_last):
+            handler = self._handlers.get(line.command) or (self._error if _ERROR.fullmatch(line.command) else None)
+            if handler and (line.tags or {}).get("batch") not in self._replayed:
+                handler(line, ts)
+
+    def _unknown_sender(self, line: Line) -> Whois | None:
+        """The server is asked once about a connection whose ids may be only this server's, or that may be a clone."""
         tags = line.tags or {}
-        handler = self._handlers.get(line.command) or (self._error if _ERROR.fullmatch(line.command) else None)
-        if handler and tags.get("batch") not in self._replayed:
-            handler(line, _time_of(tags))
+        if line.command not in ("PRIVMSG", "NOTICE", "NICK") or "!" not in (line.source or ""):
+            return None
+        speaker = self.speakers.present(self._fold(line.hostmask.nickname))
+        if speaker is None or speaker.whois or tags.get("batch") in self._replayed:
+            return None
+        if self._has_local_id(tags) or ("account" not in tags and self.speakers.is_shared(speaker.address)):
+            speaker.whois = Whois()
+        return speaker.whois
+
+    def _has_local_id(self, tags: Mapping[str, str]) -> bool:
+        return bool(self._own_ids) and tags.get("msgid", "").startswith(self._own_ids)
+
+    def _id_of(self, line: Line, room: str, text: str, ts: float) -> str:
+        """A linked server or a service may give none. Each InspIRCd that the line reaches then makes up its own."""
+        tags, speaker = line.tags or {}, self.speakers.present(self._fold(line.hostmask.nickname))
+        is_remote = speaker and speaker.whois and speaker.whois.server not in ("", self._whois.own.server)
+        if tags.get("msgid") and not (is_remote and self._has_local_id(tags)):
+            return tags["msgid"]
+        if self._repeats_at < (stretch := int(ts // _REPEATS_S)):
+            self._repeats, self._repeats_at = Counter(), stretch
+        said = xxhash.xxh3_64_intdigest(f"{stretch} {line.source} {room} {text}".encode(errors="surrogateescape"))
+        self._repeats[said] += 1
+        return f"{said:016x}-{self._repeats[said]}"
+
+    @property
+    def _ranks(self) -> str:
+        return _RANKS + self._supported.get("PREFIX", "").partition(")")[2]
 
     def _greet(self) -> None:
         self.replies += self._greeting
@@ -171,17 +219,18 @@ class Session:
         tags, (target, text) = line.tags or {}, line.params
         if self._is_me(line.hostmask.nickname):
             self._require_ids("msgid" in tags)
+            if own := re.fullmatch(r"([0-9][0-9A-Z]{2}~)[0-9]+~[0-9]+", tags.get("msgid", "")):
+                self._own_ids = own[1]
             return
         # "@#room" reaches only a room's operators, and "&" is both a rank and a kind of room.
-        room = target[1:] if target[0] in _RANKS and target[1:2] == "#" else target
+        room = target[1:] if target[0] in self._ranks and target[1:2] == "#" else target
         if room[0] not in self._supported["CHANTYPES"]:
             return
         self._require_ids("msgid" in tags)
         if text.startswith("\x01"):
             text = text.strip("\x01").removeprefix("ACTION ")
-        # A linked server or a service may give no id, though this server does.
-        said = f"{int(ts)} {line.source} {room} {text}".encode(errors="surrogateescape")
-        id_ = tags.get("msgid") or xxhash.xxh3_64_hexdigest(said)
+        id_ = self._id_of(line, room, text, ts)
+        ts = self.speakers.in_turn(*self._who(line.hostmask), ts)
         user = self._user(line, ts, id_)
         self.rooms.in_use(room)
         nick, room = line.hostmask.nickname, self._room_key(room)
@@ -216,7 +265,7 @@ class Session:
 
     def _names(self, line: Line, ts: float) -> None:
         for name in line.params[3].split():
-            mask = hostmask(name.lstrip(_RANKS))
+            mask = hostmask(name.lstrip(self._ranks))
             if not self._is_me(mask.nickname):
                 nick, address = self._who(mask)
                 self.speakers.join(nick, address if mask.hostname else "", self._room_key(line.params[2]), ts)
@@ -239,6 +288,7 @@ class Session:
         if self._is_me(line.hostmask.nickname):
             self._nick = line.params[0]
         else:
+            ts = self.speakers.in_turn(*self._who(line.hostmask), ts, is_rename=True)
             self.speakers.rename(self._fold(line.hostmask.nickname), self._fold(line.params[0]), ts)
 
     def _readdress(self, line: Line, ts: float) -> None:
@@ -297,6 +347,7 @@ class Session:
 
     def _note_program(self, line: Line, _: float) -> None:
         """InspIRCd announces rfc1459, and yet keeps ^ and ~ apart."""
+        self._whois.ask(self._nick, self._whois.own)
         if line.params[2].startswith("InspIRCd"):
             self._room_casemaps = _CASEMAPS | {"rfc1459": _CASEMAPS["strict-rfc1459"]}
 

@@ -6,8 +6,8 @@ any listener reads off the message itself. All its copies then have one name, an
 What a listener has seen goes into aliases, which give the mask to a person. IRC shows clients no id for a connection,
 so the person is the address, `ident@host`. Only a clone, a connection that shares its address, needs more. Its person
 is the mask that it first spoke under. A clone that has quit may be followed by anybody under its nick, so while others
-are at that address, the next one is a new person. So is one whose address has lost a connection while the listener
-was away, since the one that left may have been the nick's last wearer.
+are at that address, the next one is a new person. So is one that signed on at another time than the nick's last wearer.
+If the server does not tell that, so is one whose address has lost a connection while the listener was away.
 """
 
 import math
@@ -16,10 +16,13 @@ from dataclasses import dataclass, field
 from typing import Literal
 from weakref import WeakSet
 
+from shoal.client.feeds.irc.connections import Whois
 from shoal.client.feeds.irc.keyholders import Keyholder, Keyholders
+from shoal.identity.clocks import AGREE_S
 from shoal.runtime.terminal import note
 
 SLACK_S = 0.5  # an alias starts this early, since each server stamps a line by its own clock; more would make it late
+TURN_S = 0.0001
 RENEW_S = 900.0  # well within --retain, after which an alias lapses
 SPLIT_S = 3600.0  # a clone that went out of sight may speak elsewhere for this long
 HIDDEN_S = 300.0  # one whose coming was not shown, as in an auditorium, is taken to stay this long after each message
@@ -48,10 +51,15 @@ class Speaker:
     rooms: set[str] = field(default_factory=set)
     person: Keyholder | None = None
     account: str | None = None
+    whois: Whois | None = None  # once the server has been asked
 
     @property
     def mask(self) -> str:
         return f"{self.nick}!{self.address}"
+
+
+def _is_another_connection(speaker: Speaker, person: Keyholder) -> bool:
+    return bool(person.signed_on and speaker.whois and speaker.whois.signed_on not in ("", person.signed_on))
 
 
 class Speakers:
@@ -69,6 +77,24 @@ class Speakers:
         self._have_quit, self._has_warned = WeakSet[Keyholder](), False
         self._listeners: set[Speaker] = set()
         self._hidden: dict[Speaker, float] = {}  # those in no room that is heard, by when they last spoke
+        self._turns: dict[str, tuple[str, float]] = {}  # the last nick to speak at each shared address, and when
+        self.window_s: int | None = None  # the cluster's, once it is known
+
+    def present(self, nick: str) -> Speaker | None:
+        return self._by_nick.get(nick)
+
+    def is_shared(self, address: str) -> bool:
+        return address in self._shared or len(self._at_address.get(address, ())) > 1
+
+    def in_turn(self, nick: str, address: str, ts: float, is_rename: bool = False) -> float:
+        """A line's time. A server that has stalled gives many lines one, but a nick can pass on only between two."""
+        if not self.is_shared(address):
+            return ts
+        last_nick, last = self._turns.get(address, ("", -math.inf))
+        if last - SLACK_S < ts <= last:
+            ts = last if nick == last_nick and not is_rename else last + TURN_S
+        self._turns[address] = "" if is_rename else nick, ts
+        return ts
 
     def listeners_in(self, room: str) -> int:
         return sum(room in each.rooms for each in self._listeners)
@@ -151,6 +177,7 @@ class Speakers:
         for address in [address for address, ts in self._shared.items() if ts < now - REMEMBER_S]:
             del self._shared[address]
         self._left_at = {left: ts for left, ts in self._left_at.items() if ts > now - SPLIT_S}
+        self._turns = {address: turn for address, turn in self._turns.items() if turn[1] > now - SPLIT_S}
         self._holders.forget(now - REMEMBER_S, {each.person for each in self._by_nick.values()})
 
     def _shown(self, nick: str, address: str, ts: float) -> Speaker:
@@ -161,7 +188,7 @@ class Speakers:
         self.quit(nick, ts, "part")
         speaker = self._by_nick[nick] = Speaker(nick, address)
         if before and before.rooms:
-            speaker.rooms, speaker.account = before.rooms, before.account
+            speaker.rooms, speaker.account, speaker.whois = before.rooms, before.account, before.whois
         else:
             self._hidden[speaker] = ts
         if is_listener(address):
@@ -178,7 +205,7 @@ class Speakers:
             return person
         address, mask = speaker.address, speaker.mask
         known, present = self._holders.get(mask), self._at_address[address]
-        if known and known.mask == mask and self._may_have_left_unseen(known, address):
+        if known and known.mask == mask and self._may_have_left_unseen(known, speaker):
             return self._holders.get_or_add(f"{mask}/{message_id}")
         if not has_company:
             if address not in self._shared:
@@ -186,7 +213,12 @@ class Speakers:
             if (holder := self._holders.get(address)) and ts - self._last_left(address, "part", "split") > SPLIT_S:
                 return self._found(holder, address, address, ts)
         may_be_back = known and known not in self._have_quit and self._holders.is_out_of_sight(known)
-        if known and may_be_back and all(each.mask != known.mask for each in present):
+        if (
+            known
+            and may_be_back
+            and not _is_another_connection(speaker, known)
+            and all(each.mask != known.mask for each in present)
+        ):
             return self._found(known, mask, address, ts)
         key = f"{mask}/{message_id}" if known else mask
         return self._holders.get_or_add(key)
@@ -197,14 +229,21 @@ class Speakers:
         known, present = self._holders.get(mask), self._at_address[address]
         if not known or known.mask != mask or any(each.person is known for each in present):
             return None
-        if (known in self._have_quit and len(present) > 1) or self._may_have_left_unseen(known, address):
+        if (known in self._have_quit and len(present) > 1) or self._may_have_left_unseen(known, speaker):
             return None
         return self._found(known, address if known.key == address and len(present) == 1 else mask, address, ts)
 
-    def _may_have_left_unseen(self, person: Keyholder, address: str) -> bool:
-        """Whether fewer are at the address than before a gap. Those whose address is not yet known may be at it."""
-        present = len(self._at_address[address]) + len(self._at_address.get("", ()))
-        return self._holders.is_out_of_sight(person) and present <= person.company
+    def _may_have_left_unseen(self, person: Keyholder, speaker: Speaker) -> bool:
+        """By when they signed on, or else by whether fewer are at the address than before a gap.
+
+        Those whose address is not yet known may be at it. One who is alone there may just have connected anew.
+        """
+        present = len(self._at_address[speaker.address]) + len(self._at_address.get("", ()))
+        are_fewer = self._holders.is_out_of_sight(person) and present <= person.company
+        if _is_another_connection(speaker, person):
+            return are_fewer or len(self._at_address[speaker.address]) > 1
+        is_same = speaker.whois and speaker.whois.signed_on and person.signed_on
+        return are_fewer and not (is_same and self._holders.has_own_sign_on(person))
 
     def _found(self, person: Keyholder, name: str, address: str, ts: float) -> Keyholder:
         """After a gap they are whoever `name` now stands for, and nothing says who was last alone, or since when."""
@@ -217,7 +256,12 @@ class Speakers:
 
     def _wear(self, person: Keyholder, speaker: Speaker, ts: float) -> None:
         mask, person.company = speaker.mask, len(self._at_address[speaker.address]) - 1
-        self._announce(person, mask, ts, ts - SLACK_S if mask not in person.announced else ts)
+        person.signed_on = speaker.whois.signed_on if speaker.whois else ""
+        start = ts - SLACK_S if mask not in person.announced else ts
+        if self.window_s and not self.is_shared(speaker.address) and mask not in person.announced:
+            # If this server lags, the message gets an earlier copy's time. An alias in a closed slot would be late.
+            start = min(start, max(ts - AGREE_S, (ts - AGREE_S + SLACK_S) // self.window_s * self.window_s))
+        self._announce(person, mask, ts, start)
         self._holders.wear(person, mask, ts)
         self._have_quit.discard(person)
 
@@ -231,6 +275,8 @@ class Speakers:
             start = max(start, earlier.seen_at + min(ts - earlier.seen_at, SLACK_S) / 2)
             if earlier.key == name:
                 self._holders.change_key(earlier, f"{name}/{start:.3f}")
-                self._records.append({"user": earlier.key, "ts": (earlier.seen_at + start) / 2, "same_as": name})
+                # Another listener may give `name` away sooner, so a mask that is still theirs is surer.
+                known_as = earlier.mask if earlier.mask in earlier.announced else name
+                self._records.append({"user": earlier.key, "ts": (earlier.seen_at + start) / 2, "same_as": known_as})
         self._holders.give(name, person, ts)
         self._records.append({"user": name, "ts": start, "same_as": person.key})
