@@ -379,3 +379,16 @@ def test_a_failed_range_is_published_in_the_end_though_an_earlier_window_is_lost
         assert counted_in(stage.history.newest[EPOCH + 20]) == {"r1"}
 
     perform_with_loss(script, retain_s=600)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One floor bounds all that is retained.")
+def test_messages_after_a_range_that_always_fails_expire():
+    async def script(stage):
+        raising(stage, "r0")
+        await period(stage, 1, 1)
+        await period(stage, 21, 201)
+        await hours_pass(stage)
+        copies = (copy for each in stage.world.machines.values() for copy in each.platter.held())
+        assert {copy.serial for copy in copies if copy.kind == "messages"} == {EPOCH // 10}
+
+    perform(script, retain_s=10)
