@@ -110,7 +110,10 @@ def test_a_cluster_goes_on_without_any_of_its_disks_and_has_its_entries_again_if
         cluster.local.start("n0", "n2")
         assert cluster.call("GET", "/v1/allowlist").status == 503
         cluster.local.start("n1")
-        assert allowed(cluster, "n2") == []
+        wait_for(lambda: "without the key" in cluster.status()["summary"], "the loss to be told")
+        assert cluster.call("GET", "/v1/allowlist", node="n2").status == 503
+        assert cluster.call("PATCH", "/v1/allowlist", ALLOW).status == 503
+        assert publish(cluster, START)[0]["groups"]
 
         cluster.kill("n1")
         asyncio.run(KeyFile(cluster.directory / "n1").add(key))
@@ -161,3 +164,20 @@ async def test_a_key_file_that_cannot_be_read_is_not_written_and_its_key_is_not_
     assert await keyring.handlers[SearchForKey](search) == [old]
     await keyring.file.save()
     assert set(keys_of(tmp_path)) == {old, new}
+
+
+def test_only_an_admin_gives_up_the_entries_whose_key_is_lost():
+    with rig(1, clock=START) as cluster:
+        cluster.request("PATCH", "/v1/allowlist", json=ALLOW)
+        verdict = f"/v1/verdicts/{publish(cluster, START)[0]['groups'][0]['id']}"
+        cluster.request("PUT", verdict, json={"verdict": "benign", "reason": "a game"})
+        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 0}
+        cluster.kill("n0")
+        KeyFile(cluster.directory / "n0").path.unlink()
+        cluster.local.start("n0")
+        wait_for(lambda: "without the key" in cluster.status()["summary"], "the loss to be told")
+        assert cluster.call("GET", verdict).status == 503 and publish(cluster, START + 900)[0]["groups"]
+        assert cluster.call("DELETE", "/v1/lost-entries", role="analyst").status == 403
+        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 2}
+        assert allowed(cluster, "n0") == []
+        wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.ledger.cipher import LedgerKey
-from shoal.ledger.encrypted import KEY_IN_USE, KeyInUse
+from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -52,6 +52,7 @@ class Keyring:
         self.in_use: KeyInUse | None = None
         self.revision, self.file, self._ledger = 0, file, ledger
         self._joined, self._once = asyncio.Event(), Once[object, None]()
+        self._unneeded = set[bytes]()  # lost keys that nothing irreplaceable is under
 
     def join(self, name: str, calendar: Calendar, network: Messenger) -> None:
         self._name, self._calendar, self._network = name, calendar, network
@@ -65,6 +66,22 @@ class Keyring:
         """True also if there is no key yet."""
         in_use = self.in_use or await self._read()
         return not in_use or self.file.has_saved(in_use.id)
+
+    async def unreadable(self) -> list[str]:
+        """The irreplaceable entries whose key has been lost, and has not come back."""
+        if not (lacked := set(self.in_use.lost if self.in_use else ()) - self.file.keys.keys() - self._unneeded):
+            return []
+        scans = [await self._ledger.scan(prefix, prefix + "\U0010ffff") for prefix in IRREPLACEABLE]
+        if not (found := [key for raw in scans for key in lost_among(raw, lacked)]):
+            self._unneeded |= lacked
+        return found
+
+    async def give_up(self) -> int:
+        """Deletes those entries, and counts them. A peer may have just come back with their key."""
+        await self._follow()
+        for key in (keys := await self.unreadable()):
+            await self._ledger.delete(key, key + "\0")
+        return len(keys)
 
     async def refresh(self) -> None:
         await self._joined.wait()

@@ -4,7 +4,7 @@ A ledger keeps replaced values in its log and its free pages. Destroying their k
 """
 
 import itertools
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from functools import partial
 from typing import Literal, Protocol
 
@@ -14,10 +14,13 @@ from msgspec.structs import replace
 from shoal.ledger.calls import batches_of
 from shoal.ledger.cipher import PRIVATE, LedgerKey, is_encrypted, key_id_of
 from shoal.ledger.interface import Entry, Ledger
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
 
 KEY_IN_USE = "key"
 PLAIN_HISTORY = "plain-history"  # is there from the end of an upgrade until the ledger's files have no plain value
+IRREPLACEABLE = "allowlist", "basis/", "verdict/", "rules", "watches", "webhook/"
+"""These never read as absent for want of their key, unless an admin has given it up."""
 
 
 class KeyInUse(msgspec.Struct, frozen=True):
@@ -138,7 +141,7 @@ class EncryptedLedger:
                 await self._encrypt_again(first, max(batch) + "\0")
 
     async def _read(self, read: Callable[[], Awaitable[dict[str, Entry]]]) -> tuple[dict[str, Entry], dict[str, Entry]]:
-        """The entries as they are stored, and as they were given. The second lacks those whose key is lost."""
+        """The entries as they are stored, and as they were given. The second may lack some whose key is lost."""
         for turn in itertools.count():
             raw = await read()
             if not (size := sum(len(each.value) for key, each in raw.items() if is_encrypted(key, each.value))):
@@ -151,8 +154,16 @@ class EncryptedLedger:
             if turn and before == (self._keys.revision, self._keys.usable()):
                 unread = {key_id_of(each.value) for key, each in raw.items() if key not in plain}
                 assert self._keys.in_use and self._keys.in_use.id not in unread
+                if lost_among({key: each for key, each in raw.items() if key not in plain}, self._keys.in_use.lost):
+                    raise RetryLater("the key to the verdicts, rules and allowlist is lost; see `shoal status`")
                 return raw, plain
         return raw, raw
+
+
+def lost_among(raw: Mapping[str, Entry], lost: Container[bytes]) -> list[str]:
+    """The irreplaceable entries that need one of these keys."""
+    private = (key for key, each in raw.items() if key.startswith(IRREPLACEABLE) and is_encrypted(key, each.value))
+    return [key for key in private if key_id_of(raw[key].value) in lost]
 
 
 def encrypted(values: Mapping[str, bytes], cipher: LedgerKey) -> dict[str, bytes]:

@@ -53,6 +53,10 @@ async def own_lack(parts: Parts, marks: Marks) -> Lack:
         await (asyncio.gather(page, archive.fresh_head()) if archive.head.version < marks.version else page)
         parts.casework.catalog.expect(marks.case)
         lack, has_key = await asyncio.gather(keeper.lack(), parts.eraser.keyring.is_on_disk())
+        if await parts.eraser.keyring.unreadable():
+            return lack._replace(
+                doing="without the key to the verdicts and the allowlist (put back a disk, or restore)"
+            )
         return lack if has_key or lack.doing else lack._replace(doing="fetching the ledger's key")
 
     return await parts.comparisons.lack(marks, compare)

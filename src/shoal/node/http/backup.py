@@ -25,6 +25,17 @@ class LaneAsked(msgspec.Struct, forbid_unknown_fields=True):
     closed: Annotated[int, msgspec.Meta(ge=-1)]
 
 
+class GivenUp(msgspec.Struct):
+    entries: int
+
+
+@routes.delete("/v1/lost-entries")
+@allow("admin")
+async def give_up_lost_entries(request: web.Request) -> web.Response:
+    """For a cluster that has lost the ledger's key on every disk, and has no backup."""
+    return json(GivenUp(await parts_of(request).eraser.keyring.give_up()))
+
+
 @routes.get("/v1/backup")
 @allow("admin")
 async def read_backup(request: web.Request) -> web.Response:

@@ -23,7 +23,7 @@ from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRe
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked, Caller
-from shoal.node.http.backup import LaneAsked, LedgerAsked
+from shoal.node.http.backup import GivenUp, LaneAsked, LedgerAsked
 from shoal.node.http.casework import (
     CaseAsked,
     EvidenceAsked,
@@ -198,6 +198,8 @@ OPERATIONS = [
               ADMIN, Expiry, body=GiveUp),
     Operation("salvage", "GET /v1/salvage", "List what is left of a range's unsealed windows, as records to send",
               ADMIN, "application/jsonl", query=Range),
+    Operation("giveUpLostEntries", "DELETE /v1/lost-entries", "Delete the verdicts and other entries whose key is lost",
+              ADMIN, GivenUp),
     Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",
               ADMIN, Upgrade),
     Operation("finishUpgrade", "POST /v1/upgrade", "Let the cluster write the formats that every node now has",
