@@ -12,5 +12,5 @@ design](../read-errors-are-not-damage.md).
 **Test.** `tests/windows/test_read_errors.py`, `tests/cluster/test_bad_disks.py`, and
 `test_one_damaged_page_costs_only_the_batches_on_it` in `tests/windows/test_store.py`.
 
-**Cost.** A sector of the database that can never be read again keeps its node out until an operator empties the disk. Status
-names the node.
+**Cost.** A sector of the database that can never be read again stays until its windows are sealed, and the other batches are then copied
+to a new file. If such a sector stops the listing at a start, the node waits until an operator empties its disk.

@@ -395,3 +395,25 @@ async def test_the_image_of_a_database_has_the_commits_in_its_log_and_no_torn_on
         assert image.execute("SELECT COUNT(*), integrity_check FROM batches, pragma_integrity_check").fetchall() == [
             (4, "ok")
         ]
+
+
+async def test_a_sector_that_can_never_be_read_goes_once_its_window_is_sealed(tmp_path, restart, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    store, batches = restart(), [b"batch %04d " % number * 90 for number in range(300)]
+    await asyncio.gather(*(store.append(window, batch) for window in (WINDOW, OTHER) for batch in batches))
+    store = restart()
+    with (tmp_path / FILE_NAME).open("r+b") as file:
+        file.seek(file.read().index(batches[150]) // 16384 * 16384)
+        monkeypatch.setattr("shoal.windows.store.batch_database.image_of", fail)
+        file.write(b"\xa5" * 16384)  # SQLite says the same of this as of a read that fails
+    async with asyncio.timeout(60):
+        while await store.check_batches():
+            pass
+    assert not list(tmp_path.glob("*.damaged"))
+    for _ in range(3):
+        with contextlib.suppress(RetryLater):
+            await store.discard(WINDOW)
+    store = restart()
+    assert (store.windows(), await read(store, OTHER)) == ([OTHER], (batches, True))

@@ -91,7 +91,7 @@ async def _ledger(cluster: Cluster) -> tuple[Snapshot, Page]:
 
 
 async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
-    """A snapshot during which no erasure took a step. Only that changes an entry's objects.
+    """A snapshot during which the level stayed, and no erasure took a step. Only that changes an entry's objects.
 
     Within a step, whatever is left to do is done by the restored cluster.
     """
@@ -99,7 +99,7 @@ async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
     for _ in range(MOST_STEPS):
         snapshot = await _snapshot(cluster, with_messages)
         _, after = await _ledger(cluster)
-        if after.erasure_step == before.erasure_step:
+        if (after.erasure_step, after.level) == (before.erasure_step, before.level):
             return snapshot
         before = after
     raise CommandError("erasures kept changing the cluster while it was being read; try again when they have ended")

@@ -24,6 +24,7 @@ from shoal.windows.settings import Window
 from shoal.windows.store.batch_database import (
     NEXT_ROW,
     PAGE_BYTES,
+    ROWS_OF_WINDOW,
     BatchDatabase,
     BatchListing,
     life_in,
@@ -68,6 +69,7 @@ class Appends:
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
         self._written = Counter[Window]()  # into the database itself; touched only by the thread
+        self._unwanted = frozenset[Window]()  # those that it has failed to discard
         self._uncommitted: list[Window] = []
         self._busy_since: float | None = None
         self._is_failing, self._tried_at = False, -math.inf
@@ -145,11 +147,7 @@ class Appends:
 
     def _rows(self, window: Window, after: int) -> Generator[tuple[int, bytes], None, None]:
         """The window's later batches, each with its row. A damaged one is empty."""
-        query = (
-            "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
-            "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
-        )
-        with contextlib.closing(self._connection().execute(query, (*window, after))) as rows:
+        with contextlib.closing(self._connection().execute(ROWS_OF_WINDOW, (*window, after))) as rows:
             for row, stored, batch in rows:
                 yield row, batch if batch and stored == checksum(window, batch) else b""
         first = max(after + 1, FIRST_LOGGED_ROW)
@@ -174,7 +172,12 @@ class Appends:
             self._written.pop(window, None)
             self.damaged -= {window}
 
-        await self._request(delete)
+        try:
+            await self._request(delete)
+        except RetryLater:
+            self._unwanted |= {window}
+            raise
+        self._unwanted -= {window}
         self.sizes.pop(window, None)
         self._scrub_soon()
         if not self._has_room(0):
@@ -301,16 +304,26 @@ class Appends:
         self._logs.roll_back()
         self._database.close()
         self._uncommitted.clear()
-        if self._is_listed and may_be_damage(error):
-            known = BatchListing(self._database.life, self._written, Counter(), self._logs.rows())
-            try:
-                if (short := self._database.replace_if_damaged(known)) is not None:
-                    self.damaged |= short
-                    return
-            except Exception as cause:
-                error = cause
+        try:
+            if self._is_listed and may_be_damage(error) and self._replace_database():
+                return
+        except Exception as cause:
+            error = cause
         log.warning("Cannot use %s: %s", self._path, error)
         self._is_failing = True
+
+    def _replace_database(self) -> bool:
+        """If it is proven damaged, or what cannot be read of it is no longer needed."""
+        known = BatchListing(self._database.life, self._written, Counter(), self._logs.rows())
+        try:
+            short = self._database.replace_if_damaged(known)
+        except OSError:
+            if not (unwanted := self._unwanted):
+                raise
+            needed = Counter({window: count for window, count in self._written.items() if window not in unwanted})
+            return self._database.replace_if_nothing_is_lost(known._replace(batches=needed))
+        self.damaged |= short or set()
+        return short is not None
 
     def _serve(self) -> None:
         while request := self._requests.get():

@@ -59,4 +59,4 @@ class BatchChecker:
                 self._left[window] = more
             else:
                 del self._left[window]
-        self._credit_s -= now() - began
+        self._credit_s -= min(now() - began, CHECK_S)  # any more was spent waiting

@@ -9,7 +9,7 @@ import logging
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +22,10 @@ PAGE_BYTES = 16384
 NEXT_ROW = (
     "SELECT rowid, lane, slot, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
     "WHERE rowid > ? ORDER BY rowid LIMIT 1"
+)
+ROWS_OF_WINDOW = (
+    "SELECT rowid, CAST(checksum AS BLOB), CAST(batch AS BLOB) FROM batches "
+    "WHERE lane = ? AND slot = ? AND rowid > ? ORDER BY rowid"
 )
 _MOST_ROWS = 1 << 48
 _LAYOUT = f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;"
@@ -128,17 +132,53 @@ class BatchDatabase:
         with contextlib.closing(image_of(self.path)) as image:
             if (damage := self._damage_in(image)) is None:
                 return None
-            self._draft.unlink(missing_ok=True)
-            with contextlib.closing(sqlite3.connect(self._draft)) as new:
-                short = _salvage(image, new, known)
+            with contextlib.suppress(sqlite3.Error):
+                image.execute("PRAGMA writable_schema = ON")  # it then reads a file that has been cut short
+            short = self._write_draft(_sound_rows(image), known or _left_of_listing(image))
+        self._take_draft()
+        log.error("%s is damaged (%s), so it is set aside. A new one has what was sound in it.", self.path, damage)
+        return short
+
+    def replace_if_nothing_is_lost(self, needed: BatchListing) -> bool:
+        """Gets rid of a sector that can never be read, once every batch that is still `needed` lies elsewhere."""
+
+        def rows() -> Iterator[tuple[int, Window, bytes]]:
+            for window in needed.batches:
+                for row, stored, batch in self.connection().execute(ROWS_OF_WINDOW, (*window, 0)):
+                    if batch and stored == checksum(window, batch):
+                        yield row, window, batch
+
+        with contextlib.closing(self):
+            if self._write_draft(rows(), needed):
+                return False
+        self._take_draft()
+        log.error("Part of %s cannot be read, so it is set aside. A new one has all that is still needed.", self.path)
+        return True
+
+    def _write_draft(self, rows: Iterable[tuple[int, Window, bytes]], known: BatchListing) -> set[Window]:
+        """Gives the windows that are short. Each gets an empty batch, which every later life reads as damage."""
+        self._draft.unlink(missing_ok=True)
+        with contextlib.closing(sqlite3.connect(self._draft)) as new:
+            new.executescript(f"{_LAYOUT} PRAGMA journal_mode = OFF; {_TABLE} {LOGS_TABLE}")
+            new.execute(f"PRAGMA user_version = {known.life:d}")
+            kept = Counter[Window]()
+            for row, window, batch in rows:
+                values = row, *window, checksum(window, batch), batch
+                new.execute("INSERT INTO batches (rowid, lane, slot, checksum, batch) VALUES (?, ?, ?, ?, ?)", values)
+                kept[window] += 1
+            new.executemany("INSERT INTO batches VALUES (?, ?, x'', x'')", short := set(known.batches - kept))
+            new.executemany(NOTE_LOG, known.logs)
+            new.commit()
+        return short
+
+    def _take_draft(self) -> None:
+        """A stop in between leaves no file, which passes for an emptied disk."""
         sync(self._draft)
         with contextlib.suppress(FileNotFoundError):
             self.path.replace(self._set_aside)
         log_of(self.path).unlink(missing_ok=True)
         self._draft.replace(self.path)
         sync(self.path.parent)
-        log.error("%s is damaged (%s), so it is set aside. A new one has what was sound in it.", self.path, damage)
-        return short
 
     def _damage_in(self, image: sqlite3.Connection) -> str | None:
         try:
@@ -151,23 +191,11 @@ class BatchDatabase:
         return None if finding == "ok" else " ".join(finding.split())
 
 
-def _salvage(image: sqlite3.Connection, new: sqlite3.Connection, known: BatchListing | None) -> set[Window]:
-    """Each window that is now short gets an empty batch, which every later life reads as damage."""
-    logs, kept = list[LogRow](), Counter[Window]()
+def _left_of_listing(image: sqlite3.Connection) -> BatchListing:
+    listing = BatchListing(0, Counter(), Counter(), [])
     with contextlib.suppress(*_WRONG_CONTENTS):
-        image.execute("PRAGMA writable_schema = ON")  # it then reads a file that has been cut short
-        logs = _logs_in(image)
-    life, logs = (known.life, known.logs) if known else (0, logs)
-    new.executescript(f"{_LAYOUT} PRAGMA journal_mode = OFF; PRAGMA user_version = {life:d}; {_TABLE} {LOGS_TABLE}")
-    for row, window, batch in _sound_rows(image):
-        values = row, *window, checksum(window, batch), batch
-        new.execute("INSERT INTO batches (rowid, lane, slot, checksum, batch) VALUES (?, ?, ?, ?, ?)", values)
-        kept[window] += 1
-    short = set(known.batches - kept) if known else set()
-    new.executemany("INSERT INTO batches VALUES (?, ?, x'', x'')", short)
-    new.executemany(NOTE_LOG, logs)
-    new.commit()
-    return short
+        listing.logs.extend(_logs_in(image))
+    return listing
 
 
 def _sound_rows(image: sqlite3.Connection) -> Iterator[tuple[int, Window, bytes]]:
