@@ -8,7 +8,7 @@
 Only a name's last holder is followed, since one who had freed it is somebody else.
 
 A model that tested this showed that it destroyed a stranger's messages, if the name had changed hands after the backup and before the aliases that the erasure knew. Nothing records that.
-So across such a gap the two are joined only if they share two names, or if the erasure found no message and so can only have meant somebody earlier. Otherwise only the recorded names
+So across such a gap the two are joined only if they share two names, or if the erasure found nobody at all, so that the backup's holder is the only one known. Otherwise only the recorded names
 are erased, and status tells of messages under any name that the backup's holder went on to.
 
 **Test.** `tests/erasure/test_restored.py`.

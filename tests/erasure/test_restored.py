@@ -30,8 +30,10 @@ def test_one_name_in_common_destroys_nothing_more_but_two_are_the_same_person(tm
         moved = [sighting("alice", START + 50, "alice"), *rename(START + 100, "alice", "guest")]
         publish(old, START, [*day(START, "ann"), *day(START, "bob"), *moved])
         shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
-        much_later(old, START + 7200, "guest", "bob")
-        old.save(day(START + 9000, "ann"))
+        old.close_through(START + 7200)
+        publish(old, START + 7200, acting(START + 7200, user="guest"))
+        much_later(old, START + 10_800, "bob")
+        old.save(day(START + 12_600, "ann"))
         for name in ("ann", "bob", "guest"):
             shoal("erase", name, "--cluster", old.directory)
     with restored(tmp_path / "backup", tmp_path / "new") as new:

@@ -136,7 +136,7 @@ class Finder:
         """For one that a restore has brought along. The backup may link names that the old cluster had forgotten.
 
         A name may have changed hands between the backup's last alias and the first that the erasure knew. So if that
-        took somebody's messages, one name in common is too little. Status then tells of what is left.
+        found somebody, one name in common is too little. Status then tells of what is left.
         """
         survey, reader = self.new_survey(), MentionReader(self._archive, self._casework.cases)
         names = await survey.spelt(hashes := set(erasure.names)) | await reader.spelt(hashes)
@@ -144,7 +144,7 @@ class Finder:
         for asked in (Request(name, ts) for name in sorted(names) for ts in people.last_held(name, erasure)):
             with contextlib.suppress(InDoubt, TooLarge):
                 more = (await self.find(asked, erasure.number, erasure.until)).erasure
-                if erasure.since <= backup_end or not erasure.messages or len(hashes.intersection(more.names)) > 1:
+                if erasure.since <= backup_end or erasure.found_nobody or len(hashes.intersection(more.names)) > 1:
                     return joined(erasure, more, backup_end)
         return erasure
 

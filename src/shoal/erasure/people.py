@@ -211,6 +211,7 @@ class People:
         return replace(
             erasure,
             since=self._since,
+            found_nobody=not (theirs or self.holders.of(who.name)),
             members=dict(_exceptions(erasure, theirs, others)),
             unlisted=frozenset(stable_hash(word) for word in words if not self._is_anothers(word, who)),
             still_listed=frozenset(map(stable_hash, earlier)),

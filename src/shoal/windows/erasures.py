@@ -65,6 +65,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
     `also` are theirs, and those in `but` are not. An own name was anybody's in its `gaps`, before they took it
     or took it back. `counted` has what versions had counted of them. Release 0.3.0 neither writes nor reads these ten.
+    One that `found_nobody` was of a name that no message, alias, result or case had.
     """
 
     format: int = 1
@@ -90,6 +91,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     also: frozenset[Sighting] = frozenset()
     but: frozenset[Sighting] = frozenset()
     counted: dict[int, Counts] = {}
+    found_nobody: bool = False
 
     @property
     def key(self) -> str:
