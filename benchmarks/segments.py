@@ -23,7 +23,7 @@ import numpy as np
 import zstandard
 
 from shoal.native import blobs
-from shoal.records.keywords import keyword_hash, keyword_hashes_in
+from shoal.records.keywords import keyword_hash, keyword_hashes_in, tokens_of
 from shoal.records.parse import parse
 from shoal.records.record import Message, decode_message, stable_hash, stable_hashes
 from shoal.records.sightings import sighted
@@ -163,7 +163,7 @@ def report_answers(month, person, room):
         return len(found), sum(count(month.read(each.digest)) for each in found)
 
     def word(text):
-        return Terms(words=[keyword_hash(text)]), partial(with_word, text)
+        return Terms(words=tokens_of(text)), partial(with_word, text)
 
     def rows(only):
         return lambda sealed: len(table_of(sealed, only))

@@ -35,7 +35,8 @@ characters.
 - Always trimming `_` from a link's end, as GitHub does. `t.example/name_` is how an account imitates `t.example/name`. It
   is trimmed only if the link follows one.
 - Sending whole runs in a search's calls. A node of 0.5.0 would then find no Chinese word of three characters during an
-  upgrade. Phrases still travel as overlapping keywords, and are joined again where they are matched.
+  upgrade. Phrases still travel as overlapping keywords, and are joined again where they are matched. For the same reason
+  a host that was typed in punycode travels so.
 
 ## What it costs
 

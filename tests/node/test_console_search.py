@@ -23,7 +23,7 @@ def test_two_investigators_search_at_once(tmp_path):
         sighting(f"o{n}", START + 5 * n, "eve", f"zork {n} {HOSTILE_TEXT}") | {"room": HOSTILE_ROOM} for n in range(130)
     ]
     renamed = [{"user": "mallory", "same_as": "scam00", "ts": START + 1, "relay": "r0"}]
-    renamed.append(sighting("m", START + 2, "mallory", "try w1n.c0ins.example/x") | {"nick": "<b>Mal</b>"})
+    renamed.append(sighting("m", START + 2, "mallory", "try w1n.COINS.example/x") | {"nick": "<b>Mal</b>"})
     with rig(3, clock=float(START)) as cluster, browser_pages(3) as (ivy, ian, ana):
         ids = publish(cluster, 0, scam + odd + renamed)
         for page, name, node in (ivy, "ivy", "n0"), (ian, "ian", "n1"), (ana, "ana", "n2"):

@@ -4,11 +4,13 @@ import random
 
 import ada_url
 import pytest
+from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash, keywords, usual_spelling
 from shoal.records.typed_terms import as_read_now, typed_keywords
+from tests.casework.test_rules import WORDS, conduct, rule_for
 from tests.native import plain_keywords
 from tests.native.plain_characters import SKELETONS, SPELLINGS
 from tests.native.scanning import LINKS, SITES
@@ -46,6 +48,16 @@ def test_a_link_in_any_markup_is_the_page_that_the_library_opens(seed):
         assert page in keywords(text := wrapped(rng, typed)), text
         assert typed_keywords(typed) == typed_keywords(page) == [page]
         assert typed_keywords(site) == typed_keywords(ada_url.idna_to_ascii(site).decode()) == [site]
+
+
+def test_a_rule_holds_for_just_the_links_that_open_its_page():
+    rng = random.Random(1)
+    links = [some_link(rng) for _ in range(200)]
+    for typed, _, page in links[:10]:
+        rule = replace(rule_for(WORDS), links=tuple(typed_keywords(typed)))
+        for other, _, opened in links:
+            text = f"{' '.join(WORDS)} {wrapped(rng, other)}"
+            assert conduct(WORDS, text).keeps_to(rule, 1) == (opened == page and ".test" not in text), text
 
 
 def test_the_quick_path_for_plain_hosts_agrees_with_the_library():

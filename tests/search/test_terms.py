@@ -5,9 +5,11 @@ import random
 import numpy as np
 import pytest
 
+from shoal.casework.search import Term
 from shoal.casework.watches.matching import matching_in
 from shoal.casework.watches.watch import TextWatch
 from shoal.native import blobs
+from shoal.records.keywords import keyword_hash
 from shoal.records.record import Message, decode_message, stable_hashes
 from shoal.records.typed_terms import phrases_in
 from shoal.search.scanning import Sought, hits_in
@@ -72,3 +74,10 @@ def test_a_watch_renews_one_on_the_same_site_and_not_one_on_a_look_alike():
 
     assert essence("bücher.example") == essence("https://xn--bcher-kva.example") != essence("bucher.example")
     assert essence("nitro") == essence("N1TR0")
+
+
+def test_nodes_and_results_of_an_earlier_release_still_find_a_site_in_punycode():
+    stored = "xn--bcher-kva.example/a"
+    assert phrases_in(f"https://{stored}") == [(stored,)] and phrases_in("bücher.example") == [("bücher.example",)]
+    for term in (Term("keyword", f"https://{stored}"), Term("keyword", "bücher.example/a")):
+        assert keyword_hash(stored) in term.hashes and term.is_among([stored]) and term.is_among(["bücher.example/a"])

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import as_shown
+from shoal.records.hosts import from_punycode, in_punycode
 from shoal.records.keywords import keyword_hash
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.typed_terms import typed_keywords
@@ -31,7 +32,12 @@ MOST_READY = 128
 LOADS_AT_ONCE = 8
 MOST_CACHED_BYTES = 96 << 20
 _GROUP_BYTES, _NAME_BYTES = 400, 200
-_remembered_hash = lru_cache(maxsize=1 << 16)(keyword_hash)
+
+
+@lru_cache(maxsize=1 << 16)
+def _remembered_hash(keyword: str) -> int:
+    """A result of an earlier release may have a site in punycode."""
+    return keyword_hash(from_punycode(keyword))
 
 
 class Term(msgspec.Struct, array_like=True, dict=True):
@@ -56,7 +62,8 @@ class Term(msgspec.Struct, array_like=True, dict=True):
     def hashes(self) -> set[int]:
         """A version that has a hit holds at least one of these."""
         if self.kind == "keyword":
-            return {keyword_hash(self.text), max(self.words)}
+            coded = (in_punycode(word) for word in typed_keywords(self.text) if in_punycode(word) != word)
+            return {keyword_hash(self.text), max(self.words), *map(keyword_hash, coded)}
         return set(map(stable_hash, (self.name, *self.also)))
 
     def is_among(self, of_group: Sequence[str]) -> bool:

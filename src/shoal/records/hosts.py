@@ -44,6 +44,19 @@ def host_and_path(keyword: str) -> tuple[str, str]:
     return parts["host"], parts["rest"] or ""
 
 
+def in_punycode(keyword: str) -> str:
+    """With its host as release 0.5.0 kept it if it was posted so."""
+    if (host := host_in(keyword)) and not host.isascii() and opened_host(host) == host:
+        return ada_url.idna_to_ascii(host).decode() + keyword.removeprefix(host)
+    return keyword
+
+
+def from_punycode(keyword: str) -> str:
+    if (host := host_in(keyword)) and "xn--" in host and "@" not in host:
+        return (opened_host(host) or host) + keyword.removeprefix(host)
+    return keyword
+
+
 def hosts_in(keyword: str) -> set[str]:
     """Its host, and the domains above that but for the top one, so that example.com finds a.example.com."""
     host, path = host_and_path(keyword)

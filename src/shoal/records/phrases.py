@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.hosts import enclosing, host_and_path, host_in
+from shoal.records.hosts import enclosing, from_punycode, host_and_path, host_in
 from shoal.records.keywords import END_OF_RUN, LETTER_TOKENS, Hashes, runs_in, tokens_of
 from shoal.records.typed_terms import Phrase as Phrase
 from shoal.records.typed_terms import runs_of
@@ -32,10 +32,10 @@ class PhraseReading(NamedTuple):
 
 @lru_cache(maxsize=4096)
 def readings_of(phrase: Phrase) -> tuple[PhraseReading, ...]:
-    """It has a second if a link in it would be read as words in a text that gives it no scheme."""
-    runs = runs_of(phrase)
+    """It has more than one if a link in it would be read as words in a text that gives it no scheme."""
+    runs = list(map(from_punycode, given := runs_of(phrase)))
     bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
-    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare))))
+    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare, given))))
 
 
 def _without_scheme(link: str) -> list[str]:

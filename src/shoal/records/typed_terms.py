@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from functools import lru_cache
 
 from shoal.records.folding import fold
-from shoal.records.hosts import host_in
+from shoal.records.hosts import host_in, in_punycode
 from shoal.records.keywords import END_OF_RUN, keywords, runs_in, tokens_of
 
 QUOTES = '"“”„'
@@ -16,10 +16,14 @@ Phrase = tuple[str, ...]
 
 
 def phrases_in(typed: str) -> list[Phrase]:
-    """What is between quotes is one phrase, and every other term is its own."""
+    """What is between quotes is one phrase, and every other term is its own.
+
+    A host that is typed in punycode stays so, since a node of release 0.5.0 finds it in no other way.
+    """
     parts = re.split(f"[{QUOTES}]", typed)
     quoted = (_phrase_of(runs) for part in parts[1::2] if (runs := runs_in(_announced(part.strip()))))
-    return list(dict.fromkeys([*(term for part in parts[::2] for term in terms_in(part)), *quoted]))
+    phrases = dict.fromkeys([*(term for part in parts[::2] for term in terms_in(part)), *quoted])
+    return [tuple(_as_typed(word, typed.lower()) for word in phrase) for phrase in phrases]
 
 
 @lru_cache(maxsize=1024)  # every watch is read again for every window
@@ -65,6 +69,10 @@ def runs_of(phrase: Phrase) -> list[str]:
         elif word != _APART:
             runs.append(word)
     return runs
+
+
+def _as_typed(word: str, typed: str) -> str:
+    return coded if (host := host_in(coded := in_punycode(word))) and host in typed else word
 
 
 def _phrase_of(runs: Sequence[str]) -> Phrase:

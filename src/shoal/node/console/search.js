@@ -5,7 +5,7 @@ import { counted, iso } from "./format.js";
 import { accountLink, ask, busiestTable, conversationLink, covered, messagesTable } from "./messages.js";
 import { searchLink, speaker, textOf, timelinePlot } from "./messages.js";
 
-const HINT = 'A message must have every word, link and site, however it is disguised. Put a "phrase" in quotes.';
+const HINT = 'A message must have every word, however it is disguised, and every link and site. Put a "phrase" in quotes.';
 
 export async function searchPage(parameters) {
   const { before, all, ...asked } = Object.fromEntries(parameters);
