@@ -143,7 +143,8 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_plain = posts.has_only(is_marked) & is_seldom
     answers = posts.has_only(adds | is_marked) & is_seldom & can_tell & ~is_plain
     answers = is_plain | answers & ~_is_second_crew(posts, answers, core, team)
-    is_talker = _is_unlike_repeaters(posts, ~posts.has_any(posts.is_copy & (script.added == 0)), core.repeaters)
+    is_script = (posts.is_copy | script.is_fixed[of_post]) & (script.added == 0)
+    is_talker = _is_unlike_repeaters(posts, ~posts.has_any(is_script), core.repeaters)
     return Quoters(answers | is_talker, answers & posts.has_only(has_script))
 
 
