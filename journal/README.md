@@ -44,6 +44,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Manifests and packs: keeping a month of windows](manifests.md)
 - [A month of use](a-month-of-use.md)
 - [A calendar that does not grow](small-calendar.md)
+- [Telling read errors and torn writes from damage](read-errors-are-not-damage.md)
+- [Every place that deletes, overwrites or ignores a failure](what-may-be-deleted.md)
 
 ## Counting
 
@@ -82,6 +84,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A member has evidence of their own](own-evidence.md)
 - [Bounded matching, and cheaper confirming](bounded-matching.md)
 - [Staged talks, and strangers who turn on one user](staged-talks.md)
+- [Links are read as a browser opens them](links-as-a-browser-opens-them.md)
+- [People who quote a raid](quoters.md)
 
 ## Faults and overload
 
@@ -99,6 +103,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A refresh while nodes restart, and a lead in a split](churn.md)
 - [Starting without dialling everybody](bounded-start.md)
 - [A lasting group must cost no more in its thirtieth range than in its second](lasting-groups.md)
+- [One supervisor for a node's endless loops](supervised-duties.md)
 
 ## Speed and size
 
@@ -139,6 +144,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [One record for each group](group-records.md)
 - [One queue for all retained groups](queue.md)
 - [Names stay out of the ledger's files, because their values are encrypted](names-out-of-the-ledger.md)
+- [A pool has an id of its own](pools.md)
 
 ## Input and the manual
 
@@ -149,3 +155,4 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Reading files without guessing](file-readers.md)
 - [People at a shared IRC address](irc-shared-addresses.md)
 - [Rejected lines, one series for each relay, and a log shipper](monitoring.md)
+- [Who may vouch for a relay](watermark-sources.md)

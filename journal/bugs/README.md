@@ -8,37 +8,48 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
+- [A command's error wrote a user's escape codes to the terminal](an-error-steered-the-terminal.md)
+- [An analyst read private rooms through a query](analyst-read-private-rooms-by-a-query.md)
 - [`shoal analyze` dropped a busy name's lines](analyze-dropped-a-busy-name.md)
 - [Another container's memory kill counted against an analysis](another-containers-kill-counted.md)
 - [Arrays of messages were skipped without a word](arrays-of-messages-skipped.md)
+- [The audit log cut calls short, and took different reads for repeats](audit-log-cut-calls-short.md)
 - [Backlog was shared unfairly](backlog-was-shared-unfairly.md)
 - [Backlog with a long first message passed for live](backlog-with-a-long-first-message-passed-for-live.md)
 - [A backup that was taken across an erasure was inconsistent](backup-across-an-erasure.md)
 - [A backup of a cluster that was too new for it ended in a traceback](backup-crashed-on-a-newer-cluster.md)
+- [A backup dropped older renames and exited with 0](backup-dropped-old-renames.md)
 - [A backup lacked acknowledged lines of the next window](backup-missed-the-next-window.md)
 - [With two of a crew down, a backup saved nothing](backup-saved-nothing-with-a-crew-down.md)
 - [An update kept a damaged object, and the restore refused the backup](backup-update-kept-a-damaged-object.md)
 - [An update replaced a whole backup with one that lacked objects](backup-update-made-the-folder-worse.md)
 - [Backups under random faults, and with a full ledger](backups-under-random-faults.md)
 - [Bad lines filled a node](bad-lines-filled-a-node.md)
+- [A benign verdict on a campaign lapsed at once](benign-campaign-lapsed-unchanged.md)
 - [A benign verdict covered a new page on a known site](benign-verdict-covered-a-new-page.md)
 - [A benign verdict covered a link that a reissue added](benign-verdict-covered-a-reissued-link.md)
 - [A benign verdict covered links of three ordinary forms](benign-verdict-covered-new-links.md)
 - [A benign verdict on a query covered a link that the query did not show](benign-verdict-on-a-query-covered-other-rooms.md)
 - [The Python calls rejected ids that were bytes](binary-ids-rejected.md)
+- [A stall of 1.3 s dropped a live node](brief-stall-dropped-a-live-node.md)
 - [A broken listing looked whole over HTTP/1.0](broken-listing-looked-whole.md)
+- [A backlog of busy users counted twice](busy-backlog-had-no-twins.md)
 - [Busy connections kept peers and operators out of a node](busy-connections-kept-newcomers-out.md)
 - [A byte-order mark cost a followed log its first line](byte-order-mark-in-a-followed-log.md)
 - [A query that was asked again missed a late alias](cached-query-missed-a-late-name.md)
 - [Calling off a longer period left the horizon long](called-off-period-left-the-horizon.md)
 - [A short retention that was called off in time still expired every message](called-off-retention-still-expired.md)
+- [A campaign's row missed a new link, an escape and its last time](campaign-row-missed-changes.md)
 - [Past 65,535 candidates the cluster reported no groups](candidate-numbers-wrapped.md)
 - [Canned lines hid a member of a group](canned-lines-hid-a-member.md)
+- [A file capability hid a node's files from its children](capability-hid-a-nodes-files.md)
 - [A central run missed a wrong clock in a later file](central-run-missed-a-late-clock.md)
 - [Mass mentions made one Tucker3 block of any size](chain-of-mentions-stopped-analysis.md)
 - [A pipe that began with over 100 other lines was refused](chatty-pipe-refused.md)
 - [The checker refused an outage that began in the middle of a slot](checker-refused-an-outage-in-mid-slot.md)
+- [Pooling gave a claim to a colleague](claim-passed-to-a-colleague.md)
 - [A feed exited while another account compressed a log](closed-rotated-log-ended-feed.md)
+- [A relay was complete after a restore had lost its messages](complete-after-a-restore.md)
 - [After Back, one Enter overruled a colleague](console-draft-overruled-a-colleague.md)
 - [The console forgot its warning after Back](console-forgot-its-warning.md)
 - [A group's page hid its result's gaps](console-group-page-hid-gaps.md)
@@ -50,16 +61,25 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Five small slips in the console](console-small-slips.md)
 - [A group's page had two counts of members](console-two-member-counts.md)
 - [Undo showed a lapsed benign verdict as standing](console-undo-lost-the-changed-mark.md)
+- [A conversation's name for a speaker opened a stranger's account](conversation-named-the-next-holder.md)
 - [Two running copies of one disk both counted as the node](copied-disk-counted-twice.md)
 - [Copies with their own times filled a lane](copies-filled-the-quota.md)
 - [In heavy traffic a copy could not say which relay sent it](copies-named-no-relay.md)
+- [Lines that were sent again went into a lost window](copies-went-into-a-lost-window.md)
+- [One crashed child ended its node](crashed-child-ended-its-node.md)
 - [One zone could hold every copy](crews-ignored-zones.md)
 - [A CSV export said nothing of an outage](csv-export-hid-an-outage.md)
 - [A cut copy at a range's edge hid the whole text](cut-copy-hid-the-whole-text.md)
 - [A followed log without ids was miscounted when it was cut or emptied](cut-log-counted-twice.md)
+- [One damaged byte in a pack's table cost the whole pack](damaged-table-cost-a-whole-pack.md)
+- [A day of renames ended all three nodes of a crew](day-of-renames-ended-every-node.md)
 - [Some dates were guessed against the day order](day-order-ignored.md)
 - [One dead connection stopped a feed for good](dead-connection-stopped-feed.md)
+- [A disk that died under a running node gave its mates no proof](dead-disk-gave-no-proof.md)
 - [Element's decryption errors were read as users' text](decryption-errors-read-as-text.md)
+- [Sites that differ in digits joined unrelated crews](digits-joined-unrelated-crews.md)
+- [A message that Discord failed to save counted as delivered](discord-dropped-an-alert-unseen.md)
+- [Discord's rate limit silenced a webhook for half an hour](discord-pause-was-a-thousand-times-too-long.md)
 - [A document that opened on its first line was taken for JSON Lines](document-taken-for-lines.md)
 - [A time with a dot lost its minutes](dotted-time-lost-its-minutes.md)
 - [A drain that was stopped could not be run again](drain-cut-short-could-not-finish.md)
@@ -75,25 +95,39 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An erased name stayed in etcd's write-ahead log](erased-name-stayed-in-etcds-log.md)
 - [An erased person's nick stayed in reasons, the audit log and the allowlist](erased-nick-stayed-in-reasons.md)
 - [Erased text stayed in the file of open batches](erased-text-stayed-in-open-batches.md)
+- [An erasure by an old time left the person's newer messages](erasure-by-an-old-time-left-new-messages.md)
 - [Erasing by a nick and a time said done, and erased nobody](erasure-by-nick-and-time-found-nobody.md)
 - [Erasing by a nick that an erased person had shown erased nobody](erasure-by-nick-found-nobody.md)
 - [Erasing by nick missed a kept case whose version had expired](erasure-by-nick-missed-a-kept-case.md)
+- [An erasure changed whom a verdict covers, with no event](erasure-changed-a-cover-with-no-event.md)
 - [An erasure refused a stranger's lines from before she had the name](erasure-claimed-a-name-before-it-was-taken.md)
 - [An erasure destroyed a stranger's messages](erasure-destroyed-a-strangers-messages.md)
+- [Erasing a nick ended watches and rules for other things](erasure-ended-others-watches.md)
 - [Erasing a bot with 3,000 renames gave no answer](erasure-hung-on-many-renames.md)
 - [An erasure went by each copy's own time](erasure-ignored-copies-and-clocks.md)
+- [Erasing a name with a space after it found nobody](erasure-kept-the-spaces-around-a-name.md)
+- [An erasure left earlier long results with their old coverage](erasure-left-long-coverage-stale.md)
+- [An erasure left a person's names in aliases that had lapsed](erasure-left-names-in-lapsed-aliases.md)
 - [An erasure listed times that meant the other holder, or cut them off](erasure-listed-times-that-meant-another.md)
 - [Erasing Анна masked part of Жанна](erasure-masked-parts-of-names.md)
 - [A name whose alias had expired stayed in older versions and cases](erasure-missed-a-name-in-older-results.md)
+- [An erasure left a renamed member's messages in a kept case](erasure-missed-a-renamed-members-case.md)
 - [An erased person stayed in a version that was made before her rename came](erasure-missed-a-version-made-before-a-rename.md)
 - [An erased person's later messages went to the name's earlier holder](erasure-revived-an-earlier-alias.md)
 - [An erasure skipped objects that could not be read, and said done](erasure-skipped-unreadable-objects.md)
+- [Erasing one person destroyed another member's messages in a kept case](erasure-took-an-earlier-holders-case.md)
 - [An erasure took a shared name's other holders out of older results](erasure-took-other-holders-from-older-results.md)
 - [Erasing an impostor took a quiet bot off the allowlist](erasure-unlisted-a-quiet-bot.md)
+- [An escape from a rule raised no alert](escape-was-not-announced.md)
+- [An escape in a reissue was forgotten, and a lapse counted as one](escapes-were-inferred.md)
 - [Two etcd members that joined together hung](etcd-members-hung-joining-together.md)
 - [A restart and one lost disk ended the ledger](etcd-restart-gave-up-a-good-disk.md)
+- [Evidence did not say that part of it had expired](expired-evidence-went-unsaid.md)
+- [A row could not be closed once its versions had expired](expired-row-could-not-be-closed.md)
+- [Expiry deleted a whole sound pack](expiry-deleted-a-whole-pack.md)
 - [Messages expired uncounted while their nodes were away](expiry-gave-up-on-absent-nodes.md)
 - [An export could go out unlogged](export-went-out-unlogged.md)
+- [A range that failed once was never published if an earlier window was lost](failed-range-never-published-beside-a-gap.md)
 - [Failed ranges were given up](failed-ranges-were-given-up.md)
 - [A far clock was missed in a large cluster, or after a restart](far-clock-in-unwatched-lanes.md)
 - [The lead did not always look for far clocks](far-clock-was-not-looked-for.md)
@@ -108,18 +142,24 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two rooms that hold only the same flood count as one](files-that-look-like-one-room.md)
 - [A group's first case, and a new one, could be deleted](first-case-was-deleted.md)
 - [A CSV with `author_id` and `author.id` was refused](flattened-column-refused.md)
+- [One flipped bit kept a node down, and it blamed the ledger](flipped-bit-blamed-the-ledger.md)
 - [A flood was counted short when an export's ids or rooms were misread](flood-lost-its-ids-or-rooms.md)
 - [A followed log without ids was miscounted](followed-log-without-ids-miscounted.md)
+- [A follower lost logs that it could have read](follower-lost-sight-of-logs.md)
+- [A follower took over another log](follower-took-over-another-log.md)
 - [Strangers inherited a verdict on `NAME (until T)`](former-holder-taken-for-a-stranger.md)
 - [A cluster could be founded with gaps between its ranges](founded-with-gaps-between-ranges.md)
 - [A name's change of hands was forgotten long before its earlier holder was](freeings-expired-before-what-named-them.md)
+- [One full disk held up every erasure](full-disk-held-up-every-erasure.md)
 - [A spool that had filled its disk never drained](full-spool-never-drained.md)
 - [A greeting swallowed a whole stream](greeting-swallowed-stream.md)
 - [`shoal group --from --to` failed when a kept case stood in](group-command-refused-a-kept-range.md)
 - [Groups depended on the processor](groups-depended-on-the-processor.md)
+- [After a node was added, renamed people counted twice](growth-split-renamed-people.md)
 - [One hanging webhook call held up later groups](hanging-webhook-held-up-later-groups.md)
 - [A document's header was read as its only message](header-read-as-a-message.md)
 - [A document's header was taken for a broken row](header-taken-for-a-row.md)
+- [A disk that had healed counted as emptied at its next start](healed-disk-counted-as-emptied.md)
 - [A copy in a hidden folder doubled an export](hidden-copies-counted.md)
 - [A verdict on a group that the allowlist hid kept no case](hidden-group-kept-no-case.md)
 - [`shoal host` left a node down that was stopped on its own](host-left-a-stopped-node-down.md)
@@ -129,7 +169,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Idle connections used up a node's files](idle-connections-used-up-files.md)
 - [The only machine believed a leap that its feed contradicted](idle-nodes-believed-a-leap.md)
 - [Two user ids that differ only in case are one person](ids-that-differ-in-case.md)
+- [Indexes outlived the release that made them](indexes-outlived-their-release.md)
 - [`send` lost or changed several kinds of input, with exit 0](inputs-changed-by-send.md)
+- [An international site was not found by its own spelling](international-site-was-not-found.md)
 - [The listener took two rooms for one](irc-caret-and-tilde.md)
 - [The listener dropped an invitation](irc-invitation-dropped.md)
 - [Two IRC connections became one person after the listener reconnected](irc-listener-forgot-its-aliases.md)
@@ -139,46 +181,76 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An IRC connection split at a rename that came before its first message](irc-rename-before-speaking.md)
 - [A restarted IRC listener overruled the one that had seen everything](irc-restarted-listener-overruled.md)
 - [The listener gave up a secret room, and missed a refusal](irc-room-given-up-silently.md)
+- [A stalled IRC server merged or split people](irc-stall-merged-or-split-people.md)
 - [IRC connections that the server had not announced were one person](irc-unannounced-clones-merged.md)
 - [Messages counted twice while a server told no accounts](irc-withdrawn-account-tag.md)
 - [`--map a+b` dropped `b` after a colon](joined-columns-dropped.md)
+- [Joining a stop-gap id changed a verdict with no event](joined-verdicts-had-no-event.md)
 - [A kept case lacked a member's messages from after an erasure](kept-case-lacked-messages-from-after-an-erasure.md)
 - [An etcd member that kept its disk served rotten keys](kept-etcd-disk-served-rotten-keys.md)
 - [Messages that an object held by key were dropped without a word](keyed-messages-dropped.md)
+- [A kill forgot that records had come late](kill-forgot-late-records.md)
 - [A listener that was killed while its disk was full lost lines](killed-on-a-full-disk.md)
+- [A known group was called new](known-group-was-called-new.md)
 - [A relay with a varying lag hid another's slow clock](lagging-relay-hid-a-slow-clock.md)
+- [A freeing that only a lagging relay saw merged two holders](lagging-relay-merged-holders.md)
 - [A line said just before a rename counted twice](last-line-before-rename-counted-twice.md)
 - [Late finds in the readers](late-finds-in-the-readers.md)
 - [Nodes of 0.2.0 that started after the upgraded ones stopped much of ingest](late-old-nodes-stopped-ingest.md)
+- [Late records expired uncounted because another window of their range was lost](late-records-expired-behind-a-lost-window.md)
 - [An erased person's backlog under a new name was given to somebody else](late-rename-of-an-erased-person.md)
 - [Renames that came late left a verdict with strangers](late-renames-left-a-verdict-with-strangers.md)
 - [A message counted in two periods when its alias came just after the first](later-alias-joined-copies.md)
 - [A later CSV header was missed under a name with a digit](later-header-with-a-digit.md)
 - [A second verdict on one version kept no case](later-verdict-kept-no-case.md)
+- [Later verdicts covered a bystander](later-verdicts-covered-a-bystander.md)
+- [Status missed an erased person's line under a repeated rename](leftover-under-a-repeated-rename-went-unseen.md)
+- [A lure's link fell out of its keywords](link-fell-out-of-the-keywords.md)
 - [Floods that link to one site were compared in pairs](link-floods-were-compared-in-pairs.md)
+- [A link took in the text that followed it](link-took-in-what-followed.md)
+- [A link took the host of an address in its path](link-took-the-host-in-its-path.md)
 - [A linked folder was skipped](linked-folder-skipped.md)
 - [A linked log lost the lines that were rotated while the feed was stopped](linked-log-lost-its-rotations.md)
+- [A listener vouched for rooms that it did not hear](listener-vouched-for-unheard-rooms.md)
+- [A listing gave a person's messages after their erasure](listing-outlasted-an-erasure.md)
 - [Load was listed as an outage](load-was-listed-as-an-outage.md)
 - [A loaded node set itself aside as slow](loaded-node-set-itself-aside.md)
 - [A rename that only a wrong clock stamped gave nearby lines to others](lone-mistimed-rename.md)
 - [A revoked host that answered alone was sent a token](lone-revoked-host-got-a-token.md)
+- [A case from a long result was never completed](long-case-was-never-completed.md)
 - [A long query used up a node's files](long-query-used-up-files.md)
 - [A long range's group counted messages twice](long-range-counted-acts-twice.md)
 - [A long range's keyword rates were false](long-range-rates-were-false.md)
+- [A long result named the next holders of its spammers' nicks](long-result-blamed-the-next-holder.md)
+- [The newest long result left out late records](long-result-left-out-late-records.md)
+- [A long result split a renamed person whose line only a slow clock saw](long-result-split-a-renamed-person.md)
+- [A long result gave benign bots a crew's id](long-result-swapped-ruled-ids.md)
+- [Long results never expired after some restores](long-results-never-expired-after-a-restore.md)
+- [A long result took in a quoter whom the period left out](long-results-took-in-quoters.md)
 - [The only machine listed its long stop wrongly](long-stop-was-listed-wrongly.md)
 - [A query inside many rooms could not be exported](long-url-refused.md)
+- [A watch on a look-alike site matched the real one](look-alike-site-matched-the-real-one.md)
 - [A look-up by nick put a person in a stranger's group](look-up-by-nick-found-a-stranger.md)
 - [A look-up missed the ranges that a person spent under a guest name](look-up-missed-a-guest-spell.md)
 - [A look-up by user missed kept cases](look-up-missed-kept-cases.md)
 - [A look-up of `NAME (until T)` missed that person's earlier versions](look-up-of-a-former-holder-missed-their-past.md)
+- [One lost part made the whole audit log unreadable](lost-audit-part-hid-the-log.md)
+- [The allowlist read as empty once every disk was lost](lost-key-read-as-empty.md)
+- [The lost end of a log passed for a torn write](lost-log-end-passed-for-torn.md)
 - [A lost etcd member kept the ledger full](lost-member-kept-its-space-alarm.md)
 - [Hundreds of lagging relays stalled a range](many-lagging-relays-stalled-a-range.md)
 - [A thousand rotated logs ended a feed at every start](many-rotated-logs-ended-feed.md)
+- [A masked link lost its target](masked-link-lost-its-target.md)
+- [A mate fetched an object that never existed](mate-fetched-a-preview.md)
+- [One campaign kept two rows](merged-campaigns-kept-two-rows.md)
 - [With a slow relay, messages were in no range, or in two](message-in-no-range.md)
 - [A cut copy counted twice while releases were mixed](mixed-releases-stamps-did-not-meet.md)
 - [A moderator's comments on a record were counted as chat](moderators-comments-counted.md)
+- [On conda's Python the demo failed](no-memfd-on-conda.md)
 - [A cluster on one shared core gave no result for two minutes](no-result-on-a-shared-core.md)
+- [Nodes in one container each counted on all its memory](nodes-each-counted-on-a-whole-container.md)
 - [The nodes of one machine each sized their caches for all of it](nodes-of-one-machine-each-cached-for-all-of-it.md)
+- [Records just after a range changed it, and nothing reissued it](nothing-reissued-a-ranges-edge.md)
 - [A `same_as` of `NULL` joined strangers](null-in-same-as-joined-strangers.md)
 - [Numpy arrays and times gave tracebacks](numpy-values-gave-tracebacks.md)
 - [An offset in minutes was read as hours and minutes](offset-in-minutes-misread.md)
@@ -193,11 +265,15 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [One case was kept twice](one-case-was-kept-twice.md)
 - [One machine's fast clock expired every message](one-fast-clock-expired-everything.md)
 - [One listing killed a node](one-listing-killed-a-node.md)
+- [One of two logs vouched for both](one-log-vouched-for-two.md)
+- [Crews that posted at one time became one group](one-moment-joined-unrelated-crews.md)
 - [One row with a room got the rest of its file rejected](one-row-decided-ids-and-rooms.md)
 - [After a power cut, one silent etcd member makes the rest wait](one-silent-member-after-a-power-cut.md)
 - [One token could fill a lane, and a new owner forgot its quotas](one-token-filled-a-lane.md)
 - [Half an emoji, or one upload, refused a whole export](one-value-refused-document.md)
 - [Only eight skipped versions were merged back](only-eight-skipped-versions-were-merged.md)
+- [Only some shapes of quotation were known](only-some-quotations-were-known.md)
+- [An open row closed by itself](open-row-closed-by-itself.md)
 - [A cancelled child could write to another file](orphan-could-write-to-another-file.md)
 - [The id of a message or of an export was taken for a room](other-ids-taken-for-rooms.md)
 - [An outage that ended just after a close was due was listed nowhere](outage-hidden-by-a-close.md)
@@ -207,20 +283,33 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A node's peak memory was its parent's](peak-memory-was-the-parents.md)
 - [An endless pipe kept rows on a quarter hour](pipe-kept-rows-on-quarter-hours.md)
 - [`send -` held back the messages of a live pipe](pipe-of-documents-held-back.md)
+- [Pooled groups showed another group's verdict](pooled-groups-took-a-verdict.md)
+- [Pooling made hidden crowds escape](pooling-undid-a-benign-rule.md)
 - [Adding a host on port 443 revoked every node](port-443-revoked-every-host.md)
+- [A web proxy in the environment stopped etcd](proxy-stopped-etcd.md)
 - [One Python record stopped `client.send`](python-record-stopped-send.md)
 - [Queries and listings missed a wrong clock until the lead had voted on it](queries-missed-a-new-wrong-clock.md)
 - [A query counted a far clock's copies while the right ones were in open windows](query-counted-a-far-clocks-copies.md)
+- [A query dropped raiders who stopped early](query-dropped-raiders-who-stopped.md)
 - [A query that ended inside a slot counted a far clock's copies](query-missed-copies-in-part-of-a-slot.md)
 - [A query with a numpy array of rooms raised a bare TypeError](query-refused-numpy-rooms.md)
+- [A query used watermarks from after it had fixed its windows](query-used-later-watermarks.md)
 - [A verdict on one group of a query overruled another group's](query-verdict-overruled-another-group.md)
+- [The queue missed a name that left the allowlist](queue-missed-a-name-off-the-allowlist.md)
+- [With quick results, no result ever expired](quick-results-never-expired.md)
 - [A quiet far relay's lone messages counted twice](quiet-far-relay-counted-twice.md)
 - [Lines were lost from a quiet log that moved to another folder](quiet-log-moved-away.md)
 - [Quotations and previews inside a line of Shoal's own were counted](quotations-in-own-lines-counted.md)
+- [Random kills starve the refresh](random-kills-starve-the-refresh.md)
 - [Reactions, edits and forwards were counted as replies](reactions-counted-as-replies.md)
+- [A read error at a start condemned sound logs](read-error-at-a-start-condemned-logs.md)
+- [Two seconds of read errors deleted every open window](read-errors-deleted-open-windows.md)
 - [A failed read made a node forget an object](read-errors-unlisted-objects.md)
+- [A read was answered and never audited](read-went-out-unlogged.md)
 - [Readers of one window saw different marks](readers-saw-different-marks.md)
+- [Reasons were true of other people than the members](reasons-were-of-other-people.md)
 - [A refresh waited behind tables that were out of date](refresh-waited-behind-old-tables.md)
+- [A batch that a proxy refused was vouched for](refused-batch-was-vouched-for.md)
 - [Refused queries kept their tables](refused-queries-kept-their-tables.md)
 - [A long reissue was cut short by every refresh](reissue-cut-short.md)
 - [A long reissue dropped what had been found of clocks meanwhile](reissue-dropped-findings.md)
@@ -233,24 +322,41 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Renamed members shed their verdict, and strangers inherited it](renames-shed-a-verdict.md)
 - [A renewal that was stopped locked the ledger](renew-cut-short-locked-the-ledger.md)
 - [A repeated drain failed just as its node left](repeated-drain-failed-as-the-node-left.md)
+- [A second erasure with the same time erased nothing](repeated-erasure-with-a-time-erased-nothing.md)
+- [A repeated verdict overruled a colleague](repeated-verdict-overruled-a-colleague.md)
+- [Replies beside a count were dropped](replies-beside-a-count-were-dropped.md)
 - [Replies that could not be read were not named](replies-in-another-form-unnamed.md)
 - [Replies inside a line of Shoal's own were skipped](replies-in-own-lines-skipped.md)
 - [A query's report left out acknowledged records](report-of-a-query-was-stale.md)
+- [People who reported a raid became its members](reporters-of-a-raid-were-members.md)
 - [Respelt keywords shed a verdict](respelt-keywords-shed-a-verdict.md)
 - [A node that restarted beside a dead mate could not catch up](restart-beside-a-dead-mate.md)
+- [A listener's restart merged two people, or split one](restart-confused-irc-clones.md)
+- [A restart made a feed forget its gap](restart-forgot-a-gap.md)
 - [Each restart replaced a kept case with an empty one](restart-replaced-a-kept-case.md)
 - [A restore crashed on hosts with punycode names](restore-crashed-on-punycode-hosts.md)
 - [After a restore without messages, one late line emptied published ranges](restore-emptied-published-ranges.md)
+- [A restore erased only the name that had been typed](restore-erased-only-the-typed-name.md)
+- [A restore without messages forgot the wrong clocks](restore-forgot-wrong-clocks.md)
+- [A restore hid that a lost window may have had renames](restore-hid-lost-renames.md)
 - [A restore onto more nodes than lanes left some holding nothing](restore-left-new-nodes-idle.md)
 - [Three small untruths of a restore](restore-listed-published-time-as-down.md)
+- [A restore said that 0.4.0 could start a backup of 0.5.0](restore-named-the-wrong-release.md)
+- [A restore used long results' numbers twice](restore-reused-long-numbers.md)
+- [A restore brought back tokens that the cluster had forgotten revoking](restore-revived-forgotten-tokens.md)
 - [Windows that a backup left out came back as sealed and empty](restore-sealed-lost-windows-as-empty.md)
+- [A restore left out 125 entries of the ledger](restore-skipped-a-batch.md)
 - [A restore brought back revoked tokens and erased people](restore-undid-revocations-and-erasures.md)
 - [A restore used version numbers a second time](restore-used-version-numbers-twice.md)
 - [A restored cluster said that it could go back to 0.2.0, which refused it](restored-cluster-could-not-go-back.md)
 - [A restored cluster waited for objects that its backup had lacked](restored-cluster-waited-for-lost-objects.md)
+- [A result used the aliases of a window that it listed as a gap](result-used-aliases-of-its-gap.md)
+- [A ruled group returned without its verdict in an outage](returning-group-lacked-its-verdict.md)
 - [A node that returned from a cut marked its mates away](returning-node-marked-its-mates-away.md)
 - [A revoked host kept its etcd connections while a member was down](revoked-host-kept-its-connections.md)
+- [Two revoked hosts outvoted the cluster](revoked-hosts-outvoted-the-cluster.md)
 - [One lost disk ended the ledger while a revoked member was out](revoked-member-leaves-no-slack.md)
+- [Revoking a token's name in another case revoked nothing](revoking-in-another-case-revoked-nothing.md)
 - [A followed log without ids counted twice when it was rewritten](rewritten-log-counted-twice.md)
 - [A room was known by its name though the export gave its id](room-known-by-name.md)
 - [A verdict inside a room passed to a larger group](room-verdict-passed-to-a-larger-group.md)
@@ -259,70 +365,120 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A rotated log was skipped because its name gave the wrong compression](rotated-log-misnamed-packing.md)
 - [A rotated log was skipped because it began like an old one](rotated-log-taken-for-old.md)
 - [A plain rotation in a flood was taken for a cut, and lost lines](rotation-taken-for-a-cut.md)
+- [A user could forge rows in a table parted by tabs](rows-forged-between-tabs.md)
+- [A rule hid a campaign that added a scam](rule-hid-a-campaign-with-a-scam.md)
+- [A ruled crew lost its id to strangers](ruled-crew-lost-its-id-to-strangers.md)
 - [A ruled group that had changed accounts was new when it returned](ruled-group-forgotten-after-drift.md)
+- [Ruling again lifted earlier bans](ruling-again-lifted-bans.md)
+- [Salvage gave nothing if one window's whole crew was down](salvage-failed-for-one-crew.md)
+- [Salvaged lines lost their relays, which were then called silent](salvaged-lines-lost-their-relays.md)
 - [Lines that were saved were reported as over quota](saved-lines-reported-over-quota.md)
+- [A search gave a line to the name's earlier holder](search-gave-a-line-to-the-earlier-holder.md)
+- [A search for a renamed user's line has the whole cluster run a query](search-runs-a-query.md)
+- [A search could take two names for one](search-took-two-names-for-one.md)
+- [Four searches of long texts used up a node's memory](searches-of-long-texts-used-up-memory.md)
+- [Searches used up open files, and nodes exited](searches-used-up-open-files.md)
 - [A second change of a benign group was not announced](second-change-was-not-announced.md)
 - [A second crew inherited the first one's id and verdict](second-crew-took-a-verdict.md)
 - [A second CSV header was skipped, and columns swapped](second-header-swapped-columns.md)
 - [Erasing a person by a second name took that name's other holder](second-name-erased-its-other-holder.md)
+- [On one machine, a second long stop expired the messages from before the first](second-stop-expired-messages.md)
 - [`send` exited with 0 though it had rejected lines](send-passed-with-rejected-lines.md)
 - [`send` stopped at a cut file](send-stopped-at-cut-file.md)
 - [Senders that never slowed down took a node down](senders-that-never-slow-down.md)
+- [A service's line counted once for each listener](services-counted-once-for-each-listener.md)
 - [Nodes that shared a disk left no room to seal](shared-disks-left-no-room-to-seal.md)
+- [Shares in reasons were shares of something else](shares-in-reasons-were-of-something-else.md)
+- [One node that shed work ended every early pass](shedding-node-ended-early-passes.md)
 - [A rotated log was skipped because it was shorter than one with the same header](shorter-log-taken-for-a-copy.md)
+- [A shown name outranked the user's id](shown-name-outranked-the-users-id.md)
+- [A restored cluster ran out of memory at a restart](skipped-numbers-filled-memory.md)
 - [A Slack link took in its label](slack-link-took-its-label.md)
 - [Slowly sent backlog shut out live records](slow-backlog-shut-out-live-records.md)
 - [Slow backlogs refused each other](slow-backlogs-refused-each-other.md)
+- [A slow clock's copies counted before the right ones were sealed](slow-clock-counted-open-messages-early.md)
 - [A starting node refused live lines by its own clock](slow-clock-refused-live-lines.md)
 - [One slow disk held up every result](slow-disk-held-up-results.md)
 - [A slow link to etcd's leader stopped the results](slow-etcd-leader-stopped-results.md)
 - [A slow node's heartbeat invented outages](slow-heartbeat-invented-outages.md)
 - [A node with a slow processor was never noticed](slow-processor-went-unnoticed.md)
+- [A small second zone got no copy](small-second-zone-got-no-copy.md)
 - [A row's second place for its room was used too late](spare-room-came-too-late.md)
 - [A sparse file beside the log hung a feed](sparse-file-hung-feed.md)
+- [Search and watches missed spellings that open a site](spellings-of-a-link-were-missed.md)
 - [Long runs of accents failed a range](stacked-marks-failed-a-range.md)
 - [One stale read from etcd would have stopped a node](stale-read-would-stop-a-node.md)
 - [Status forgot a failing webhook at a restart](status-forgot-a-failing-webhook.md)
 - [Status passed while a new disk was nearly empty](status-passed-before-repair.md)
+- [Status passed over deleted and overwritten batches](status-passed-over-lost-batches.md)
 - [Status passed while a running node's objects were damaged](status-passed-over-rewritten-objects.md)
 - [Status passed for five seconds after an etcd member had gone](status-remembered-a-dead-etcd-member.md)
 - [A steady reader of a listing was cut off](steady-reader-of-a-listing-was-cut-off.md)
 - [A stop-gap id was given back by names, not by people](stop-gap-ids-ignored-renames.md)
 - [A stopped feed cannot find a cluster whose nodes have all changed](stopped-feed-lost-the-cluster.md)
+- [Sending a few lines closed every gap of their relay](stray-lines-closed-a-gap.md)
 - [Two stray quotes swallowed rows that left out their last cell](stray-quotes-among-short-rows.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
 - [An analysis failed when the fast SVD did not converge](svd-did-not-converge.md)
+- [The syslog-ng recipe dropped lines](syslog-ng-dropped-lines.md)
+- [A call that got a 2xx answer was repeated without end](taken-webhook-call-repeated.md)
+- [Those with the least evidence were ranked as the strongest](talkers-ranked-strongest.md)
 - [Texts were compared as names are](texts-compared-as-names.md)
 - [Three texts under one id displaced strangers' messages](three-texts-displaced-strangers.md)
 - [A date or the time of day beside it was dropped](time-of-day-dropped.md)
 - [Groups with no keywords depended on the processor](timing-groups-depended-on-the-processor.md)
 - [Rooms with an id and a title were one room](titled-rooms-were-one-room.md)
 - [The lease on tokens stood still in a suspend](token-lease-slept-through-suspend.md)
+- [A power cut that tore only unsynced bytes left open windows missing](torn-write-condemned-open-windows.md)
+- [A member with twenty nicks made a node load every alias](twenty-nicks-loaded-every-alias.md)
+- [A backlog of 30,000 messages met a cap of two million](twin-cap-met-early.md)
+- [A node without the ledger said that its lanes had no twins](twin-search-by-an-old-calendar.md)
+- [A search for twins that lacked a window was never repeated](twin-search-with-a-gap-was-final.md)
+- [A change of the horizon made far copies count twice](twins-and-a-changed-horizon.md)
+- [Copies over 1,024 slots late counted twice](twins-beyond-1024-slots.md)
+- [Far copies counted twice for some pairs of relays](twins-of-relays-with-alike-marks.md)
 - [Two checks of the trials excused too much](two-checks-excused-too-much.md)
 - [Two wrong clocks that the vote misses](two-clocks-that-the-vote-misses.md)
 - [Two bad disks before the upgrade is finished](two-disks-before-the-upgrade-is-finished.md)
 - [Two drains revoked two of three etcd members](two-drains-broke-the-ledger.md)
+- [Two groups of one version shared one verdict](two-groups-shared-one-verdict.md)
 - [A two-line text before the time column was cut](two-line-text-before-the-time.md)
+- [Two old images of disks sealed short windows](two-old-images-sealed-short-windows.md)
 - [With two relays, a cut copy counted twice](two-relays-cut-copies.md)
 - [A cut copy counted twice when both relays were wrong](two-wrong-clocks-hid-a-cut-copy.md)
 - [Messages of a failed range expired uncounted](uncounted-messages-expired.md)
+- [An unknown rank made a second connection](unknown-rank-made-a-ghost.md)
+- [An etcd log that could not be read passed for blank or short](unread-etcd-log-passed-for-blank.md)
+- [Senders vouched for files that they had not read](unread-files-were-vouched-for.md)
+- [A key file that could not be read was overwritten](unread-key-file-was-overwritten.md)
 - [Listings that nobody read filled a node](unread-listings-filled-a-node.md)
+- [An unreadable member list looked absent](unreadable-member-list-looked-absent.md)
 - [One unreadable version blocked every later webhook call](unreadable-version-blocked-webhooks.md)
+- [An unreadable version undid a rule for good](unreadable-version-undid-a-rule.md)
 - [A power cut could empty a new cluster's keys](unsynced-folders.md)
 - [An unused array of objects made `send` five times as costly](unused-arrays-slowed-send.md)
+- [An update destroyed the only copy of what a restore had lost](update-destroyed-the-only-copy.md)
+- [An update of a backup with a damaged description dropped its messages](update-dropped-messages-after-damage.md)
 - [The upgrade trial failed now and then](upgrade-trial-failed-now-and-then.md)
 - [A filter by user hid groups when its search failed](user-filter-hid-groups-on-error.md)
+- [A verdict covered 48 people after 12 were shown](verdict-covered-an-unseen-campaign.md)
 - [A verdict given during a refresh was on no result](verdict-during-a-refresh-was-orphaned.md)
 - [After many reissues a verdict landed on an old range](verdict-landed-on-an-old-range.md)
+- [A verdict on a flood ended one node after another](verdict-on-a-flood-ended-nodes.md)
+- [A verdict on a pooled part released another crew](verdict-on-a-part-released-another.md)
 - [A verdict passed back to a name's earlier holders](verdict-passed-back-to-earlier-holders.md)
 - [A verdict took an older basis while versions could not be read](verdict-took-an-older-basis.md)
 - [`verify` failed after a restore onto more nodes](verify-asked-a-versions-old-holders.md)
 - [`verify` failed a sound version after an erasure](verify-failed-after-an-erasure.md)
+- [A watch passed over expired windows without counting them](watch-skipped-expired-windows.md)
+- [Watches counted copies twice, and missed messages](watches-had-their-own-idea-of-a-message.md)
 - [After a restore with 0.3.0, the next upgrade took every disk for emptied](way-back-by-restore-emptied-every-disk.md)
 - [A webhook's secret URL reached the log](webhook-url-reached-the-log.md)
 - [Whole dates on a quarter hour were rejected, and zones were dropped](whole-dates-rejected.md)
 - [A rename stamped 450 and 451 split a person](whole-second-rename-split-a-person.md)
 - [A whole time was joined to the column beside it](whole-time-joined.md)
+- [Japanese, Chinese and Thai words were not found](words-without-spaces-were-not-found.md)
+- [Three native modules freed with the wrong allocator](wrong-allocator.md)
 - [One relay's wrong clock dropped other relays' renames](wrong-clock-dropped-real-renames.md)
 - [Two relays with one wrong clock outvoted the right ones](wrong-relays-outvoted-right-ones.md)
 - [A rotated log of several zstd frames was read short](zstd-frames-read-short.md)
