@@ -8,9 +8,10 @@ from tests.identity.test_far_clocks import NOON, newest
 from tests.identity.test_twins import counts
 from tests.search.test_equals_scan import wait_for_review
 from tests.support.cluster import rig, shoal, wait_for
-from tests.support.scripted import chatter
+from tests.support.scripted import sighting
 
-TALK = chatter(12, NOON, NOON + 900)
+# Each slot has one speaker, so no other lane finds its twins.
+TALK = [sighting(n, NOON + 15 * n, f"user{n // 10}", f"word{n}") for n in range(60)]
 OLD_CALENDAR = """
 import shoal.refresh.twin_search as s
 class Frozen:

@@ -28,6 +28,7 @@ def passings_that_another_hour_refutes():
     for a, b, c in ((f"taker{n}", f"name{n}", f"leaver{n}") for n in range(12)):
         records += [*rename(at(2) + 600, a, b), *rename(at(2) + 600, b, c)]
         records += [sighting(name, ts, name) for name, ts in ((b, at(0) + 5), (a, at(2) + 9), (c, at(2) + 900))]
+        records.append(sighting(f"{c} again", at(2) + 990, c))
     return records
 
 
@@ -37,6 +38,7 @@ def test_a_campaign_does_not_have_those_who_took_its_members_names_as_they_left_
         records += [*rename(START + 2, f"first{n:02}", member), *rename(START + 2, f"innocent{n}", f"first{n:02}")]
         records += [sighting(f"{n} {second}", START + second, f"first{n:02}") for second in (1, 3)]
         records += [sighting(f"own {n} {k}", START + k / 9, f"innocent{n}", f"word{n}x{k}") for k in range(5)]
+        records += [sighting(f"new {n} {k}", START + 9 + k, member, f"word{n}y{k}") for k in range(3)]
     with rig(2, **SETTINGS) as cluster:
         result = play(cluster, range(9), "alpha", more=records)
         assert member_lists(result) == [
