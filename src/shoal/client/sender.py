@@ -83,13 +83,14 @@ async def send_chunks(
                 room.release()
                 _report(chunk, receipt, rejects)
                 sent.add(receipt)
-                if complete_to is not None and receipt.saved and not chunk.source.endswith(REJECTED_FILE):
+                is_log = complete_to is not None and not chunk.source.endswith(REJECTED_FILE)
+                if is_log and (saved := list(saved_times(chunk.body, receipt))):
                     if times is None and (gaps := await voucher.begin(True, vouching_s)) is not None:
                         times = SentTimes(gaps)
                     if times is None:
                         complete_to = None
                     else:
-                        times.note(chunk.source, saved_times(chunk.body, receipt))
+                        times.note(chunk.source, saved)
                 sent.rejected = rejects.count
                 bar.update(len(chunk.body))
         await reader

@@ -37,7 +37,8 @@ MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
 DELETED_S = 60.0  # a file that is deleted stays open until it has no writer, and is unchanged for this long
 MOVED_FILES = 16  # so many that were moved to another folder stay open, for a writer that never left them
 SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
-_ADRIFT = "adrift"  # noted while a file that has left the folder may have more lines, which a restart would lose
+_LIVE = "live inode"
+_ADRIFT = "adrift"  # noted while a restart would lose the lines of a file that has gone, or forget a truncation
 
 
 class _Unreadable(Exception):
@@ -79,6 +80,7 @@ class LogFollower:
         self._path, self._spool, self._unread = path, spool, UnreadLogs(spool)
         spool.name_source(source_of_log(path))
         self._is_adrift, self._was_truncated = bool(spool.recall(_ADRIFT)), False
+        self._live_inode = last_live = int(spool.recall(_LIVE) or 0)
         if self._is_adrift:
             spool.begin_run()
         self._repeats = LogRepeats.going_on_from(spool.repeats)
@@ -96,6 +98,12 @@ class LogFollower:
             self._cursors = []
             self._pass_over_old_files()
         self._scan(any_name=True)
+        # A log that was still empty has no cursor to show that it has gone. A new rotated file is taken to be it.
+        self._lacking = set[str]()
+        if last_live not in (0, *self._files, *(each.inode for each in self._cursors[-1:])):
+            self._lacking = {f"log {last_live} {time.time()}"}
+            spool.begin_run(awaits=self._lacking)
+            spool.catch_up()
         if self._live is None:
             note(f"waiting for {path} to appear")
         if checkpoint and self._cursors and not self._cursors[-1].old:
@@ -173,6 +181,9 @@ class LogFollower:
                     self._live = file
         self._close_gone([inode for inode, file in self._files.items() if inode not in present and file.read_at])
         self._note_adrift()
+        if self._live and self._live_inode != (inode := self._live.stat().st_ino):
+            self._live_inode = inode
+            self._spool.add([], notes={_LIVE: b"%d" % inode})
         held = [file.cursor for file in self._files.values()]
         if all(file.read_at or file is self._live for file in self._files.values()):
             spare = self._cursors[-SPARE_CURSORS:]
@@ -205,7 +216,7 @@ class LogFollower:
 
     def _note_adrift(self) -> None:
         away = (file for inode, file in self._files.items() if file.live_at > -math.inf and _inode(file.path) != inode)
-        is_adrift = any(
+        is_adrift = self._was_truncated or any(
             file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
         )
         if is_adrift != self._is_adrift:
@@ -299,6 +310,7 @@ class LogFollower:
                 self._warn_if_gone(cursor)
                 self._warn_of_truncation()
                 self._was_truncated = True
+                self._note_adrift()
             return True
         end = block.rfind(b"\n") + 1
         if end <= seen and (ended or len(block) == seen + CHUNK_BYTES):
@@ -319,6 +331,9 @@ class LogFollower:
         if self._cursors and cursor is not self._cursors[-1]:
             self._turn_to(file, cursor, self._cursors[-1])
             notes = self._unread.turn(is_to_live=file is self._live)
+        if self._lacking and not cursor.offset:
+            file.stands_for.update(self._lacking if file.live_at == -math.inf and file is not self._live else ())
+            self._lacking = set()
         if self._was_truncated and (file is self._live or (file.live_at > -math.inf and not cursor.offset)):
             self._was_truncated = False
             self._spool.begin_run()

@@ -1,0 +1,82 @@
+"""Every line of a time that a follower vouches for has been delivered, through random mishaps."""
+
+import gzip
+import json
+import random
+
+import pytest
+
+from shoal.client.extents import saved_times
+from shoal.client.feeds import follow
+from shoal.records.receipt import Receipt
+from tests.feeds.test_follow import START, Log, Reader
+from tests.support.cluster import json_lines
+from tests.support.scripted import sighting
+
+
+class TimedLog(Log):
+    def lines(self, count):
+        self.written += (new := [START + 10 * (len(self.written) + each) for each in range(count)])
+        return json_lines(sighting(str(ts), ts) for ts in new).encode()
+
+
+class Feed:
+    def __init__(self, folder):
+        self.log, self.saved, self.vouched = TimedLog(folder / "chat"), set(), set()
+        self.log.write(3)
+        self.reader = Reader(self.log, folder / "spool")
+
+    def deliver(self, is_taken=lambda: True):
+        spool = self.reader.spool
+        while self.reader.follower.step():
+            pass
+        for number, chunk in [each for each in spool.newest_first() if is_taken()]:
+            self.saved.update(json.loads(line)["ts"] for line in chunk.body.splitlines())
+            spool.progress.note_delivered(range(number, number + 1), saved_times(chunk.body, Receipt(0, 0, [])))
+            spool.remove({number: chunk})
+        self.vouched |= {ts for each in spool.watermarks() for ts in self.log.written if each.since <= ts < each.before}
+        assert self.vouched <= self.saved
+
+
+@pytest.fixture
+def feed(tmp_path, monkeypatch):
+    for wait in "SCAN_S", "SETTLED_S":
+        monkeypatch.setattr(follow, wait, -1)
+    yield (feed := Feed(tmp_path))
+    feed.reader.stop()
+
+
+@pytest.mark.parametrize("seed", range(49, 61))
+@pytest.mark.parametrize("faults", [(), ("moved away", "cut")], ids=["no faults", "faults"])
+def test_a_follower_vouches_only_for_delivered_lines_and_for_all_if_none_is_lost(feed, tmp_path, faults, seed):
+    chance, log = random.Random(seed), feed.log
+    for turn in range(12):
+        feed.deliver(lambda: chance.random() < 0.6)
+        if is_stopped := chance.random() < 0.5:
+            feed.reader.stop()
+        log.write(chance.choice([1, 5, 60]))
+        if (fate := chance.choice(["kept", "renamed", "packed", *faults])) == "moved away":
+            log.path.rename(tmp_path / str(turn))
+        elif fate != "kept":
+            rotated = log.rename()
+            if fate != "renamed":
+                packed = gzip.compress(rotated.read_bytes())
+                rotated.with_name(f"{rotated.name}.gz").write_bytes(packed[:-40] if fate == "cut" else packed)
+                rotated.rename(tmp_path / str(turn))  # so that no file system gives its inode to the next log
+        log.write(chance.choice([0, 2]))
+        if is_stopped:
+            feed.reader.restart()
+    log.write(3)
+    feed.deliver()
+    assert feed.vouched >= set(log.written[-2 if faults else 0 : -1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a log that was packed and made anew.")
+def test_a_truncation_while_the_feed_is_stopped_leaves_a_gap(feed):
+    feed.deliver()
+    feed.reader.stop()
+    feed.log.copy_and_truncate()
+    feed.log.lines(1)  # written between the copy and the truncation
+    feed.log.write(3)
+    feed.reader.restart()
+    feed.deliver()
