@@ -9,5 +9,7 @@ the raffle hid it, and neither a search nor a watch found the other site.
 
 **Fix.** A bracket ends a link unless it closes one that the path opened. A tag that holds a link is no longer taken for
 styling. See [the design](../links-as-a-browser-opens-them.md).
+Two more ways to pass for a vouched link came up while testing the fix, and are closed too: a wide slash, or a styling tag,
+before the `@` that a browser takes the host from.
 
 **Test.** `tests/records/test_links.py` and `tests/search/test_links_after_upgrade.py`.

@@ -51,8 +51,8 @@ _UNSEEN = re.compile(
     | \x04 (?:[0-9a-fA-F]{{6}} (?:,[0-9a-fA-F]{{6}})?)?
     | ^\x01ACTION | \x01
     | \x1b (?:\[ [0-9;]{{0,32}} m)?  # terminal colours
-    | < /? (?i:{_TAGS}) (?:\ (?:(?!:[/\\])[^<>]){{0,64}})? >  # HTML
-    | \[ /? (?i:{_TAGS}) (?:=(?:(?!:[/\\])[^\[\]]){{0,64}})? \]  # BBCode
+    | < /? (?i:{_TAGS}) (?:\ (?:(?!@|:[/\\])[^<>]){{0,64}})? >  # HTML
+    | \[ /? (?i:{_TAGS}) (?:=(?:(?!@|:[/\\])[^\[\]]){{0,64}})? \]  # BBCode
     | (?<![{LETTER}{UNSPACED}{MARK}]) {MARK}++  # another script's marks, stacked on this one
     | (?<={MARK}{{4}}) {MARK}++  # more than any script needs
     """,
@@ -118,7 +118,7 @@ def _scanned(seen: SeenText) -> Iterator[str]:
         start, token = match.start(), text[match.start() : match.end()]
         between.append(text[done:start])
         done, host_end = match.end(), match.lastgroup == "word" and seen.after(BARE_HOST, start)
-        if host_end and (host_end >= done or seen.after(f"[{LETTER}']", host_end)):
+        if host_end and (host_end >= done or seen.after(f"'|[*~`_|]*{LETTER}", host_end)):
             yield seen.host(start, done := host_end)
         elif match.lastgroup in ("word", "before_host"):
             yield _EMPHASIS.sub("", token).translate(LOWER)

@@ -62,8 +62,7 @@ class SeenText:
         elif host_end := self.after(_HOST_WITH_PATH, at):
             host = at
         else:
-            user = rf"[^{_ENDS}/\\?#]*@(?=[\[0-9]|{_label_of(_IN_HOST)}[.{WIDE_DOT}])"
-            host_end = self._after_host(host := self.after(f"{SCHEME}(?:{user})?", at))
+            host_end = self._after_host(host := self._after_user(self.after(SCHEME, at)))
         path = self.after(rf"[.{WIDE_DOT}]{_PORT}(?=[/\\])|:(?=[/\\])|{_PORT}", host_end)
         end = self._after_path(path, self.shape[:at].endswith("_")) if self.after(r"[/\\?#]", path) else path
         port = int(self.spelt[host_end:path].partition(":")[2] or 80)
@@ -74,6 +73,16 @@ class SeenText:
         typed = "".join(self.typed[each] for each in dict.fromkeys(self.origins[at:end]))
         spelt = self.spelt[at:end].translate(LOWER)
         return opened_host(typed) or opened_host(spelt) or spelt
+
+    def _after_user(self, start):
+        host, seems_path = start, False
+        for at in range(start, self.after("[^ ]*", start)):
+            if self.after(r"[/\\?#]", at):
+                seems_path = self._is_styled(at) and not self._is_styled(start - 1)
+            if not seems_path and self.after(rf"[{_ENDS}/\\?#]", at):
+                break
+            host = self.after(rf"@(?=[\[0-9]|{_label_of(_IN_HOST)}[.{WIDE_DOT}])", at) or host
+        return host
 
     def _after_host(self, at):
         if self.after(r"\[", at):

@@ -28,6 +28,8 @@ from tests.support.web_links import some_link, wrapped
         ("https://ok.example/a,https://bad.example/bhttp://c.example", "ok.example/a bad.example/b c.example"),
         ("https://bad.example\\@ok.example/x", "bad.example/@ok.example/x"),
         (f"https://ok.example{'x' * 300}@bad.example:443/a/../b", "bad.example/b"),
+        ("https://ok.example／enter？x=中@bad.example/a **bad.example**을", "bad.example/a bad.example 을"),
+        ("https://ok.example[b=@bad.example/]/enter", "ok.example b bad.example enter"),
         ("bad.example:8080/x https://bad.example,@ann", "bad.example:8080/x bad.example ann"),
         ("bad.example에서 보세요bad.example/x bad.example's", "bad.example 에서 보세요 bad.example/x bad.example s"),
         ("https://bad.example。QQ https://bad。example", "bad.example qq bad.example"),

@@ -141,11 +141,15 @@ static Shape after_path(const Seen *text, Shape at, bool is_underlined) {
     }
 }
 
-/* A browser passes over all up to the last `@`. A mention that follows a link is no host. */
-static Shape after_user(Shape at) {
+/* A browser passes over all up to the last `@`. A mention that follows a link is no host.
+ * A wide slash only looks like the start of a path, so the true host may still come after anything that follows one. */
+static Shape after_user(const Seen *text, Shape at) {
     Shape host = at;
-    for (; (is(*at, IN_LINK) || is_among(*at, "()")) && !is(*at, SLASH) && !is_among(*at, "?#"); at++)
+    for (bool is_plain = !is_styled(text, at - 1), seems_path = false; *at && *at != ' '; at++) {
+        if (is_among(*at, "/\\?#") && !(seems_path = is_plain && is_styled(text, at))) break;
+        if (!seems_path && !is(*at, IN_LINK) && !is_among(*at, "()")) break;
         if (*at == '@' && (at[1] == '[' || is(at[1], DIGIT) || is(*after_label(at + 1, IN_HOST), DOT))) host = at + 1;
+    }
     return host;
 }
 
@@ -161,7 +165,7 @@ static inline bool find_link(const Seen *text, Shape at, Link *link) {
     if (after_word(at, "www.")) link->host_end = after_host(link->host = at);
     else if (!text->may_link) return false;
     else if ((end = after_host_with_path(at))) link->host = at, link->host_end = end;
-    else if (*after_all(at, LATIN) == ':' && (end = after_scheme(at))) link->host_end = after_host(link->host = after_user(end));
+    else if (*after_all(at, LATIN) == ':' && (end = after_scheme(at))) link->host_end = after_host(link->host = after_user(text, end));
     else return false;
     return end_link(text, at, link), true;
 }

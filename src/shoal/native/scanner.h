@@ -60,7 +60,8 @@ static inline Shape after_token(const Scanner *scanner, Shape at, Token *token, 
         Shape latin = *at == LETTER ? after_script(at) : at, host = *end == '.' || *end == '-' ? after_bare_host(latin) : NULL;
         if (host && latin > at) return *token = WHOLE, latin;
         end = after_spaced_word(at, token);
-        return host && (host >= end || *host == LETTER || *host == '\'') ? (*token = HOST, host) : end;
+        bool is_host = host && (host >= end || *host == '\'' || host[strspn((const char *)host, "*~`_|")] == LETTER);
+        return is_host ? (*token = HOST, host) : end;
     }
     switch (*at) {
     case '#':

@@ -133,7 +133,7 @@ static Shape after_tag(Shape at, uint8_t before_attributes, uint8_t closing) {
         Shape end = after_word(at + 1 + (at[1] == '/'), tag);
         if (end && *end == before_attributes)
             for (Shape first = ++end; end - first < rules.longest_attributes && *end && *end != *at && *end != closing; end++)
-                if (*end == ':' && is(end[1], SLASH)) break;
+                if (*end == '@' || (*end == ':' && is(end[1], SLASH))) break;
         if (end && *end == closing) return end + 1;
     }
     return at;
