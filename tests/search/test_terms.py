@@ -81,3 +81,18 @@ def test_nodes_and_results_of_an_earlier_release_still_find_a_site_in_punycode()
     assert phrases_in(f"https://{stored}") == [(stored,)] and phrases_in("bücher.example") == [("bücher.example",)]
     for term in (Term("keyword", f"https://{stored}"), Term("keyword", "bücher.example/a")):
         assert keyword_hash(stored) in term.hashes and term.is_among([stored]) and term.is_among(["bücher.example/a"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is among the known issues.")
+@pytest.mark.parametrize(
+    ("term", "text", "is_found"),
+    [
+        ("https://chat.example/#/ours", "https://chat.example/#/theirs", False),
+        ("w.example/北京", "https://w.example/%E5%8C%97%E4%BA%AC", True),
+        ("t.example/Rw7", "_see https://t.example/Rw7_", True),
+        ("t.example/Rw7", "https://t.example/Rw7привет", True),
+        ("שלום", "שָׁלוֹם", True),
+    ],
+)
+def test_a_spelling_that_is_still_misread(term, text, is_found):
+    assert bool(finder([text])(term)) == is_found
