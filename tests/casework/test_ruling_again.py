@@ -1,5 +1,7 @@
 """A further verdict releases nobody by accident, and covers nobody who was left out."""
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
@@ -48,16 +50,21 @@ def test_a_call_whose_answer_was_lost_does_not_overrule_a_colleague(cluster, mon
     async def losing_an_answer(self, node, method, *rest):
         answer = await ask(self, node, method, *rest)
         if meanwhile and method != "GET":
-            assert cluster.call(*meanwhile.pop(), role="analyst").status == 200
+            assert meanwhile.pop()(json.loads(answer)).status == 200
             raise ConnectionResetError
         return answer
 
     monkeypatch.setattr(Cluster, "_ask", losing_an_answer)
     for call in (lambda: desk.verdict(id, "coordinated", "a scam"), lambda: desk.withdraw_verdict(id)):
-        meanwhile.append(("PUT", f"/v1/verdicts/{id}", {"verdict": "benign", "reason": "ours"}))
-        assert call().standing.by == "analyst"
-    meanwhile.append(("PATCH", "/v1/allowlist", {"remove": ["bot"]}))
+        meanwhile.append(lambda _: cluster.call("PUT", f"/v1/verdicts/{id}", {"verdict": "benign", "reason": "ours"}))
+        assert call().standing.verdict == "benign"
+    meanwhile.append(lambda _: cluster.call("PATCH", "/v1/allowlist", {"remove": ["bot"]}))
     assert not desk.request("PATCH", "/v1/allowlist", json={"add": ["bot"], "reason": "ours"})["entries"]
+    meanwhile.append(lambda rule: cluster.call("DELETE", f"/v1/rules/{rule['id']}"))
+    assert desk.add_rule("ours", like=id).is_removed
+    meanwhile.append(lambda watch: cluster.call("DELETE", f"/v1/watches/{watch['id']}"))
+    desk.request("POST", "/v1/watches", json={"text": "zorkcoin", "reason": "odd"})
+    assert not desk.get("watches")["watches"]
 
 
 def test_a_row_whose_versions_have_expired_shows_what_has_changed_and_a_verdict_closes_it(cluster):

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.events.log import EventLog, Logged, LoggedKind, entries_for
+from shoal.casework.repeats import MOST_CALLS, noting_call
 from shoal.detector.findings import Group
 from shoal.identity.events import SAME_EVENT_S
 from shoal.identity.names import SHOWN_S, as_shown, founding_name, held_until
@@ -27,8 +28,7 @@ from shoal.runtime.tasks import in_thread_if_large, together
 from shoal.runtime.terminal import moment
 from shoal.windows.erasures import Erased
 
-ALLOWLIST, ALLOWLIST_CALLS = "allowlist", "calls/allowlist"
-MOST_CALLS = 64  # whose repeats are known for such
+ALLOWLIST = "allowlist"
 VERDICTS, BASES = "verdict/", "basis/"
 MOST_ALLOWLIST_BYTES = 1 << 20  # with the names taken off, this fits in one write to the ledger
 MOST_REMOVED_BYTES = 64 << 10
@@ -618,10 +618,8 @@ class Decisions:
 
         while True:
             old, revision = await self._allowlist()
-            made = await self._ledger.get(ALLOWLIST_CALLS) if call else None
-            if call in (calls := msgspec.json.decode(made.value) if made else []):
+            if (also := await noting_call(self._ledger, ALLOWLIST, call)) is None:
                 return old
-            also = {ALLOWLIST_CALLS: msgspec.json.encode([*calls, call][-MOST_CALLS:])} if call else None
             if (new := change(old)) == old or await self._ledger.swap(
                 ALLOWLIST, revision, msgspec.json.encode(new), also
             ):

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.decisions import BadDecision, Reason
+from shoal.casework.repeats import noting_call
 from shoal.detector.everyday import is_everyday
 from shoal.detector.index.tokens import word_of
 from shoal.ledger.interface import Ledger
@@ -120,7 +121,7 @@ class OrderBook(Generic[T]):
     async def get(self, id: str) -> T | None:
         return next((each for each in await self.read() if each.id == id), None)
 
-    async def add(self, new: T) -> T:
+    async def add(self, new: T, call: str | None = None) -> T:
         def with_it(old: list[T]) -> list[T]:
             same = next((each for each in old if each.essence == new.essence), None)
             orders = [*(each for each in old if each is not same), new.renewing(same) if same else new]
@@ -128,13 +129,16 @@ class OrderBook(Generic[T]):
                 raise BadDecision(f"a cluster keeps {self._most:,} {self._key}, of {MOST_BYTES // 1000} kB in all")
             return orders
 
-        return (await self.change(with_it))[-1]
+        orders = await self.change(with_it, call)
+        return next((each for each in reversed(orders) if each.essence == new.essence), new)
 
-    async def change(self, change: Callable[[list[T]], list[T]]) -> list[T]:
+    async def change(self, change: Callable[[list[T]], list[T]], call: str | None = None) -> list[T]:
         while True:
-            old = await self.read()
+            old, revision = await self.read(), self._revision
+            if (also := await noting_call(self._ledger, self._key, call)) is None:
+                return old
             if (new := change(old)) == old or await self._ledger.swap(
-                self._key, self._revision, msgspec.json.encode(new)
+                self._key, revision, msgspec.json.encode(new), also
             ):
                 return new
 

@@ -96,7 +96,7 @@ class BenignRules:
         """Brings this node's copy of both series' decisions up to the heads that it knows."""
         await together(each.read(each.newest) for each in (self.hiding, self._long_hiding))
 
-    async def add(self, asked: NewRule, by: str) -> BenignRule:
+    async def add(self, asked: NewRule, by: str, call: str | None = None) -> BenignRule:
         said, rooms = _vouched_for(asked, await self._in_full(asked.like) if asked.like else None)
         links = keys_of(said).links
         rule = BenignRule(
@@ -112,11 +112,11 @@ class BenignRules:
             after_version=(await self._archive.fresh_head()).version,
             after_long_version=(await self._archive.long.fresh_head()).version,
         )
-        return await self.book.add(rule)
+        return await self.book.add(rule, call)
 
-    async def remove(self, id: str) -> list[BenignRule]:
+    async def remove(self, id: str, call: str | None = None) -> list[BenignRule]:
         """It stays listed, so that analysts can still see what it hid."""
-        return await self.book.change(lambda old: [it.removed(self._now()) if it.id == id else it for it in old])
+        return await self.book.change(lambda old: [it.removed(self._now()) if it.id == id else it for it in old], call)
 
     async def _in_full(self, id: str) -> Group:
         """The group as it was last seen, with any keywords that its result had no room for."""

@@ -58,7 +58,7 @@ class Watches:
         expiry = partial(self.book.keep_up, self._name, self._calendar, lambda settings: settings.message_life)
         return {"search for what is watched": partial(self.watcher.keep_up, self._name), "expire the watches": expiry}
 
-    async def add(self, asked: NewWatch, by: str) -> TextWatch:
+    async def add(self, asked: NewWatch, by: str, call: str | None = None) -> TextWatch:
         """It begins with the windows that are still open."""
         page = await self._calendar.refresh()
         watch = TextWatch(
@@ -71,10 +71,10 @@ class Watches:
             keywords=tuple(dict.fromkeys(typed_keywords(asked.text))),
             since=(page.closed + 1) * page.settings.window_s,
         )
-        return await self.book.add(watch)
+        return await self.book.add(watch, call)
 
-    async def remove(self, id: str) -> None:
-        await self.book.change(lambda old: [each for each in old if each.id != id])
+    async def remove(self, id: str, call: str | None = None) -> None:
+        await self.book.change(lambda old: [each for each in old if each.id != id], call)
 
     async def listed(self) -> WatchList:
         state, _ = await self.watcher.state()

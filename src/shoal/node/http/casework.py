@@ -376,7 +376,7 @@ async def _newest(request: web.Request, id: str) -> Found | None:
     return found
 
 
-def _call(request: web.Request) -> str | None:
+def call_key(request: web.Request) -> str | None:
     """What a call has in common with its repeats, and with no other."""
     key = request.headers.get("Idempotency-Key")
     return xxhash.xxh3_64_hexdigest(ascii((caller(request), key)).encode()) if key else None
@@ -409,7 +409,7 @@ async def give_verdict(request: web.Request) -> web.Response:
         found = found.report, found.report.groups[0]
     with refusing():
         verdicts = await casework.keeping.rule(
-            id, verdict, found, caller(request), asked.seen, ended, call=_call(request)
+            id, verdict, found, caller(request), asked.seen, ended, call=call_key(request)
         )
     await casework.queue.claims.release([id])
     return json(await casework.member_lists.with_released(verdicts))
@@ -422,9 +422,9 @@ async def undo_verdict(request: web.Request) -> web.Response:
     asked = read_parameters(request, UndoAsked)
     with refusing():
         if asked.revert and asked.seen is not None:
-            verdicts = await casework.decisions.revert(id, caller(request), asked.seen, _call(request))
+            verdicts = await casework.decisions.revert(id, caller(request), asked.seen, call_key(request))
         else:
-            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen, call=_call(request))
+            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen, call=call_key(request))
     return json(await casework.member_lists.with_released(verdicts))
 
 
@@ -449,4 +449,4 @@ async def read_allowlist(request: web.Request) -> web.Response:
 async def change_allowlist(request: web.Request) -> web.Response:
     asked = await read_json(request, AllowlistChange)
     with refusing():
-        return json(await parts_of(request).casework.change_allowlist(asked, caller(request), _call(request)))
+        return json(await parts_of(request).casework.change_allowlist(asked, caller(request), call_key(request)))

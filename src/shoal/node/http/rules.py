@@ -5,7 +5,7 @@ from aiohttp import web
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.rules.rule import BenignRule
 from shoal.casework.rules.service import NewRule
-from shoal.node.http.casework import refusing
+from shoal.node.http.casework import call_key, refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
 
@@ -26,7 +26,7 @@ async def add_rule(request: web.Request) -> web.Response:
     asked = await read_json(request, NewRule)
     await require_level(request, EVENTS_LEVEL, "a rule")
     with refusing():
-        return json(await parts_of(request).casework.rules.add(asked, caller(request)))
+        return json(await parts_of(request).casework.rules.add(asked, caller(request), call_key(request)))
 
 
 @routes.get(ONE)
@@ -38,7 +38,7 @@ async def read_rule(request: web.Request) -> web.Response:
 @routes.delete(ONE)
 @allow("analyst", "admin")
 async def remove_rule(request: web.Request) -> web.Response:
-    return json(await parts_of(request).casework.rules.remove((await _named(request)).id))
+    return json(await parts_of(request).casework.rules.remove((await _named(request)).id, call_key(request)))
 
 
 async def _named(request: web.Request) -> BenignRule:

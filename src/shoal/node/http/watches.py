@@ -5,7 +5,7 @@ from aiohttp import web
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.watches.watch import NewWatch
 from shoal.node.http.auditing import note_speakers
-from shoal.node.http.casework import refusing
+from shoal.node.http.casework import call_key, refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
 
@@ -26,7 +26,7 @@ async def add_watch(request: web.Request) -> web.Response:
     asked = await read_json(request, NewWatch)
     await require_level(request, EVENTS_LEVEL, "a watch")
     with refusing():
-        return json(await parts_of(request).casework.watches.add(asked, caller(request)))
+        return json(await parts_of(request).casework.watches.add(asked, caller(request), call_key(request)))
 
 
 @routes.get(ONE)
@@ -44,5 +44,5 @@ async def read_watch(request: web.Request) -> web.Response:
 @allow("investigator", "admin")
 async def remove_watch(request: web.Request) -> web.Response:
     watches = parts_of(request).casework.watches
-    await watches.remove(request.match_info["watch"])
+    await watches.remove(request.match_info["watch"], call_key(request))
     return json(await watches.listed())
