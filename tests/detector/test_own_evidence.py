@@ -95,6 +95,14 @@ def test_the_author_of_a_line_that_a_crew_copies_is_no_member(warmed_up, seed):
     assert members(chat) == [crew]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They did just what each of the crew did.")
+def test_the_author_of_a_copied_line_who_says_nothing_else_is_no_member():
+    chat = Chat(users=600, seed=0)
+    chat.say(*chat.newcomers(1), 95, [LINE])
+    crew = post(chat, LINE, 30)
+    assert members(chat) == [crew]
+
+
 def test_somebody_who_quotes_a_crew_to_answer_it_is_no_member(seed):
     chat = Chat(users=600, seed=seed)
     crew = post(chat, text := ADVERT.format("in", "https://signals.example/go"), 30)

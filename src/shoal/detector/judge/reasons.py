@@ -42,7 +42,7 @@ WORDINGS: dict[str, _Wordings] = {
     ),
     "outsiders": (
         (NONE, "Nobody outside the group posts such messages."),
-        (ANY, "{:.0%} of the people who post such messages do so too seldom to count as members."),
+        *_share("the people who post such messages", "do so too seldom to count as members")[1:],
     ),
     "devotion": (
         (0.01, "These messages are a tiny part of what the members say."),
