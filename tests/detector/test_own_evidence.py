@@ -103,6 +103,17 @@ def test_the_author_of_a_copied_line_who_says_nothing_else_is_no_member():
     assert members(chat) == [crew]
 
 
+@pytest.mark.parametrize("lines", [1, 8])
+def test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_in_one_burst_are_members(lines, seed):
+    chat = Chat(users=600, seed=seed)
+    crew, text = chat.newcomers(45), ADVERT.format("in", "https://signals.example/go")
+    for place, person in enumerate(crew):
+        for _ in range(lines):
+            chat.say(person, chat.random.uniform(0, 290), chat.filler())
+        chat.say(person, chat.random.uniform(300, 330), [text, *chat.rare(3 * (place >= 6))])
+    assert members(chat) == [sorted(crew)]
+
+
 def test_somebody_who_quotes_a_crew_to_answer_it_is_no_member(seed):
     chat = Chat(users=600, seed=seed)
     crew = post(chat, text := ADVERT.format("in", "https://signals.example/go"), 30)

@@ -24,6 +24,7 @@ FEWEST_BARE = 0.05
 """In a very large group that adds words of its own, this share may have added none by chance."""
 REACTION_S = 3
 """Nobody reads a post and answers it in so few seconds."""
+BURST_S = 60
 MOST_COUNTED = 15
 """A core whose posts have so many unshared words has no script that anybody could add to."""
 
@@ -195,19 +196,22 @@ def _is_unlike_repeaters(posts: ActorPosts, has_own_text: Array, repeaters: Arra
 
 
 def _is_second_crew(posts: ActorPosts, answers: Array, core: _Core, team: Team) -> Array:
-    """Whether each actor is one of several strangers to their rooms who add words, and are not merely answering.
+    """Whether each actor is one of several who add words, and are not merely answering.
 
-    Such a crew begins as early as the core, goes to rooms of its own or does nothing but post twice. Or else it says
-    nothing else, and dwarfs the core.
+    Any accounts are such a crew if they begin in one burst with the core. Strangers to their rooms are also one if they
+    begin as early, go to rooms of their own or do nothing but post twice, or if they say nothing else and dwarf it.
     """
     is_stranger, is_silent = answers & ~posts.at_home, answers & (posts.other_talk == 0)
-    is_early = (posts.second - REACTION_S) * core.actors[posts.candidate] <= core.seconds[posts.candidate]
+    lag = posts.second - (core.seconds // np.maximum(core.actors, 1))[posts.candidate]
+    is_early, is_close = answers & (lag <= REACTION_S), answers & (np.abs(lag) <= BURST_S / 2)
     is_unprompted = is_stranger & (is_early | posts.has_any(core.in_room == 0) | is_silent & (posts.posts > 1))
-    own = posts.of_actors(answers, is_stranger, is_silent, is_unprompted)
-    everybody, strangers, silent, unprompted = team.agree(own, add)
+    own = posts.of_actors(answers, is_stranger, is_silent, is_unprompted, is_early, is_close)
+    everybody, strangers, silent, unprompted, early, close = team.agree(own, add)
+    is_burst = (early > MINORITY * everybody) & (close >= np.maximum(FEWEST_MEMBERS, MOST * everybody))
     is_crew = (unprompted > MINORITY * strangers) & (strangers >= MOST * everybody)
     is_crew |= (core.actors <= MINORITY * silent) & (silent > NEARLY_ALL * everybody)
-    return np.asarray(is_stranger & (is_crew & (strangers >= FEWEST_MEMBERS))[posts.candidate])
+    is_crew &= strangers >= FEWEST_MEMBERS
+    return np.asarray(is_close & is_burst[posts.candidate] | is_stranger & is_crew[posts.candidate])
 
 
 def _histogram(candidate: Array, words: Array, count: int) -> Array:
