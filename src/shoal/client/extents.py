@@ -32,12 +32,12 @@ class LogExtent(NamedTuple):
     @property
     def silence_s(self) -> float:
         """So long a silence is usual in this log, and is no sign that lines are missing."""
-        return max(self.pause_s, LEAST_LEAD_S) + 2 * TICK_S
+        return min(max(self.pause_s, LEAST_LEAD_S) + 2 * TICK_S, MOST_LEAD_S)
 
     @property
     def opened_at(self) -> float:
         """A log begins with a silence, or else no range would be whole unless a line fell on its first instant."""
-        return max(self.first - min(self.silence_s, MOST_LEAD_S), 0.0)
+        return max(self.first - self.silence_s, 0.0)
 
 
 def saved_times(lines: bytes, receipt: Receipt) -> Iterator[tuple[str, Array]]:
