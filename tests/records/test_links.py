@@ -94,3 +94,9 @@ def test_a_link_that_an_earlier_release_stored_still_stands_for_its_text(stored,
     assert set(keywords(text)) == as_read_now([stored]) - {stored}
     basis, group = Basis(1, 0, 900, (), (stored,), 1), Group(members=["a"], keywords=keywords(text), rooms=[], score=1)
     assert not basis.is_departed_from(group, 1800)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Another script within a segment ends the link.")
+def test_a_rule_tells_pages_apart_that_differ_only_in_another_script():
+    rule = replace(rule_for(WORDS), links=tuple(keywords("https://pages.example/2024抽奖")[:1]))
+    assert not conduct(WORDS, f"{' '.join(WORDS)} https://pages.example/2024赠品").keeps_to(rule, 1)
