@@ -7,7 +7,8 @@ import time
 import pytest
 
 from shoal.casework.decisions import MemberListSize, Reversal, Ruling
-from shoal.casework.ids.rulings import RuledOn, shared_out
+from shoal.casework.ids.rulings import RuledOn, share_of, shared_out
+from shoal.casework.member_list import Label, MemberList, ShownPerson
 from tests.casework.test_queue import until_filed
 from tests.support.campaigns import SETTINGS, crew_of, line_of, play
 from tests.support.cluster import rig, shoal, up, wait_for
@@ -128,6 +129,11 @@ def test_the_rulings_of_parted_groups_go_with_their_people():
     assert shared_out([ours, theirs, none], ruled_on, people) == {"g-a": [ours, none], "g-b": [theirs, none]}
     back = given("coordinated", "abc", restored=Reversal("bo", 2))
     assert shared_out([ours, theirs, back], ruled_on, people) == {"g-a": [ours], "g-b": [theirs, none]}
-    assert shared_out([given("watch", "abcxyz")], ruled_on, people) == {
-        "g-a": [given("watch", "abcxyz", needs_review=True)]
+    on_all, in_doubt = given("watch", "abcxyz"), given("watch", "abcxyz", needs_review=True)
+    assert shared_out([ours, on_all], ruled_on, people) == {"g-a": [ours, in_doubt], "g-b": [in_doubt]}
+    assert shared_out([ours, on_all, back], ruled_on, people) == {
+        "g-a": [ours, in_doubt, back],
+        "g-b": [in_doubt, none],
     }
+    whole = MemberList.having("g-a", [ShownPerson((Label(name, 1),)) for name in "abcmxyz"])
+    assert [share_of(id, whole, people).covered for id in people] == [list("abcm"), list("xyz")]

@@ -6,9 +6,9 @@ from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
-from shoal.casework.decisions import Decisions
+from shoal.casework.decisions import Decisions, MemberListSize
 from shoal.casework.history import AFTER_EVERY_LONG, History
-from shoal.casework.ids.rulings import RuledOn, shared_out
+from shoal.casework.ids.rulings import RuledOn, share_of, shared_out
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.search import Term
 from shoal.refresh.archive.head import is_long
@@ -78,9 +78,16 @@ class Parting:
             for key, it in given.items()
         }
         pasts = shared_out(verdicts.rulings, ruled_on, own)
+        keys = {id: {each.member_list_id for each in past} for id, past in pasts.items()}
         for id, past in pasts.items():
-            for ruling in past:
-                if ruling.basis and (found := given.get(key := ruling.member_list_id)) and ruled_on[key].id != id:
+            for place, ruling in enumerate(past):
+                if not (ruling.basis and (found := given.get(key := ruling.member_list_id))):
+                    continue
+                if len(owners := {each: own[each] for each in keys if key in keys[each]}) > 1:
+                    await self._member_lists.copy_to(id, share := share_of(id, found, owners), ruling.basis)
+                    size = MemberListSize(share.id, len(share.covered), len(share.excepted))
+                    past[place] = replace(ruling, member_list=size)
+                elif ruled_on[key].id != id:
                     await self._member_lists.copy_to(id, replace(found, id=key), ruling.basis)
         newest = max((await self._archive.fresh_head()).version, newest_first[0].version)
         await self._decisions.part(verdicts, pasts, same, parting_entry(newest, parted, own_until))

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shoal.casework.decisions import Ruling
+from shoal.casework.member_list import MemberList, ShownPerson
 
 
 class RuledOn(NamedTuple):
@@ -21,10 +22,11 @@ def shared_out(
 ) -> dict[str, list[Ruling]]:
     """Each group's own rulings. `ruled_on` is by the ids of member lists, and `people` by those of groups.
 
-    A verdict goes to the group that has most of its people. If none has, it stays where it was shown, for an analyst
-    to look at. A withdrawal left nobody with a verdict, so it is every group's.
+    A verdict goes to the group that has most of its people, or else stays where it was shown. It also goes to every
+    group that it mostly covers. Unless that is clearly one group, an analyst must look at it. A withdrawal left nobody
+    with a verdict, so it is every group's.
     """
-    pasts, last = defaultdict[str, list[Ruling]](list), None
+    pasts, last = defaultdict[str, list[Ruling]](list), set[str]()
     for ruling in rulings:
         if not ruling.verdict:
             for past in (each for each in pasts.values() if each[-1].verdict):
@@ -32,11 +34,24 @@ def shared_out(
             continue
         shown = ruled_on[ruling.member_list_id]
         shared, _, owner = max((len(own & shown.people), id == shown.id, id) for id, own in people.items())
-        is_clear = 3 * shared >= 2 * len(shown.people) > 0
-        owner = owner if is_clear else shown.id
-        if ruling.restored and last and last != owner:  # it took back the verdict on another group
-            pasts[last].append(Ruling(None, "", ruling.restored.by, ruling.restored.at))
-        if not (ruling.restored and last != owner and owner in pasts):
-            pasts[owner].append(ruling if is_clear else replace(ruling, needs_review=True))
-        last = owner
+        has_most = 3 * shared >= 2 * len(shown.people) > 0
+        owners = {id for id, own in people.items() if 2 * len(own & shown.people) > len(own)}
+        owners = owners | {owner} if has_most else owners or {shown.id}
+        if back := ruling.restored:
+            for past in (pasts[id] for id in last - owners):  # it took back the verdict on another group
+                earlier = [replace(each, restored=back) for each in past[-2:-1] if each.verdict]
+                past += earlier or [Ruling(None, "", back.by, back.at)]
+        for id in sorted(owners):
+            if not back or id in last or id not in pasts:
+                pasts[id].append(ruling if has_most and len(owners) == 1 else replace(ruling, needs_review=True))
+        last = owners
     return dict(pasts)
+
+
+def share_of(id: str, whole: MemberList, owners: Mapping[str, Set[str]]) -> MemberList:
+    """One group's people in a list that several have got. The first also takes those who are in none of them."""
+
+    def owner_of(person: ShownPerson) -> str:
+        return min((each for each, own in owners.items() if not own.isdisjoint(person.names)), default=min(owners))
+
+    return MemberList.having(id, [each for each in whole.people if owner_of(each) == id])
