@@ -6,9 +6,10 @@ import math
 from tests.promises import single_faults
 from tests.promises.counting import describe, miscounts
 from tests.promises.history import has_gaps, now
+from tests.promises.pace import PACE
 from tests.promises.readback import verify
 
-EVERY_S = 12
+EVERY_S = 12 * PACE
 
 
 async def while_nodes_fail(stage):

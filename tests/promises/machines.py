@@ -14,12 +14,14 @@ import psutil
 
 from benchmarks.regions import ROUND_TRIPS_MS, far_apart
 from shoal.runtime import cgroups
+from tests.promises.pace import PACE
 from tests.promises.readback import SHOAL
 from tests.support.release import RELEASE_0_1, release_environment
 
 NODES = 5
-SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
-PATIENCE_S = 120
+TIMES = {"window_s": 2 * PACE, "every_s": 6 * PACE, "horizon_s": 6 * PACE, "grace_s": 0.5 * PACE}
+SETTINGS = [each for name, value in TIMES.items() for each in (f"--{name.removesuffix('_s')}", str(value))]
+PATIENCE_S = 120 * PACE
 MEMORY_BYTES = 512 << 20  # of each node, after `limit_memory`
 
 
@@ -223,8 +225,7 @@ def limit_memory():
 @contextlib.contextmanager
 def three_regions(folder, etcd, nodes, round_trips_ms=ROUND_TRIPS_MS):
     """A local site whose zones are far apart. The settings are those of `SETTINGS`."""
-    times = {"window_s": 2, "every_s": 6, "horizon_s": 6, "grace_s": 0.5}
-    with far_apart(folder / "cluster", nodes, etcd, round_trips_ms, **times), local_site(folder, etcd, nodes) as site:
+    with far_apart(folder / "cluster", nodes, etcd, round_trips_ms, **TIMES), local_site(folder, etcd, nodes) as site:
         yield site
 
 

@@ -4,9 +4,10 @@ import asyncio
 
 from tests.promises.gaps import DOWN_AFTER_S
 from tests.promises.history import now
+from tests.promises.pace import PACE
 from tests.promises.readback import verify
 
-SHORT_RETAIN_S = 24
+SHORT_RETAIN_S = 24 * PACE
 CATCHES_UP_AFTER_S = 60
 
 
