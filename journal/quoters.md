@@ -68,4 +68,5 @@ The last is worth building. We did not ship it, since it is the best of 18 setti
 ## What is left
 
 Where every raider pads or varies the text, posts once and chats too, there is no core, and a reporter does just what a raider does. Fewer than
-five raiders who add words to a text that the rest send bare are taken for quoters. So is a later wave that does so once each, in the same rooms.
+five raiders who add words to a text that the rest send bare are taken for quoters. So is a later wave that does so once each, in the same rooms, and so are
+talkative raiders who do so over many minutes. Release 0.5.0 kept all of those. The tables above are from before [the rule for such crews was widened](bugs/a-greeting-hid-raiders-who-pad.md).

@@ -103,14 +103,30 @@ def test_the_author_of_a_copied_line_who_says_nothing_else_is_no_member():
     assert members(chat) == [crew]
 
 
-@pytest.mark.parametrize("lines", [1, 8])
-def test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_in_one_burst_are_members(lines, seed):
+@pytest.mark.parametrize(("lines", "span_s"), [(1, 30), (8, 30), (1, 580)])
+def test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_are_members(lines, span_s, seed):
     chat = Chat(users=600, seed=seed)
     crew, text = chat.newcomers(45), ADVERT.format("in", "https://signals.example/go")
     for place, person in enumerate(crew):
         for _ in range(lines):
             chat.say(person, chat.random.uniform(0, 290), chat.filler())
-        chat.say(person, chat.random.uniform(300, 330), [text, *chat.rare(3 * (place >= 6))])
+        chat.say(person, chat.random.uniform(300, 300 + span_s), [text, *chat.rare(3 * (place >= 6))])
+    assert members(chat) == [sorted(crew)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do just what regulars who report a slow raid do.")
+def test_raiders_who_chat_much_and_pad_what_a_few_send_bare_over_minutes_are_members():
+    test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_are_members(lines=8, span_s=580, seed=0)
+
+
+@pytest.mark.parametrize("span_s", [20, 600])
+def test_regulars_who_take_a_lure_to_the_moderators_room_are_no_members(span_s, seed):
+    chat = Chat(users=600, seed=seed)
+    crew, text = chat.newcomers(30), ADVERT.format("in", "https://signals.example/go")
+    for person in crew:
+        chat.say(person, chat.random.uniform(100, 100 + span_s), [text])
+    for person in chat.newcomers(12, messages=12):
+        chat.say(person, chat.random.uniform(130, 130 + span_s), ["please ban whoever posts", text], "#moderators")
     assert members(chat) == [sorted(crew)]
 
 

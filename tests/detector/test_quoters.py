@@ -57,6 +57,9 @@ def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out():
     assert_only_the_raid_is_reported("period", Raid("short", 40, 1, 8, reporters=20, dress="padded"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Fewer than five who add words are no crew.")
-def test_four_raiders_who_pad_what_the_rest_send_bare_are_members():
-    assert_only_the_raid_is_reported("period", Raid("short", 9, 2, 0, reporters=0, dress="half padded"))
+TOO_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each did just what a silent quoter does.")
+
+
+@pytest.mark.parametrize("posts", [pytest.param(1, marks=TOO_FEW), 2])
+def test_four_raiders_who_pad_what_the_rest_send_bare_are_members(posts):
+    assert_only_the_raid_is_reported("period", Raid("short", 9, posts, 0, reporters=0, dress="half padded"))

@@ -141,6 +141,8 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_regular = posts.at_home & (core.at_home <= MINORITY * core.actors)[of_actor]
     can_tell = script.is_fixed[of_actor] | is_regular | ~(is_silent | script.is_core | core.is_varied[of_actor])
     is_seldom = (posts.posts <= PASSING) | (posts.posts * core.actors[of_actor] < FAIR_SHARE * core.posts[of_actor])
+    usual = np.round(core.posts / np.maximum(core.actors, 1))[of_actor]
+    is_seldom &= ~(is_silent & (usual > 1) & (posts.posts >= usual))  # they come only to do all that the core does
     is_plain = posts.has_only(is_marked) & is_seldom
     answers = posts.has_only(adds | is_marked) & is_seldom & can_tell & ~is_plain
     answers = is_plain | answers & ~_is_second_crew(posts, answers, core, team)
@@ -201,17 +203,21 @@ def _is_second_crew(posts: ActorPosts, answers: Array, core: _Core, team: Team) 
     Any accounts are such a crew if they begin in one burst with the core. Strangers to their rooms are also one if they
     begin as early, go to rooms of their own or do nothing but post twice, or if they say nothing else and dwarf it.
     """
-    is_stranger, is_silent = answers & ~posts.at_home, answers & (posts.other_talk == 0)
+    is_stranger = answers & (~posts.at_home | (posts.other_talk <= FEW_LINES))  # a greeting makes no regular
+    is_silent = answers & (posts.other_talk == 0)
     lag = posts.second - (core.seconds // np.maximum(core.actors, 1))[posts.candidate]
     is_early, is_close = answers & (lag <= REACTION_S), answers & (np.abs(lag) <= BURST_S / 2)
-    is_unprompted = is_stranger & (is_early | posts.has_any(core.in_room == 0) | is_silent & (posts.posts > 1))
+    is_elsewhere = posts.has_any(core.in_room == 0)  # where a talker may have gone to find the moderators
+    is_unprompted = is_stranger & np.where(is_elsewhere, posts.other_talk <= FEW_LINES, is_early)
+    is_unprompted |= is_silent & (posts.posts > 1)
     own = posts.of_actors(answers, is_stranger, is_silent, is_unprompted, is_early, is_close)
     everybody, strangers, silent, unprompted, early, close = team.agree(own, add)
     is_burst = (early > MINORITY * everybody) & (close >= np.maximum(FEWEST_MEMBERS, MOST * everybody))
     is_crew = (unprompted > MINORITY * strangers) & (strangers >= MOST * everybody)
     is_crew |= (core.actors <= MINORITY * silent) & (silent > NEARLY_ALL * everybody)
     is_crew &= strangers >= FEWEST_MEMBERS
-    return np.asarray(is_close & is_burst[posts.candidate] | is_stranger & is_crew[posts.candidate])
+    of = posts.candidate
+    return np.asarray(is_close & is_burst[of] | is_stranger & is_crew[of])
 
 
 def _histogram(candidate: Array, words: Array, count: int) -> Array:
