@@ -20,4 +20,4 @@ not check the results' counts.
 
 ## Not measured
 
-The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.
+The refresh, long passes and searches have not been timed against 0.5.0. The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.

@@ -2,6 +2,7 @@
 
 Each entry records one bug, its cause and its fix. [The design decisions](../README.md) are listed apart.
 
+- [A greeting hid raiders who padded their text](a-greeting-hid-raiders-who-pad.md)
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
 - [A slow relay that was too small for the sample gave messages its time](a-small-slow-relay-gave-its-time.md)
 - [One line from a third relay hid the gap between two others](a-third-relay-hid-a-pairs-gap.md)
@@ -277,7 +278,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A cancelled child could write to another file](orphan-could-write-to-another-file.md)
 - [The id of a message or of an export was taken for a room](other-ids-taken-for-rooms.md)
 - [An outage that ended just after a close was due was listed nowhere](outage-hidden-by-a-close.md)
+- [A link of their own made a raider pass for a quoter](own-link-made-a-raider-a-quoter.md)
 - [One node's trouble published a failed version](own-trouble-failed-a-range.md)
+- [Parting revived a verdict that had been overruled](parting-revived-an-overruled-verdict.md)
 - [A log that was pasted into a text was read as rows](pasted-log-read-as-rows.md)
 - [A line was rejected in halves when its writer paused in a rotated log](paused-writer-cut-a-line.md)
 - [A node's peak memory was its parent's](peak-memory-was-the-parents.md)
@@ -298,6 +301,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [The queue missed a name that left the allowlist](queue-missed-a-name-off-the-allowlist.md)
 - [With quick results, no result ever expired](quick-results-never-expired.md)
 - [A quiet far relay's lone messages counted twice](quiet-far-relay-counted-twice.md)
+- [A quiet hour covered a file that was left out](quiet-hour-covered-a-missing-file.md)
 - [Lines were lost from a quiet log that moved to another folder](quiet-log-moved-away.md)
 - [Quotations and previews inside a line of Shoal's own were counted](quotations-in-own-lines-counted.md)
 - [Random kills starve the refresh](random-kills-starve-the-refresh.md)
