@@ -6,10 +6,9 @@ import math
 from tests.promises import single_faults
 from tests.promises.counting import describe, miscounts
 from tests.promises.history import has_gaps, now
-from tests.promises.pace import PACE
 from tests.promises.readback import verify
 
-EVERY_S = 12 * PACE
+EVERY_S = 12
 
 
 async def while_nodes_fail(stage):

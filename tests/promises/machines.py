@@ -14,14 +14,12 @@ import psutil
 
 from benchmarks.regions import ROUND_TRIPS_MS, far_apart
 from shoal.runtime import cgroups
-from tests.promises.pace import PACE
 from tests.promises.readback import SHOAL
 from tests.support.release import RELEASE_0_1, release_environment
 
 NODES = 5
-TIMES = {"window_s": 2 * PACE, "every_s": 6 * PACE, "horizon_s": 6 * PACE, "grace_s": 0.5 * PACE}
-SETTINGS = [each for name, value in TIMES.items() for each in (f"--{name.removesuffix('_s')}", str(value))]
-PATIENCE_S = 120 * PACE
+SETTINGS = ["--window", "2", "--every", "6", "--horizon", "6", "--grace", "0.5"]
+PATIENCE_S = 120
 MEMORY_BYTES = 512 << 20  # of each node, after `limit_memory`
 
 
@@ -225,7 +223,8 @@ def limit_memory():
 @contextlib.contextmanager
 def three_regions(folder, etcd, nodes, round_trips_ms=ROUND_TRIPS_MS):
     """A local site whose zones are far apart. The settings are those of `SETTINGS`."""
-    with far_apart(folder / "cluster", nodes, etcd, round_trips_ms, **TIMES), local_site(folder, etcd, nodes) as site:
+    times = {"window_s": 2, "every_s": 6, "horizon_s": 6, "grace_s": 0.5}
+    with far_apart(folder / "cluster", nodes, etcd, round_trips_ms, **times), local_site(folder, etcd, nodes) as site:
         yield site
 
 

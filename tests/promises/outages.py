@@ -4,10 +4,9 @@ import asyncio
 
 from tests.promises.gaps import DOWN_AFTER_S
 from tests.promises.history import now
-from tests.promises.pace import PACE
 from tests.promises.readback import verify
 
-SHORT_RETAIN_S = 24 * PACE
+SHORT_RETAIN_S = 24
 CATCHES_UP_AFTER_S = 60
 
 

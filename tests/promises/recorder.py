@@ -7,12 +7,11 @@ import secrets
 
 from tests.promises.client import Client
 from tests.promises.history import FORMAT, RECEIPTS, now, writing
-from tests.promises.pace import PACE
 from tests.promises.readback import Readback
 from tests.promises.traffic import DRIFT_S, ROOMS, TICK_S, Traffic
 
 HEDGE_S = 1.0  # a batch that is unanswered for this long goes through another node as well
-PATIENCE_S = 180 * PACE
+PATIENCE_S = 180
 RATE = 200
 
 
@@ -52,7 +51,7 @@ async def _survey(client, patience_s):
 class Recorder:
     def __init__(self, client, settings, origin, seed, rate):
         self.client, self.settings, self.origin = client, settings, origin
-        self.traffic = Traffic(seed, origin, settings, rate / PACE)
+        self.traffic = Traffic(seed, origin, settings, rate)
         self.random = random.Random(seed)
         self.results = []  # every version from the one that was latest at the start, as they appear
         self.batches = 0
@@ -62,8 +61,7 @@ class Recorder:
         window_s = settings["window_s"]
         self.load = asyncio.create_task(self._load())
         polls = [(self._latest, 0.1), (self._next_version, 0.2), (self._version, 0.5), (self._status, 1)]
-        polls = [(ask, gap_s * PACE) for ask, gap_s in (*polls, (self._wrong_token, 0.05))]
-        polls += [(self._query, window_s / 2), (self._messages, window_s / 2)]
+        polls += [(self._query, window_s / 2), (self._messages, window_s / 2), (self._wrong_token, 0.05)]
         self.polls = []
         for ask, gap_s in polls:
             self.keep_asking(ask, gap_s)

@@ -21,7 +21,6 @@ from tests.promises import (
 from tests.promises.hosts import loopback_site
 from tests.promises.machines import NODES, limit_memory, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
-from tests.promises.pace import PACE
 from tests.support.release import RELEASE_0_1, RELEASE_0_2, RELEASE_0_4, RELEASE_0_5
 
 SQLITE, ETCD = ("sqlite",), ("etcd",)
@@ -50,7 +49,7 @@ def _with_short_retain(folder, etcd, nodes):
 
 
 def _with_quick_results(folder, etcd, nodes):
-    return local_site(folder, etcd, nodes, ["--every", str(2 * PACE), "--horizon", str(20 * PACE)])
+    return local_site(folder, etcd, nodes, ["--every", "2", "--horizon", "20"])
 
 
 def _with_long_results(folder, etcd, nodes):

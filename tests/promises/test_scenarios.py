@@ -32,8 +32,12 @@ def two_cores(tmp_path_factory):
         yield
 
 
-@pytest.mark.timeout(1200)  # for a trial at the slow pace, or for checking one that ran out of time
-@pytest.mark.parametrize(("name", "ledger"), TRIALS)
+def with_time_to_check(name, ledger):
+    marks = [pytest.mark.timeout(2 * MAY_RUN_OUT_OF_TIME[name])] if name in MAY_RUN_OUT_OF_TIME else []
+    return pytest.param(name, ledger, marks=marks)
+
+
+@pytest.mark.parametrize(("name", "ledger"), [with_time_to_check(*each) for each in TRIALS])
 def test_the_promises_hold(name, ledger, tmp_path):
     if ledger == "etcd":
         require_etcd()

@@ -8,10 +8,9 @@ import json
 import random
 from collections import defaultdict
 
-from tests.promises.pace import PACE
 from tests.promises.people import NEVER_TOLD, Guests
 
-TICK_S = 0.25 * PACE
+TICK_S = 0.25
 DRIFT_S = 0.5  # how far two copies may disagree on `ts`
 ECHOES_A_TICK = 2  # messages with a second copy up to 1.3 horizons later, most of them in another period
 RELAYS = ["r0", "r1", "r2", "r3", "r4"]

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import psutil
 
-from tests.promises import pace
 from tests.promises.checker import figures, report, violations
 from tests.promises.cores import reserved
 from tests.promises.history import History, now
@@ -51,10 +50,9 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
     nodes = max(scenario.nodes, least_nodes)
     argv = [sys.executable, "-m", __spec__.name, *map(str, (name, ledger, seed, folder, rate, nodes, released))]
     path, argv = folder / "history.jsonl", ISOLATED * scenario.needs_root + argv
-    env = os.environ | {"TRIAL_PACE": str(pace.of_this_machine())}
     with (folder / "trial.log").open("w+") as log:
         try:
-            status = subprocess.run(argv, cwd=ROOT, env=env, stdout=log, stderr=log, timeout=within_s).returncode
+            status = subprocess.run(argv, cwd=ROOT, stdout=log, stderr=log, timeout=within_s).returncode
             log.seek(0)
             trouble = log.read()[-2000:] if status else ""
         except subprocess.TimeoutExpired:
