@@ -1,7 +1,11 @@
 PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # Each test worker runs clusters of several processes, so it gets two cores.
-WORKERS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); n=$$((n / 2)); echo $$((n < 2 ? 2 : n > 12 ? 12 : n)))
+WORKERS ?= $(shell n=$$(($(CORES) / 2)); echo $$((n < 2 ? 2 : n > 12 ? 12 : n)))
+# Fault trials run on the wall clock, so they run by themselves, with a core for each of five nodes and for the client.
+TRIAL_WORKERS ?= $(shell n=$$(($(CORES) / 6)); echo $$((n < 1 ? 1 : n)))
+TRIALS := tests/promises/test_scenarios.py
 # Installing compiles the native modules, so it is done again when one changes.
 BUILT_FROM := pyproject.toml setup.py $(wildcard src/shoal/native/*.[ch])
 
@@ -12,7 +16,12 @@ demo: .venv/.installed
 
 test: .venv/.installed-dev
 	scripts/get-etcd
+ifdef TESTS
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal $(TESTS)
+else
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --ignore $(TRIALS)
+	$(BIN)/pytest --numprocesses $(TRIAL_WORKERS) --dist worksteal $(TRIALS)
+endif
 
 lint: .venv/.installed-dev
 	$(BIN)/ruff check .
