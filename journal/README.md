@@ -104,7 +104,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Starting without dialling everybody](bounded-start.md)
 - [A lasting group must cost no more in its thirtieth range than in its second](lasting-groups.md)
 - [One supervisor for a node's endless loops](supervised-duties.md)
-- [The pace of fault trials on a slow machine](trials-on-slow-machines.md)
+- [Fault trials on a slow machine](trials-on-slow-machines.md)
 
 ## Speed and size
 

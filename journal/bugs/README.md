@@ -10,6 +10,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
 - [A command's error wrote a user's escape codes to the terminal](an-error-steered-the-terminal.md)
+- [A first result that counted too many was never reissued](an-owed-reissue-never-came.md)
 - [An analyst read private rooms through a query](analyst-read-private-rooms-by-a-query.md)
 - [`shoal analyze` dropped a busy name's lines](analyze-dropped-a-busy-name.md)
 - [Another container's memory kill counted against an analysis](another-containers-kill-counted.md)
