@@ -48,7 +48,7 @@ def test_reports_of_a_rename_from_before_and_after_a_growth_are_one_rename_in_ch
     def lines(start, name):
         return [sighting(f"{start} {n}", start + n, f"{name}{n}") for n in range(60)]
 
-    with rig(3, clock=float(START), lanes=3, long_every_s=0) as cluster:
+    with rig(3, clock=float(START), lanes=3) as cluster:
         cluster.save(lines(START + 100, "old") + renames("a", 0))
         cluster.close_through(END)
         cluster.join("n3")
@@ -61,7 +61,7 @@ def test_reports_of_a_rename_from_before_and_after_a_growth_are_one_rename_in_ch
 
 def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():
     guests = [alias(f"guest{n}", END - 10, f"user{n}") for n in range(90)]
-    with rig(3, clock=float(START), lanes=3, long_every_s=0) as cluster:
+    with rig(3, clock=float(START), lanes=3) as cluster:
         cluster.save([*guests, *(sighting(n, END - 20, f"user{n}") for n in range(90))])
         cluster.close_through(END)
         cluster.latest()

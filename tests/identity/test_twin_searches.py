@@ -64,7 +64,7 @@ def wait_until_each_counts_once(cluster):
 )
 def test_twins_are_found_though_other_nodes_have_an_old_calendar_or_they_lie_far_back(code, patched):
     patched(code)
-    with rig(3, clock=float(NOON), lanes=3, long_every_s=0) as cluster:
+    with rig(3, clock=float(NOON), lanes=3) as cluster:
         say(cluster, NOON + 3600)
         send_again(cluster, NOON + 3600)
         wait_until_each_counts_once(cluster)
@@ -73,7 +73,7 @@ def test_twins_are_found_though_other_nodes_have_an_old_calendar_or_they_lie_far
 def test_a_search_that_an_earlier_release_answered_is_made_again(patched, tmp_path):
     (mark := tmp_path / "old").touch()
     patched(FINDS_NOTHING.format(mark=str(mark)))
-    with rig(1, clock=float(NOON), lanes=2, long_every_s=0) as cluster:
+    with rig(1, clock=float(NOON), lanes=2) as cluster:
         say(cluster, NOON + 3600)
         send_again(cluster, NOON + 3600)
         assert counts(cluster) == {NOON: len(TALK), NOON + 3600: len(TALK)}
@@ -83,7 +83,7 @@ def test_a_search_that_an_earlier_release_answered_is_made_again(patched, tmp_pa
 
 def test_a_search_that_lacked_a_window_is_made_again_and_answers_say_so_until_then(patched, tmp_path):
     patched("import shoal.refresh.twin_keys as k; k.MOST_IN_MEMORY = 0")
-    with rig(1, clock=float(NOON), lanes=1, long_every_s=0) as cluster:
+    with rig(1, clock=float(NOON), lanes=1) as cluster:
         say(cluster, later := NOON + 2700)
         cluster.kill("n0")
         for path in cluster.directory.rglob("twins*-*"):
@@ -106,7 +106,7 @@ def test_a_search_that_lacked_a_window_is_made_again_and_answers_say_so_until_th
 
 @pytest.mark.parametrize(("before", "after", "apart"), [(900, 3600, 1800), (3600, 900, 1800), (900, 150, 900)])
 def test_far_copies_count_once_whichever_way_the_horizon_changes(before, after, apart):
-    with rig(1, clock=float(NOON), lanes=2, long_every_s=0, horizon_s=before) as cluster:
+    with rig(1, clock=float(NOON), lanes=2, horizon_s=before) as cluster:
         say(cluster, later := NOON + apart)
         cluster.close_through(later + 150)
         if after > before:
