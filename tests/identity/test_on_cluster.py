@@ -1,5 +1,9 @@
 """The rules for names and copies on a running cluster: its result, a central run and the evidence all agree."""
 
+import os
+
+import pytest
+
 from tests.support.cluster import json_lines, rig, shoal_json
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.shift import alias, read
@@ -76,3 +80,34 @@ def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():
         result = cluster.latest(lambda result: result["to"] == END + 900)
         for each in result, cluster.query(END, END + 900, allow_missing=True):
             assert (len(each["coverage"]["alias_gaps"]), each["users"]) == (3, 180)
+
+
+@pytest.mark.parametrize("end", [END, START + 2700], ids=["one stretch", "several"])
+def test_a_query_does_not_count_without_the_aliases_of_windows_that_come_back_under_it(end, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(f"""
+import asyncio, os, shoal.refresh.work.query_reading as q, shoal.refresh.work.alias_reading as a
+import shoal.refresh.work.stretches as stretches, shoal.windows.seal.second_opinion as s
+stretches.STRETCH_RECORDS = 1
+away, of, can_read, stretch = "{tmp_path}/away", a.AliasReader.of, s.SecondOpinion._can_read, q.QueryReading._stretch
+async def unless_away(self, seal):
+    if seal.aliases and os.path.exists(away):
+        raise s.RetryLater("its holders are away")
+    return await of(self, seal)
+async def if_back(self, call):
+    return not os.path.exists(away) and await can_read(self, call)
+async def once_back(self, ask):
+    __import__("pathlib").Path(away).unlink(missing_ok=True)
+    return await stretch(self, ask)
+a.AliasReader.of, a.AliasReader._at_hand = unless_away, lambda *_: None
+s.SecondOpinion._can_read, q.QueryReading._stretch = if_back, once_back
+""")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(3, clock=float(START), lanes=3) as cluster:
+        cluster.save(alias(f"guest{n}", START + 10, f"user{n}") for n in range(30))
+        cluster.save(sighting(n, START + 20, f"{name}{n}") for n in range(30) for name in ("user", "guest"))
+        cluster.close_through(end)
+        cluster.latest()
+        (tmp_path / "away").touch()
+        answer = cluster.query(START, end)
+        assert not (tmp_path / "away").exists()
+        assert (answer["messages"], answer["users"]) == (30, 30)

@@ -74,19 +74,20 @@ class Covered(msgspec.Struct, array_like=True):
     @classmethod
     def merged(cls, parts: Sequence["Covered"], runs: int) -> "Covered":
         sums = [reduce(RunSum.plus, (part.sums[run] for part in parts), RunSum()) for run in range(runs)]
-        return cls(sums, {name for it in parts for name in it.holders}, [each for it in parts for each in it.missing])
+        missing = {each for it in parts for each in it.missing}
+        return cls(sums, {name for it in parts for name in it.holders}, list(missing))
 
     def shown(self, runs: Sequence[SlotRun], scope: Scope, calendar: Calendar, **doubts: bool) -> SearchCoverage:
-        window_s, shown = calendar.settings.window_s, list[WindowRun]()
+        window_s, shown, lacked = calendar.settings.window_s, list[WindowRun](), sorted(set(self.missing))
         for (first, stop, was_down), (records, filled, high, low) in zip(runs, self.sums, strict=True):
             lanes = calendar.settings.lanes_in(first).number
-            read = lanes * (stop - first) - sum(first <= each.slot < stop for each in self.missing)
+            read = lanes * (stop - first) - sum(first <= each.slot < stop for each in lacked)
             counts = (filled, read - filled) if was_down else (read, 0)
             shown.append(
                 WindowRun(first * window_s, stop * window_s, lanes, *counts, records, f"{high:016x}{low:016x}")
             )
         missing = [
-            CoveredWindow(it.lane, it.slot * window_s, "missing", None, [], 0, None) for it in sorted(self.missing)
+            CoveredWindow(it.lane, it.slot * window_s, "missing", None, [], 0, None) for it in lacked
         ]
         times = scope.since, scope.read_through, min(scope.measured_to, scope.read_through)
         outages = calendar.page.outages_in(scope.start, scope.end)
@@ -104,6 +105,19 @@ class LaneWindows:
         self.stretches = scope.stretches(settings)
         self.slots = range(min(each.start for each in self.stretches), settings.slot(scope.read_through))
         self.missing, self._manifests, self._seals = set[int](), list[Manifest](), list[Seal]()
+        self._of_other_lanes = set[Window]()
+
+    def lack(self, windows: Iterable[Window]) -> None:
+        """Another lane's may have had this one's aliases before a growth. That lane may well have read it."""
+        for each in windows:
+            if each.lane == self._lane:
+                self.missing.add(each.slot)
+            else:
+                self._of_other_lanes.add(each)
+
+    @property
+    def lacked(self) -> list[Window]:
+        return [*(Window(self._lane, slot) for slot in self.missing), *self._of_other_lanes]
 
     async def find(self) -> None:
         history = await self._keeper.seals.history(self._lane, self.slots)
@@ -152,7 +166,7 @@ class LaneWindows:
     async def covered(self, runs: Sequence[SlotRun]) -> Covered:
         sums = [await self._sum(range(run.first, run.stop)) for run in runs]
         holders = {name for each in self._seals for name in each.holders}.union(*(e.holders for e in self._manifests))
-        return Covered(sums, holders, [Window(self._lane, slot) for slot in self.missing])
+        return Covered(sums, holders, self.lacked)
 
     async def _sum(self, slots: range) -> RunSum:
         history = await self._keeper.seals.history(self._lane, slots)

@@ -160,7 +160,7 @@ class LaneSearch:
         if not self._lacks_the_names():
             await self._read_under(_all_of(matches), await self._holding(matches, self._hits), hits_under, keep)
         self._copies = copies
-        return (await self._named(copies)).tobytes(), [Window(self._lane, slot) for slot in self._windows.missing]
+        return (await self._named(copies)).tobytes(), self._windows.lacked
 
     async def _unmeasured(self, late: Reading[None, None]) -> Unmeasured:
         window_s, windows = self._settings.window_s, self._windows
@@ -204,7 +204,7 @@ class LaneSearch:
             table, gaps = await self._reader.aliases.unless_lost(
                 lane, slots, windows.missing if lane == self._lane else ()
             )
-            windows.missing.update(settings.slot(gap.start) for gap in gaps if lane == self._lane)
+            windows.lack(Window(lane, settings.slot(gap.start)) for gap in gaps)
             tables.append(table)
         return NameTable.joined(tables)
 

@@ -1,7 +1,7 @@
 """Reads a lane's aliases as a name table: checkpoints wherever there can be one, and windows' own objects elsewhere."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Set
+from collections.abc import Awaitable, Callable, Collection, Container, Set
 from functools import partial
 
 from shoal.identity.checkpoint import Checkpoint
@@ -10,7 +10,7 @@ from shoal.identity.name_table import NameTable
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap
 from shoal.refresh.work.checkpoints import CHECKPOINTS_LEVEL, LONG_RUN, SHORT_RUN, Checkpoints, runs_over
-from shoal.refresh.work.patience import GAP_AFTER_S, Patience
+from shoal.refresh.work.patience import GAP_AFTER_S, MISSING_AFTER_S, Patience
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
 from shoal.windows.derived import DerivedName
@@ -42,12 +42,18 @@ class AliasReader:
         self._aliases: dict[tuple[int, str], list[Alias]] = {}  # by slot and digest
         self._pruned_at = 0
 
-    async def unless_lost(self, lane: int, slots: range, unread: Collection[int]) -> tuple[NameTable, list[AliasGap]]:
-        """The aliases of all these closed slots but the `unread`, and the windows that turn out to be lost."""
+    async def unless_lost(
+        self, lane: int, slots: range, unread: Collection[int], covered: Container[int] = ()
+    ) -> tuple[NameTable, list[AliasGap]]:
+        """The aliases of all these closed slots but the `unread`, and the windows that turn out to be lost.
+
+        The answer would list those of the `covered` slots as missing, so they are tried for longer.
+        """
         gaps = list[AliasGap]()
 
         async def patiently(window: Window, read: _Read) -> list[Alias]:
-            found = await self._patience.unless_lost(CanRead(window, with_messages=False), GAP_AFTER_S, read)
+            patience_s = MISSING_AFTER_S if window.slot in covered else GAP_AFTER_S
+            found = await self._patience.unless_lost(CanRead(window, with_messages=False), patience_s, read)
             if found is None:
                 gaps.append(AliasGap(lane, window.slot * self._calendar.settings.window_s))
             return found or []

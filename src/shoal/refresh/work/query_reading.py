@@ -34,12 +34,13 @@ class AskSurvey(NamedTuple):
 
 
 class AskStretch(NamedTuple):
-    """For a `StretchRead`. The process still has the sources whose keys are `held`."""
+    """For a `StretchRead`. The process still has the sources whose keys are `held`. `lost` is the survey's."""
 
     scope: Scope
     held: frozenset[Hashable]
     wants_all: bool
     progress: QueryProgress | None
+    lost: frozenset[Window]
 
 
 class Fetched(NamedTuple):
@@ -71,7 +72,7 @@ class QueryReading:
         survey = RangeSurvey.merged([each for each, _ in surveys])
         files = sum(count for _, count in surveys)  # as release 0.4.0 would have needed, which refused a large range
         is_large = sum(survey.records.values()) > MOST_QUERY_RECORDS or files > open_file_limit() // 4
-        return replace(survey, is_large=is_large), self._opened
+        return replace(survey, is_large=is_large, lost=frozenset(self._lost)), self._opened
 
     async def _survey(self, lane: int) -> tuple[RangeSurvey, int]:
         """With the number of the range's large objects."""
@@ -111,15 +112,20 @@ class QueryReading:
                         yield seal.slot, seal
 
     async def _shared(self, lane: int) -> SeatReading:
-        """A window of the range whose aliases are lost is no gap, since its stretch lists it as missing."""
+        """A window of the range whose aliases are lost is no gap. It is lost to every stretch, and so missing."""
         scope, settings = self._plan.job.scope, self._reader.calendar.settings
         await self._reader.add_open(reading := SeatReading(), lane, scope)
         slots = range(settings.first_alias_slot(scope.since), settings.slot(scope.read_through))
+        covered = settings.slots(scope.start, scope.read_through)
         for its_lane, its_slots in lanes_with_names_of(lane, settings.slot(scope.end - 1), slots, settings).items():
             unread = [each.slot for each in scope.gaps if each.lane == its_lane]
-            table, gaps = await self._reader.aliases.unless_lost(its_lane, its_slots, unread)
+            table, gaps = await self._reader.aliases.unless_lost(its_lane, its_slots, unread, covered)
             reading.history = NameTable.joined([reading.history, table])
-            reading.alias_gaps += (gap for gap in gaps if settings.slot(gap.start) < settings.slot(scope.start))
+            for gap in gaps:
+                if (slot := settings.slot(gap.start)) in covered:
+                    self._lost.add(Window(gap.lane, slot))
+                else:
+                    reading.alias_gaps.append(gap)
         return reading
 
     async def _stored(self, source: Source) -> bytes:
@@ -138,6 +144,7 @@ class QueryReading:
         if ask.progress:
             self._tell(ask.progress)
         self._mapped.clear()
+        self._lost |= ask.lost
         scope, whole = replace(ask.scope, open=OpenSlots()), Reading[Fetched, Fetched]()
         lanes = (self._reader.lane(n, scope, fetch, fetch, with_history=False, lost=self._lost) for n in self._lanes)
         for each in await together(lanes):

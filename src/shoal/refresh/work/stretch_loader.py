@@ -71,7 +71,8 @@ class StretchLoader:
         if only != self._only:
             self._held, self._only = {}, only
         with team.phase("seal and read", "counts"):
-            reading, unnamed = self._ask(AskStretch(scope, frozenset(self._held), only == ALL, progress))
+            asked = AskStretch(scope, frozenset(self._held), only == ALL, progress, self.survey.lost)
+            reading, unnamed = self._ask(asked)
             parts, nearby = self._made(reading)
         dealt = [
             unpack(stored, only) for each, stored in (*reading.parts, *reading.nearby) if self._seating.is_dealt(each)

@@ -16,7 +16,7 @@ from shoal.identity.twins import TwinLinks
 from shoal.records.caps import QUARTER_S
 from shoal.refresh.work.scope import Scope, far_slots, look_back
 from shoal.windows.seal.open_windows import OpenSlots
-from shoal.windows.settings import Settings
+from shoal.windows.settings import Settings, Window
 
 STRETCH_RECORDS, STRETCH_SLOTS = 1 << 18, 640
 MOST_LISTED_WINDOWS = 600_000  # a day of 1,000 lanes, which is 90 MB of JSON
@@ -26,12 +26,14 @@ class RangeSurvey(msgspec.Struct, array_like=True):
     """What some lanes' seals say of a range: the `records` in each quarter hour, and those that are `unmeasured`.
 
     `inputs` is a sum of hashes of all that the range would read. It `is_large` if a seat could not hold it all at once.
+    Some seat could not read the aliases of the `lost` windows, which are therefore missing even if they come back.
     """
 
     records: dict[int, int] = {}
     unmeasured: set[int] = set()
     inputs: int = 0
     is_large: bool = False
+    lost: frozenset[Window] = frozenset()
 
     @classmethod
     def merged(cls, parts: Sequence["RangeSurvey"]) -> "RangeSurvey":
@@ -39,7 +41,8 @@ class RangeSurvey(msgspec.Struct, array_like=True):
         for part in parts:
             records.update(part.records)
         unmeasured = {quarter for part in parts for quarter in part.unmeasured}
-        return cls(records, unmeasured, sum(part.inputs for part in parts) % 2**64, any(p.is_large for p in parts))
+        inputs, lost = sum(part.inputs for part in parts) % 2**64, frozenset(e for part in parts for e in part.lost)
+        return cls(records, unmeasured, inputs, any(part.is_large for part in parts), lost)
 
     def is_unmeasured(self, scope: Scope, settings: Settings) -> bool:
         """Whether its records may show a wrong clock that the stored table lacks."""
