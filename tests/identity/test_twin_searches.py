@@ -1,12 +1,13 @@
 """A search for twins is repeated until it has lacked nothing."""
 
 import os
+from functools import partial
 
 import pytest
 
 from tests.identity.test_far_clocks import NOON, newest
 from tests.identity.test_twins import counts
-from tests.search.test_equals_scan import wait_for_review
+from tests.search.test_equals_scan import ask, wait_for_review
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import sighting
 
@@ -117,3 +118,19 @@ def test_far_copies_count_once_whichever_way_the_horizon_changes(before, after, 
         cluster.close_through(later + 3600)
         for end in later + 900, later + 3600:
             wait_for(lambda end=end: not cluster.query(later, end)["messages"], "the copies to count nowhere")
+
+
+@pytest.mark.parametrize("is_slow", [False, True], ids=["reissue", "search"])
+def test_twins_do_not_expire_before_their_copies_range_is_made_again(is_slow, patched, tmp_path):
+    mark = tmp_path / "slow"
+    patched(FINDS_NOTHING.format(mark=str(mark)).replace('[s._Found(lane, "done")]', "[]"))
+    with rig(1, clock=float(NOON), retain_s=2700) as cluster:
+        say(cluster, NOON + 3600)
+        if is_slow:
+            mark.touch()
+        send_again(cluster, NOON + 3600, waits=False)
+        search = partial(ask, cluster, "search", q="absent", allow_missing="true")
+        wait_for(lambda: search()["coverage"]["measured_to"] > NOON + 3600, "the review")
+        mark.unlink(missing_ok=True)
+        wait_for(lambda: cluster.call("GET", "/v1/expiry").json()["kept_from"] > NOON, "the twins to expire")
+        assert newest(cluster)[NOON + 3600]["messages"] == 0

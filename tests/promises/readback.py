@@ -37,6 +37,7 @@ class Readback:
         self.settings, self.origin = recorder.settings, recorder.origin
         self.random = random.Random(seed)
         self.versions = []
+        self.seen_at = {}  # when each version was first fetched
         self.periods = []
         self.waiting_for = "every batch to be acknowledged"
 
@@ -61,7 +62,8 @@ class Readback:
         return outcome
 
     async def _settle(self, traffic_end):
-        oracle, window_s = Oracle(History.load(self.path)), self.settings["window_s"]
+        oracle, window_s = Oracle(history := History.load(self.path)), self.settings["window_s"]
+        self.seen_at = {call["answer"]["version"]: call["ended"] for call in history.versions()}
         live = periods(self.settings, self.origin, traffic_end)
         self.periods = sorted({*live, *oracle.periods()})
         last = max(live[-1][1], int(now() // window_s + 2) * window_s)
@@ -73,12 +75,20 @@ class Readback:
             query = await self._ask(self.client.query, {"from": start, "to": end})
             # A query that says that it lacks expired twins counts more than the version that still had them.
             if query["status"] == 200 and not query["answer"]["coverage"]["clocks_capped"]:
-                messages, users = ((query["answer"][field],) * 2 for field in ("messages", "users"))
+                counts = [(query["answer"][field],) * 2 for field in ("messages", "users")]
             else:
-                messages, users = count_bounds(oracle.expect(start, end, now(), math.inf))
-            while messages[0] and not self._published(start, end, messages, users):
+                counts = count_bounds(oracle.expect(start, end, now(), math.inf))
+            while counts[0][0] and (not self._published(start, end, *counts) or self._has_copies(oracle, start, end)):
                 if not await self._next_version():
                     await asyncio.sleep(0.3)
+
+    def _has_copies(self, oracle, start, end):
+        """Whether the newest version counts copies whose twins were retained when it came, as the checker will ask."""
+        newest = [result for result in self.versions if (result["from"], result["to"]) == (start, end)][-1]
+        if not oracle.may_have_expired(self.origin, now()):
+            return False
+        (_, most), _ = count_bounds(oracle.expect(start, end, self.seen_at[newest["version"]], math.inf))
+        return newest["messages"] > most
 
     def _published(self, start, end, messages, users):
         """The counts are pairs of bounds, since a range that has expired cannot be asked for."""
@@ -95,6 +105,8 @@ class Readback:
         call = await self._ask(self.client.version, number, final=(200, 404), tries=tries)
         seen = [result for result in self.recorder.results if result["version"] == number]
         self.versions += [call["answer"]] if call["status"] == 200 else seen
+        if len(self.versions) == number:
+            self.seen_at.setdefault(number, call["ended"])
         return len(self.versions) == number
 
     async def _read_back(self):

@@ -1,5 +1,7 @@
 """How far the floor may rise. A message expires only once a version has counted it, it is gone, or it is given up."""
 
+import bisect
+from collections.abc import Iterable, Iterator
 from functools import reduce
 
 from msgspec.structs import replace
@@ -32,6 +34,29 @@ def needed_floor(head: Head, page: Page) -> int:
     return min([page.settings.floor_at(reviewed), *map(page.settings.floor_for, waiting)])
 
 
+def floor_for_twins(head: Head, page: Page) -> int:
+    """The same, with the twins of those ranges' far copies."""
+    head, settings = still_wanted(head, page), page.settings
+    waiting = (*head.stale, *(settings.ends(*head.overflow) if head.overflow else ()))
+    return min([needed_floor(head, page), *_first_twins(waiting, head, page)])
+
+
+def _floor_for_search(head: Head, page: Page) -> int:
+    """A search that has not ended may find twins in all that was retained when it fell due. It may never end."""
+    since = head.reviewed if head.unsearched is None else head.unsearched
+    return page.settings.floor_at(max(since, head.reviewed - LONGEST_WAIT_S, page.first * page.settings.window_s))
+
+
+def _first_twins(ends: Iterable[int], head: Head, page: Page) -> Iterator[int]:
+    """For each link, the first slot in which these ranges have twins, unless all of those have expired."""
+    settings, ends = page.settings, sorted(ends)
+    for link in (each for each in head.links if each.most):
+        since = max(link.since, page.floor * settings.window_s + link.least)
+        for end in ends[(place := bisect.bisect_right(ends, since)) : place + 1]:
+            if (start := max(settings.start_of(end), since)) < link.until:
+                yield settings.slot(start - link.most)
+
+
 def wanted_floor(head: Head, page: Page) -> int:
     """For what could not be read or analysed. It may never be, so each review decides whether to wait on."""
     head, settings = still_wanted(head, page), page.settings
@@ -41,6 +66,7 @@ def wanted_floor(head: Head, page: Page) -> int:
         [
             settings.floor_at(head.done),
             *map(settings.floor_for, ends),
+            *_first_twins(ends, head, page),
             *(settings.floor_at(settings.period_of(slot)) for slot in slots),
         ]
     )
@@ -63,9 +89,10 @@ def waiting_on(head: Head) -> Head:
 
 def floor(head: Head, page: Page) -> int:
     aged = page.settings.floor_at(page.aged_to(head.done))
-    return min(needed_floor(head, page), max(wanted_floor(head, page), waited_for(head, page)), aged)
+    needed = min(floor_for_twins(head, page), _floor_for_search(head, page))
+    return min(needed, max(wanted_floor(head, page), waited_for(head, page)), aged)
 
 
 def is_starved(head: Head, page: Page) -> bool:
     """Whether refreshes have left so little time for reissues that messages are staying on well past their time."""
-    return needed_floor(head, page) < page.settings.floor_at(head.done - LONGEST_WAIT_S)
+    return floor_for_twins(head, page) < page.settings.floor_at(head.done - LONGEST_WAIT_S)
