@@ -1,5 +1,7 @@
 """Copies of one message whose times fall on both sides of a range's start."""
 
+import os
+
 import pytest
 
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -131,3 +133,13 @@ def test_a_reissue_of_the_oldest_range_that_is_retained_has_its_whole_look_back(
 
 def on_disk(cluster, ts):
     return list(cluster.directory.glob(f"*/objects/messages-*-{cluster.settings.slot(ts)}-*"))
+
+
+def test_a_version_can_be_verified_for_as_long_as_expiry_waits(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.lead.retention as r; r.floor = lambda *_: 0")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=START, retain_s=900) as cluster:
+        cluster.save(chatter(30))
+        cluster.close_through(END + 3600)
+        cluster.latest(lambda result: result["to"] == END + 3600)
+        shoal("verify", "--cluster", cluster.directory, "--version", 1)

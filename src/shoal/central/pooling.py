@@ -36,6 +36,10 @@ class _Range(msgspec.Struct):
     to: int
 
 
+class _Floor(msgspec.Struct):
+    kept_from: int
+
+
 async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
     """A version, the cluster's settings, and the files of each lane behind the version, fetched into `folder`."""
     result = msgspec.json.decode(await published(cluster, version, wait_s=0), type=Result)
@@ -45,6 +49,7 @@ async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Re
     await _require_retained(result, settings, cluster)
     try:
         objects, at_once = await objects_behind(result, settings, cluster), LONG_OBJECTS_A_FETCH if result.long else 1
+        await _require_retained(result, settings, cluster)  # or the list may lack some
         return result, settings, await fetch(objects, cluster, folder, at_once)
     except Unavailable:
         await _require_retained(result, settings, cluster)  # it may have expired meanwhile
@@ -52,8 +57,10 @@ async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Re
 
 
 async def _require_retained(result: Result, settings: Settings, cluster: Cluster) -> None:
+    """Messages outlast the retention while expiry waits, and after a long stop."""
     earliest = min([result.since, *(start for start, _ in result.coverage.copies_elsewhere)])
-    if settings.slot(earliest) < settings.floor_at((await cluster.get("/v1/results/latest", _Range)).to):
+    is_due = settings.slot(earliest) < settings.floor_at((await cluster.get("/v1/results/latest", _Range)).to)
+    if is_due and earliest < (await cluster.get("/v1/expiry", _Floor)).kept_from:
         raise _expired(result)
 
 
