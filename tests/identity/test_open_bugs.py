@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.records.question import Question
 from tests.identity.test_contract import lines_of, ours, reported
 from tests.identity.test_people import count, path, rows, said
 from tests.identity.test_rules import AT, LONG, background
@@ -18,3 +19,18 @@ def test_a_message_that_only_a_measured_slow_clock_saw_has_its_true_time():
 def test_two_renames_at_one_instant_are_the_same_persons_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
+
+
+@known("An alias lasts only as long as a message does.")
+def test_a_renamed_person_who_keeps_speaking_stays_one_person():
+    talk = [said("b", ts, id=str(ts)) for ts in (110.0, 150.0, 190.0)]
+    assert {person for person, *_ in rows(count(talk, path("ab", 100, 0), retain_s=60))} == {
+        person for person, *_ in rows(count(talk, path("ab", 100, 0)))
+    }
+
+
+@known("Only copies that share no relay are sought beyond the horizon.")
+def test_ranges_count_far_copies_that_name_no_relay_as_the_whole_time_does():
+    copies = [said("a", 110.0), said("a", 390.0)]
+    ranges = [rows(count(copies, [], question=Question(at, at + 100), since=at - 100)) for at in (100, 200, 300)]
+    assert sum(map(len, ranges)) == len(rows(count(copies, [], question=Question(100, 400))))

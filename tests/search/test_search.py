@@ -16,6 +16,7 @@ from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.crews import posting, publish
 from tests.support.scripted import END, START, sighting
 from tests.support.traces import files_with
+from tests.test_known_issues import known
 
 ESCAPING = "look \x1b[2J\u202e here"
 
@@ -74,10 +75,12 @@ def test_the_commands_turn_pages_and_keep_users_text_from_the_terminal(cluster):
     assert shoal_json("search", "here look", *at)["total"] == 0 < shoal_json("search", "here", "look", *at)["total"]
 
 
-def test_its_coverage_is_a_querys(cluster):
-    for start in START, START + 200:
-        ours = ask(cluster, "search", q="absent", **{"from": start, "to": END - 200})["coverage"]
-        assert ours["short"]["runs"] == cluster.query(start, END - 200, coverage="short")["coverage"]["short"]["runs"]
+@pytest.mark.parametrize(
+    "start", [START, START + 200, pytest.param(START - 1000, marks=known("It leaves out slots that never opened."))]
+)
+def test_its_coverage_is_a_querys(cluster, start):
+    ours = ask(cluster, "search", q="absent", **{"from": start, "to": END - 200})["coverage"]
+    assert ours["short"]["runs"] == cluster.query(start, END - 200, coverage="short")["coverage"]["short"]["runs"]
 
 
 @pytest.mark.parametrize(
