@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.queries import lead_measured_to
 from shoal.windows.settings import Settings
+from tests.identity.test_far_clocks import NOON
 from tests.identity.test_people import LONG
-from tests.support.cluster import rig
+from tests.support.campaigns import long_result
+from tests.support.cluster import rig, shoal
 from tests.support.scripted import END, START, sighting
 
 
@@ -44,3 +46,21 @@ def test_a_wrong_clock_that_only_unreviewed_records_show_is_allowed_for():
 def test_nothing_is_measured_after_an_upgrade_or_while_a_range_in_the_stretch_waits(changes, measured_to):
     head = replace(Head(version=9, done=9000, reviewed=9000, has_clocks=True), **changes)
     assert lead_measured_to(head, 1800, 3600, Settings(lanes=3)) == measured_to
+
+
+def test_a_long_result_leaves_out_a_slow_clocks_copies_of_later_messages_and_then_takes_in_its_own():
+    def seen(name, ts, relays):
+        talk = [sighting(f"{name}{n}", ts + n, f"user{n}", LONG) for n in range(20)]
+        return [each | {"relay": r, "ts": each["ts"] - 60 * (r == "slow")} for each in talk for r in relays]
+
+    end, everybody = NOON + 3600, ["a", "b", "c", "slow"]
+    with rig(1, clock=float(NOON), long_every_s=3600) as cluster:
+        cluster.save(seen("before", end - 400, everybody))
+        cluster.save([*seen("after", end + 1, everybody), *seen("alone", end + 1, ["slow"])[:3]])
+        cluster.close_through(end)
+        first = long_result(cluster, lambda result: result["to"] == end)
+        assert (first["read_through"], first["messages"]) == (end, 20)
+        shoal("verify", "--long", "--cluster", cluster.directory)
+        cluster.close_through(end + 900)
+        assert long_result(cluster, lambda result: result["read_through"] > end)["messages"] == 23
+        shoal("verify", "--long", "--cluster", cluster.directory)

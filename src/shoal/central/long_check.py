@@ -29,7 +29,6 @@ from shoal.records.record import Message, decode_message, encode
 from shoal.records.table import Table
 from shoal.refresh.long.hour import hours_of
 from shoal.refresh.result import Result
-from shoal.refresh.work.scope import look_back
 
 
 def long_run(
@@ -64,9 +63,8 @@ def _whole(lanes: Sequence[SavedLane], names: NameTable, scope: RecountScope, te
 
 def _around(hour: Question, result: Result, scope: RecountScope) -> Nearby:
     assert result.long
-    since = max(look_back(hour.start, hour.end, scope.settings), result.since)
     elsewhere, twinned = result.long.copies_elsewhere.get(hour.start, ()), result.coverage.twinned or b""
-    own = replace(result.scope, start=hour.start, end=hour.end, since=since, elsewhere=elsewhere, twinned=twinned)
+    own = replace(result.scope.part(hour.start, hour.end, scope.settings), elsewhere=elsewhere, twinned=twinned)
     return own.nearby(scope.settings)
 
 

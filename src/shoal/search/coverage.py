@@ -86,9 +86,7 @@ class Covered(msgspec.Struct, array_like=True):
             shown.append(
                 WindowRun(first * window_s, stop * window_s, lanes, *counts, records, f"{high:016x}{low:016x}")
             )
-        missing = [
-            CoveredWindow(it.lane, it.slot * window_s, "missing", None, [], 0, None) for it in lacked
-        ]
+        missing = [CoveredWindow(it.lane, it.slot * window_s, "missing", None, [], 0, None) for it in lacked]
         times = scope.since, scope.read_through, min(scope.measured_to, scope.read_through)
         outages = calendar.page.outages_in(scope.start, scope.end)
         return SearchCoverage(SearchedRuns(shown, sorted(self.holders)), missing, outages, *times, **doubts)

@@ -42,6 +42,7 @@ class LongHead(VersionNumbers, frozen=True, kw_only=True):
     records: int = 0
     hours: int = 0
     has_gaps: bool = False
+    awaits_until: int = 0  # as in the newest one's coverage
     failed_end: int = 0
     failure: str | None = None
 

@@ -39,10 +39,10 @@ def job_for(head: Head, page: Page, end: int, read_through: int, kind: JobKind, 
     start = page.settings.start_of(end)
     elsewhere = look_elsewhere(start, end, read_through, head.links, head.clocks, page)
     job = Job(Question(start, end), read_through, kind, elsewhere=elsewhere, clocks=head.clocks)
-    return replace(job, measures_from=measures_from, awaits_until=_awaits_until(job, page))
+    return replace(job, measures_from=measures_from, awaits_until=awaits_until(job, page))
 
 
-def _awaits_until(job: Job, page: Page) -> int:
+def awaits_until(job: Job, page: Page) -> int:
     """Only if the next slot has records. Its refresh then has the range made again, with what no other relay saw."""
     end, settings = job.question.end, page.settings
     if (

@@ -25,7 +25,7 @@ from shoal.refresh.expired_twins import twinned_in
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.lead.publishing import Publisher
-from shoal.refresh.lead.ranges import RunJob
+from shoal.refresh.lead.ranges import RunJob, awaits_until
 from shoal.refresh.long import schedule
 from shoal.refresh.result import Result
 from shoal.refresh.work.patience import doubt_gaps
@@ -120,6 +120,8 @@ class LongLead:
         last = max(self._looked_at, _LookedAt(long.version, long.as_of, long.erasure_step))
         if long.version and (page.erasure_step > last.erasure_step or (long.has_gaps and head.version > last.as_of)):
             return True
+        if self._read_through < long.awaits_until <= head.reviewed:
+            return True
         if long.version and head.late_for_long > self._read_through:
             if not (pointer := await self._archive.pointer(long.version)) or head.late_for_long > pointer.read_through:
                 return True
@@ -183,7 +185,7 @@ class LongLead:
     async def _job(self, question: Question, long: LongHead, head: Head, page: Page) -> Job:
         start, end = question.start, question.end
         is_reissue = end == long.done and long.erasure_step == page.erasure_step and not long.failure
-        return Job(
+        job = Job(
             question,
             page.closed_through,
             "long",
@@ -194,6 +196,7 @@ class LongLead:
             twinned=await twinned_in(start, end, head.links, page, self._archive),
             erasure_step=page.erasure_step,
         )
+        return replace(job, awaits_until=awaits_until(job, page))
 
     async def _until_outdated(self, question: Question, began: Page) -> Result | None:
         await self._calendar.until(lambda page: not self._still_holds(question, began, page))
@@ -219,6 +222,7 @@ class LongLead:
         after = replace(long, version=version, latest=version, done=result.end, failed_end=0, failure=None)
         after = replace(after, as_of=began.version, erasure_step=page.erasure_step, has_gaps=bool(coverage.unread))
         after = replace(after, inputs=result.inputs, records=result.long.records, hours=result.long.hours)
+        after = replace(after, awaits_until=coverage.awaits_until or 0)
         await self._archive.long.advance(long, after, {pointer.key: msgspec.json.encode(pointer)})
         log.info("Published the long result %d, for the range that ends at %s.", version, moment(result.end))
         return after

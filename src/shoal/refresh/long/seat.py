@@ -207,6 +207,7 @@ class LongSeat:
             hour.since,
             until,
             hour.elsewhere,
+            hour.awaits_until,
             hour.twinned * self._may_be_twinned(hour),
         )
         return key_of([msgspec.json.encode([MAKER, self._plan.lanes, read, clocks, marks]).decode()])

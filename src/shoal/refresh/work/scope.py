@@ -41,6 +41,11 @@ class Scope(msgspec.Struct, frozen=True):
             self.since, until, (), self.clocks, self.elsewhere, twinned=self.twinned, awaits_until=self.awaits_until
         )
 
+    def part(self, start: int, end: int, settings: Settings) -> "Scope":
+        """Some of the range, counted by itself. Only the last part has copies to await."""
+        since, awaits_until = max(look_back(start, end, settings), self.since), self.awaits_until * (end == self.end)
+        return msgspec.structs.replace(self, start=start, end=end, since=since, awaits_until=awaits_until)
+
     def stretches(self, settings: Settings) -> list[range]:
         """The slots that may hold the range's messages or their copies."""
         around = self.since, look_ahead(self.end, self.read_through, settings)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.identity.twins import TwinLinks
 from shoal.records.caps import QUARTER_S
-from shoal.refresh.work.scope import Scope, far_slots, look_back
+from shoal.refresh.work.scope import Scope, far_slots
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.settings import Settings, Window
 
@@ -73,7 +73,6 @@ def stretches_of(whole: Scope, survey: RangeSurvey, links: TwinLinks, settings: 
 
 def stretch_of(whole: Scope, start: int, end: int, links: TwinLinks, settings: Settings) -> Scope:
     """It reads nothing that the whole does not."""
-    own = replace(whole, start=start, end=end, since=max(look_back(start, end, settings), whole.since))
-    sought = whole.stretches(settings)
+    own, sought = whole.part(start, end, settings), whole.stretches(settings)
     elsewhere = far_slots(own, links, settings, lambda slot: any(slot in each for each in sought))
     return replace(own, elsewhere=elsewhere, open=OpenSlots())
