@@ -70,21 +70,29 @@ class StandingOrder(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """Equal for orders that ask for the same, so that making one again renews it."""
         raise NotImplementedError
 
+    @property
+    def all_words(self) -> Sequence[str]:
+        """Its wording, and whatever else in it users may have chosen."""
+        return self.wording
+
     def renewing(self, earlier: Self) -> Self:
         return replace(self, id=earlier.id, at=earlier.at)
 
     def is_about(self, erased: Erased) -> bool:
         """Whether it has one of their names that is no everyday word, or has nothing but their names and nicks.
 
-        Users choose their own nicks, so a nick beside other words is not enough. Nor is any part of a link.
+        Users choose their own nicks, so a nick beside other words is not enough. Nor is a part of a link.
+        But a whole name may look like one, as `ann.smith` does.
         """
         pieces = [piece for text in self.wording for piece in text.split()]
-        text = " ".join(words := [piece for piece in pieces if not keys_of(keywords(piece)).sites])
-        theirs, others = erased.words_in(text), keywords(erased.from_text(text).replace(MASK, " "))
-        if theirs and words == pieces and not others:
+        links = [piece for piece in pieces if keys_of(keywords(piece)).sites]
+        if any(_is_only_a_name(link, erased) for link in links):
             return True
-        in_names = [keyword_hash(word) for name in filter(erased.has_name, theirs) for word in keywords(name)]
-        return not is_everyday(word_of(np.array(in_names, np.uint64))).all()
+        text = " ".join(piece for piece in pieces if piece not in links)
+        theirs, others = erased.words_in(text), keywords(erased.from_text(text).replace(MASK, " "))
+        if theirs and not links and not others:
+            return True
+        return names_them(text, erased)
 
     def without(self, erased: Erased) -> Self:
         """One that is about them also ends, since it would mean something else. It stays listed, to say so."""
@@ -93,6 +101,19 @@ class StandingOrder(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
 
 T = TypeVar("T", bound=StandingOrder)
+
+
+def names_them(text: str, erased: Erased) -> bool:
+    """Whether it has one of their names that is no everyday word."""
+    names = filter(erased.has_name, erased.words_in(text))
+    in_names = [keyword_hash(word) for name in names for word in keywords(name)]
+    return not is_everyday(word_of(np.array(in_names, np.uint64))).all()
+
+
+def _is_only_a_name(piece: str, erased: Erased) -> bool:
+    return any(map(erased.has_name, erased.words_in(piece))) and not keywords(
+        erased.from_text(piece).replace(MASK, "", 1)
+    )
 
 
 def keeps_orders(name: str, calendar: Calendar) -> bool:

@@ -143,7 +143,7 @@ class Eraser:
         books, erased = (self._casework.rules.book, self._casework.watches.book), Erased([erasure])
         orders = [each for book in books for each in await book.read()]
         ended = [each.id for each in orders if each.erasure == erasure.number]
-        return ended, [each.id for each in orders if each.id not in ended and any(map(erased.words_in, each.wording))]
+        return ended, [each.id for each in orders if each.id not in ended and any(map(erased.words_in, each.all_words))]
 
     async def until_purged(self) -> None:
         """Raises RetryLater if it takes long. It goes on all the same."""

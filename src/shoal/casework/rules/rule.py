@@ -6,7 +6,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from shoal.casework.orders import StandingOrder
+from shoal.casework.orders import StandingOrder, names_them
 from shoal.records.keywords import keyword_hash
 from shoal.records.typed_terms import as_read_now
 from shoal.refresh.groups.keys import LEAST_SCRIPT_WORDS, keys_of
@@ -42,9 +42,16 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     def wording(self) -> Sequence[str]:
         return *self.links, *self.script
 
+    @property
+    def all_words(self) -> Sequence[str]:
+        return *self.wording, *self.usual_words
+
     def without(self, erased: Erased) -> Self:
+        """One that is about something else goes on, but not for a usual word or a room that names them."""
         if not self.is_about(erased):
-            return super().without(erased)
+            usual = tuple(word for word in self.usual_words if not names_them(word, erased))
+            places = tuple(erased.from_text(room) if names_them(room, erased) else room for room in self.rooms)
+            return replace(super().without(erased), usual_words=usual, rooms=places)
         words = tuple(word for word in self.usual_words if not erased.words_in(word))
         links, script, rooms = (tuple(map(erased.from_text, it)) for it in (self.links, self.script, self.rooms))
         masked = replace(super().without(erased), links=links, script=script, usual_words=words, rooms=rooms)
