@@ -4,7 +4,7 @@ import asyncio
 
 from benchmarks.regions import ZONES, zone_of
 from tests.promises import network
-from tests.promises.history import missing_windows
+from tests.promises.history import missing_windows, now
 
 
 async def everything_killed(stage):
@@ -82,8 +82,10 @@ def _crew_mates(stage, draw):
             return pair
 
 
-async def _carries_on_with_gaps(stage):
-    result = await stage.carries_on()
+async def _carries_on_with_gaps(stage, fault_at=None):
+    fault_at = fault_at or now()
+    await stage.carries_on()
+    result = await stage.result_that_holds(fault_at)
     assert missing_windows(result), f"version {result['version']} sealed a window that too few could vouch for"
 
 
@@ -97,11 +99,12 @@ async def only_copy_away(stage):
     await asyncio.sleep(stage.window_s / 2)
     lost.kill()
     away.kill()
+    killed_at = now()
     stage.random.choice([lost.wipe, lost.restore])()
     missed.start()
     lost.start()
     stage.note(f"{missed.name} missed records, {lost.name} lost them, and {away.name} is down")
-    await _carries_on_with_gaps(stage)
+    await _carries_on_with_gaps(stage, killed_at)
     away.start()
     stage.note(f"started {away.name}")
 

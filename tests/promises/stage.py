@@ -76,6 +76,15 @@ class Stage:
                 await asyncio.sleep(0.05)
         return min(found, key=lambda result: (result["to"], result["version"]))
 
+    async def result_that_holds(self, moment):
+        """The first version of a range with that moment. A cluster that is behind may publish later ranges first."""
+
+        def found():
+            return [result for result in self.recorder.results if result["from"] <= moment < result["to"]]
+
+        await self.until(found, f"a result that holds {moment:.2f}")
+        return found()[0]
+
     async def carries_on(self):
         """With the fault still in place, this period's result is published and its records are acknowledged."""
         result = await self.result()
