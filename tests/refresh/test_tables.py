@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -107,7 +108,7 @@ async def test_only_a_small_sources_objects_are_fetched_at_once(records, at_once
         return pack(Window(0, 0), [said[digest], said["a"]], Settings(lanes=1)).main
 
     source = Source(0, 5, 0, 0, records, tuple(StoredObject(name, ()) for name in "cba"))
-    assert records_in(await source.fetch(SimpleNamespace(fetch=fetch))) == b"".join(sorted(said.values()))
+    assert records_in(await source.fetch(Mock(fetch=fetch))) == b"".join(sorted(said.values()))
     assert max(most) == at_once
 
 

@@ -36,7 +36,7 @@ from shoal.refresh.work.residences import Residences
 from shoal.refresh.work.tables import Tables
 from shoal.refresh.work.worker import Worker
 from shoal.runtime.duties import Duties
-from shoal.runtime.memory import free_bytes
+from shoal.runtime.memory import free_bytes_at_best
 from shoal.runtime.network import Handlers
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
@@ -138,7 +138,7 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        budget = MemoryBudget(lambda: free_bytes(self.pool.sample_memory(), keeper.nodes_here))
+        budget = MemoryBudget(lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here))
         budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
         # Without room for a reissue beside them, a mate's tables would be evicted and made again in every period.
         self.tables.room_for_spares = lambda: budget.room_for(Rank.MATES_TABLE) - self.residences.bytes_a_seat

@@ -5,8 +5,8 @@ A search says what it lacked, so that the lead can repeat it (lead/twin_review.p
 """
 
 import asyncio
-from collections import Counter
-from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Sequence, Set
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
@@ -112,6 +112,7 @@ class TwinSearch:
         self.handlers: Handlers = {FindTwins: self._find}
         self._searches = dict[tuple[int, bool], dict[Hashable, asyncio.Task[_Found]]]()
         self._asked_at = dict[asyncio.Task[_Found], float]()  # of those that are under way
+        self._turns = defaultdict[int, asyncio.Lock](asyncio.Lock)
 
     async def links(
         self, slots: Sequence[int], must_seal: bool, may_wait: Callable[[], bool], is_deep: bool = False
@@ -193,8 +194,9 @@ class TwinSearch:
         new, page = [each for each in sources if each.slot in asked], self._calendar.page
         if (question := (least_apart_s(page), *unlisted, *(each.key for each in new), *call.strays)) not in searches:
             self._stop_unwanted()
-            searches[question] = spawn(_LaneSearch(self.keys, page, unlisted).run(lane, new, sources, call.strays))
-            for older in list(searches)[:-SEARCHES_KEPT]:
+            work = partial(_LaneSearch(self.keys, page, unlisted).run, lane, new, sources, call.strays)
+            searches[question] = spawn(self._in_turn(work, lane) if call.must_seal else work())
+            for older in [each for each in searches if searches[each].done()][:-SEARCHES_KEPT]:
                 del searches[older]
         search = searches[question]
         if not call.is_deep:  # which is asked for again after each refresh, however long that takes
@@ -206,6 +208,11 @@ class TwinSearch:
         if not found or found[0].state == "gapped":
             searches.pop(question, None)
         return found
+
+    async def _in_turn(self, work: Callable[[], Awaitable[_Found]], lane: int) -> _Found:
+        """Each query may ask another question, and a search has many keys in the node's own memory."""
+        async with self._turns[lane]:
+            return await work()
 
     def _stop_unwanted(self) -> None:
         """In a quick replay each lead asks for more slots than the last, and their searches would pile up."""

@@ -8,6 +8,7 @@ import os
 import platform
 import resource
 import time
+from collections.abc import Callable
 
 import psutil
 
@@ -18,6 +19,7 @@ SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
 RESERVE_SHARE, MOST_RESERVE_BYTES = 1 / 8, 1 << 30  # for the system, and for what is taken between two looks
 COUNT_NODES_EVERY_S = 30
+TIGHT_BYTES, GIVE_BACK_EVERY_S = 64 << 20, 2
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -3, -4, -8  # from glibc's malloc.h
 
 
@@ -57,6 +59,20 @@ def free_bytes(held: int, nodes_here: int) -> int:
     reserve = min(int(RESERVE_SHARE * memory_limit()), MOST_RESERVE_BYTES)
     of_machine = (int(psutil.virtual_memory().available) - reserve) // max(nodes_here, 1)
     return min(memory_limit() - held - reserve, of_machine, _share_of_container(nodes_here, reserve) - held)
+
+
+def free_bytes_at_best(held: Callable[[], int], nodes_here: int) -> int:
+    """The same. If little is left, the process first gives back what it has freed, which would count as in use."""
+    if (free := free_bytes(held(), nodes_here)) > TIGHT_BYTES:
+        return free
+    _give_back_freed(int(time.monotonic() // GIVE_BACK_EVERY_S))
+    return free_bytes(held(), nodes_here)
+
+
+@functools.lru_cache(maxsize=1)
+def _give_back_freed(_: int) -> None:
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)
 
 
 def keep_freed_memory(most_bytes: int = MOST_KEPT_FREE_BYTES) -> None:

@@ -41,6 +41,16 @@ async def in_thread_if_large(nbytes: int, work: Callable[[], T]) -> T:
     return work() if nbytes <= MOST_INLINE_BYTES else await asyncio.to_thread(work)
 
 
+async def in_thread_to_its_end(work: Callable[[], T]) -> T:
+    """A thread cannot be stopped, so a cancelled caller waits for it, and keeps meanwhile whatever turn it has."""
+    thread = asyncio.ensure_future(asyncio.to_thread(work))
+    try:
+        return await asyncio.shield(thread)
+    finally:
+        del work
+        await asyncio.wait([thread])
+
+
 async def or_none(work: Awaitable[T]) -> T | None:
     try:
         return await work

@@ -142,7 +142,7 @@ class Tables:
             prepared = unmade(stored, shards, with_words, only)
         else:
             async with self.room(niceness):
-                stored = stored or await source.fetch(self._objects)
+                stored = stored or await source.fetch(self._objects, niceness)
                 prepared = await prepare(self._pool, stored, shards, with_words, niceness, only)
         prepared = prepared._replace(key=(source.key, with_words) if only == ALL else None)
         if only == ALL and (with_words or not self.if_ready(source)):

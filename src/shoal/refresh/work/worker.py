@@ -302,7 +302,7 @@ class Worker:
                 return await load(source, plan.cores, niceness)
             source = await self._tables.as_stored(source)
             async with self._tables.room(niceness):
-                stored = await source.fetch(self._objects)
+                stored = await source.fetch(self._objects, niceness)
                 return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
 
         async def noted(load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source) -> Prepared | Dealt:

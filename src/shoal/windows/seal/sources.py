@@ -3,12 +3,14 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import in_thread_to_its_end, together
 from shoal.windows.rows import joined, rows_of
 from shoal.windows.seal.contents import records_in, stored
 from shoal.windows.seal.seals import MOST_SMALL_RECORDS, Seal
@@ -17,6 +19,9 @@ from shoal.windows.settings import Settings, Window
 from shoal.windows.store.objects import Objects
 
 MERGED_SHARE = 1 / 8  # of a node's memory: three times what a lane may save for one slot
+MERGES_AT_ONCE = max(memory_limit() >> 30, 1)  # in each queue
+
+_queues = WeakKeyDictionary[Objects, dict[int | None, asyncio.Semaphore]]()
 
 
 class StoredObject(NamedTuple):
@@ -61,8 +66,11 @@ class Source(msgspec.Struct, frozen=True):
         for each in self.objects:
             await objects.locate(*each, self.lane)
 
-    async def fetch(self, objects: Objects) -> bytes:
-        """As one object. A large one is read a part at a time, so memory follows the distinct records."""
+    async def fetch(self, objects: Objects, niceness: int | None = None) -> bytes:
+        """As one object. A large one is read a part at a time, so memory follows the distinct records.
+
+        Those are merged in the node's own process, so they take turns. Each `niceness` has a queue of its own.
+        """
         if len(self.objects) == 1 and self.within is None:
             return await objects.fetch(*self.objects[0], self.lane)
         records, most_bytes = Distinct(self.window_s), memory_limit() * MERGED_SHARE
@@ -70,11 +78,16 @@ class Source(msgspec.Struct, frozen=True):
             for sealed in await together(objects.fetch(*each, self.lane) for each in self.objects):
                 self._add(records, sealed)
             return self._stored(records)
-        for each in self.objects:
-            await asyncio.to_thread(self._add, records, await objects.fetch(*each, self.lane))
-            if records.least_bytes > most_bytes:
-                raise MemoryError(f"one lane has over {most_bytes / 2**20:,.0f} MiB of late records of the same time")
-        return await asyncio.to_thread(self._stored, records)
+        async with _queues.setdefault(objects, {}).setdefault(niceness, asyncio.Semaphore(MERGES_AT_ONCE)):
+            try:
+                for each in self.objects:
+                    await in_thread_to_its_end(partial(self._add, records, await objects.fetch(*each, self.lane)))
+                    if records.least_bytes > most_bytes:
+                        most = f"{most_bytes / 2**20:,.0f} MiB"
+                        raise MemoryError(f"one lane has over {most} of late records of the same time")
+                return await in_thread_to_its_end(partial(self._stored, records))
+            finally:
+                del records  # a cancelled task stays in a cycle with its error
 
     def _stored(self, records: Distinct) -> bytes:
         return stored(Window(self.lane, self.slot), records.ordered(), is_kept=False)
