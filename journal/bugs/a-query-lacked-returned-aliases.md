@@ -8,4 +8,4 @@
 
 **Fix.** The seats agree on the windows whose aliases any of them lacked, and those are missing in every stretch. So the query is refused and asked again, or lists them. The first reading now tries such a window for as long as the second did. A search lists the other lane's window as missing.
 
-**Test.** `test_a_query_does_not_count_without_the_aliases_of_windows_that_come_back_under_it` in `tests/identity/test_on_cluster.py`. Without the fix it counts 60 people for 30.
+**Test.** `test_a_query_does_not_count_without_the_aliases_of_windows_that_come_back_under_it` in `tests/identity/test_on_cluster.py`. Without the fix it counts 60 people for 30. `test_a_search_lists_a_window_whose_aliases_only_a_newer_lane_lacked` shows the search, which counted 116 messages for 90.

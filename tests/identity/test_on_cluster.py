@@ -111,3 +111,28 @@ s.SecondOpinion._can_read, q.QueryReading._stretch = if_back, once_back
         answer = cluster.query(START, end)
         assert not (tmp_path / "away").exists()
         assert (answer["messages"], answer["users"]) == (30, 30)
+
+
+def test_a_search_lists_a_window_whose_aliases_only_a_newer_lane_lacked(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(f"""
+import contextvars, shoal.search.lane_search as s, shoal.refresh.work.alias_reading as a
+reader, own, usual = contextvars.ContextVar("lane", default=0), s.LaneSearch._own_aliases, a.AliasReader.unless_lost
+async def as_lane(self):
+    reader.set(self._lane)
+    return await own(self)
+async def unless_cut_off(self, lane, *given):
+    is_cut_off = reader.get() == 3 != lane
+    return (a.NameTable(), [a.AliasGap(lane, {START})]) if is_cut_off else await usual(self, lane, *given)
+s.LaneSearch._own_aliases, a.AliasReader.unless_lost = as_lane, unless_cut_off
+""")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(3, clock=float(START), lanes=3) as cluster:
+        cluster.save(alias(f"guest{n}", START + 10, f"user{n}") for n in range(90))
+        cluster.close_through(END)
+        cluster.join("n3")
+        cluster.close_through(later := END + 1800)
+        cluster.save(sighting(n, later, f"{name}{n}", "hello") for n in range(90) for name in ("user", "guest"))
+        cluster.close_through(later + 900)
+        found = cluster.when_sealed("GET", f"/v1/search?q=hello&from={later}&allow_missing=true").json()
+        assert {(each["start"], each["state"]) for each in found["coverage"]["windows"]} == {(START, "missing")}
+        assert cluster.call("GET", f"/v1/search?q=hello&from={later}").status == 409
