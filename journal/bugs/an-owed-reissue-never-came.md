@@ -6,7 +6,7 @@
 
 **Cause.** A first result counts copies whose twins lie before its look-back, and the review then queues the range. Expiry waited for a queued range's own windows and its look-back, but not for its twins. Once the ranges before it were done, the twins expired. The reissue then found nothing changed, and was dropped. Expiry did not wait for a search for twins that had not ended either.
 
-That run's files were not kept, and three more runs on two cores held. So this cause comes from reading the code. It fits the run, since the trial sends a few such copies into each range, and the test below shows it.
+That run's files were not kept, and three more runs on two cores held. So this cause comes from reading the code. It fits the run, since the trial sends a few such copies into each range, and the test below shows it. A model that tested the core found the same fault on the unchanged programs, with a replay clock that jumped past `--retain`.
 
 **Fix.** The floor stays below the twins of every range that waits to be made again. It also waits up to an hour for a search that has not ended.
 

@@ -1,15 +1,17 @@
 """Queries and listings allow for a wrong clock before the lead has measured the records that show it."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.queries import lead_measured_to
 from shoal.windows.settings import Settings
-from tests.identity.test_far_clocks import NOON
+from tests.identity.test_far_clocks import NOON, newest
 from tests.identity.test_people import LONG
 from tests.support.campaigns import long_result
-from tests.support.cluster import rig, shoal
+from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, sighting
 
 
@@ -48,19 +50,43 @@ def test_nothing_is_measured_after_an_upgrade_or_while_a_range_in_the_stretch_wa
     assert lead_measured_to(head, 1800, 3600, Settings(lanes=3)) == measured_to
 
 
-def test_a_long_result_leaves_out_a_slow_clocks_copies_of_later_messages_and_then_takes_in_its_own():
+def close_beside_a_slow_clock(cluster, end):
+    """It dates 43 messages before the end. Only 20 were said by then, and nobody else saw 3 of the others."""
+
     def seen(name, ts, relays):
-        talk = [sighting(f"{name}{n}", ts + n, f"user{n}", LONG) for n in range(20)]
+        talk = [sighting(f"{name}{ts + n}", ts + n, f"user{n}", LONG) for n in range(20)]
         return [each | {"relay": r, "ts": each["ts"] - 60 * (r == "slow")} for each in talk for r in relays]
 
-    end, everybody = NOON + 3600, ["a", "b", "c", "slow"]
+    cluster.save(seen("before", end - 400, everybody := ["a", "b", "c", "slow"]))
+    cluster.save([*seen("after", end + 1, everybody), *seen("alone", end + 1, ["slow"])[:3]])
+    cluster.close_through(end)
+
+
+def test_a_long_result_leaves_out_a_slow_clocks_copies_of_later_messages_and_then_takes_in_its_own():
     with rig(1, clock=float(NOON), long_every_s=3600) as cluster:
-        cluster.save(seen("before", end - 400, everybody))
-        cluster.save([*seen("after", end + 1, everybody), *seen("alone", end + 1, ["slow"])[:3]])
-        cluster.close_through(end)
+        close_beside_a_slow_clock(cluster, end := NOON + 3600)
         first = long_result(cluster, lambda result: result["to"] == end)
         assert (first["read_through"], first["messages"]) == (end, 20)
         shoal("verify", "--long", "--cluster", cluster.directory)
         cluster.close_through(end + 900)
         assert long_result(cluster, lambda result: result["read_through"] > end)["messages"] == 23
         shoal("verify", "--long", "--cluster", cluster.directory)
+
+
+def test_a_range_takes_in_what_it_awaited_though_the_next_one_fails(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(f"""
+import shoal.refresh.lead.ranges as r
+async def examine(self, job, usual=r.Ranges._examine):
+    if job.question.end == {NOON + 2700}:
+        raise r.CannotAnalyse("it crashed")
+    return await usual(self, job)
+r.Ranges._examine = examine
+""")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(NOON)) as cluster:
+        close_beside_a_slow_clock(cluster, NOON + 900)
+        cluster.latest()
+        close_beside_a_slow_clock(cluster, end := NOON + 1800)
+        assert cluster.latest(lambda result: result["to"] == end)["messages"] == 40
+        cluster.close_through(end + 900)
+        wait_for(lambda: newest(cluster)[end - 900]["messages"] == 43, "the slow relay's own messages to count")

@@ -53,7 +53,9 @@ class Publisher:
         memory = await self._recall.name_for_publishing(head, result, past)
         pointer = await self.store(result, memory)
         after = after or head
-        if not result.failure:
+        if result.failure:  # it has measured nothing, but the ranges that awaited its windows can now read them
+            after = await self.with_clocks(after, result, ())
+        else:
             after = after.without(end).with_gap(end) if pointer.missing else after.without(end)
         after = replace(
             after,
