@@ -161,7 +161,7 @@ class Ranges:
     async def _publish_if_better(
         self, head: Head, after: Head, job: Job, last: Pointer | None, result: Result | None
     ) -> Head:
-        """Only if the range has changed, and the result counts every window that the last one did.
+        """Only if the range has changed, and the result counts every window that the last one did and is not gone.
 
         A failure counted none, though it lists only the range's own windows as missing.
         """
@@ -173,10 +173,9 @@ class Ranges:
             return await self._pass_over(head, after, end, is_sound=bool(result is None and last and not last.failure))
         if last and result.signature == last.signature:
             return await self._pass_over(head, await self._with_clocks(after, result, job), end, is_sound=True)
-        if last and not last.failure and (missing := set(result.coverage.unread_windows(settings))):
-            missing.difference_update(await self._archive.missing(last))
-            if any(window.slot < settings.slot(last.read_through) for window in missing):
-                return await self._pass_over(head, after.with_deferred(end), end)
+        missing = set(result.coverage.unread_windows(settings))
+        if last and not last.failure and missing and not await self._review.remains.may_follow(last, job, missing):
+            return await self._pass_over(head, after.with_deferred(end), end)
         after = await self._with_clocks(after, result, job)
         head = await self._publisher.publish(head, result, await self._publisher.prepare(head), after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))

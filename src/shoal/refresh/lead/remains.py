@@ -1,9 +1,10 @@
 """Tells uncounted messages that are gone from those that may yet be counted, which must not expire."""
 
-from shoal.refresh.archive.entries import Head
+from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.head import Failure
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead.retention import still_wanted
+from shoal.refresh.work.plan import Job
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
@@ -47,6 +48,24 @@ class Remains:
                 return window
         return None
 
+    async def may_follow(self, last: Pointer, job: Job, missing: set[Window]) -> bool:
+        """Whether a reissue that misses these windows may follow that version.
+
+        It may lack one that was counted only if that is gone for good, and late records would else never be counted.
+        """
+        page, settings = await self._calendar.refresh(), self._calendar.settings
+        unread = settings.slot(last.read_through)
+        dropped = sorted(each for each in missing.difference(await self._archive.missing(last)) if each.slot < unread)
+        if not dropped:
+            return True
+        for window in dropped:
+            if page.is_erasing or await self._may_come_back(window):
+                return False
+        later = set(settings.windows_in(list(page.opened_in(unread, settings.slot(job.read_through)))))
+        seals, slots = await self._seals.of_windows(later - missing), settings.slots(last.start, last.end)
+        is_settled = (await self._calendar.refresh()).erasure_step == page.erasure_step  # an erasure replaces objects
+        return is_settled and any(seal.has_late_for(slots) and not seal.is_lost for seal in seals)
+
     async def _with_uncounted(self, end: int) -> Window | None:
         """One with late records that the range's newest version lacks. Its reissue may wait for another window."""
         page, settings = self._calendar.page, self._calendar.settings
@@ -60,7 +79,7 @@ class Remains:
         return None
 
     async def _has_lost_others(self, end: int, missing: set[Window]) -> bool:
-        """A reissue must count every window that the last version did, so then there can be none."""
+        """Only late records are worth a reissue that lacks a window which the last version counted."""
         page, settings = self._calendar.page, self._calendar.settings
         slots = page.opened_in(max(settings.slot(end - 2 * settings.at(end).horizon_s), page.floor), settings.slot(end))
         return not all(await together(map(self._may_come_back, set(settings.windows_in(list(slots))) - missing)))

@@ -43,7 +43,7 @@ class Review:
         self._calendar, self._objects = calendar, objects
         self.twins = TwinReview(calendar, twins, archive, self._is_readable)
         self._seals, self._liveness = seals, liveness
-        self._archive, self._remains = archive, remains
+        self._archive, self.remains = archive, remains
 
     async def after_refresh(self, head: Head) -> Head:
         """The head after one step of looking at the windows up to the newest range's end.
@@ -96,7 +96,7 @@ class Review:
             has_clocks=True,
             held_since=held_since if is_holding else None,
         )
-        if (floor := retention.waited_for(head, page)) and (reason := await self._remains.reason_to_wait(head, floor)):
+        if (floor := retention.waited_for(head, page)) and (reason := await self.remains.reason_to_wait(head, floor)):
             return retention.waiting_on(head.with_stale(await self._regained(head, floor, reason)))
         return head
 
