@@ -24,6 +24,7 @@ from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
 from shoal.windows.standing import Standings
 from shoal.windows.store.lost import LOST
+from shoal.windows.store.packs import PACKED_KINDS
 
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
 LATER_ERASURES_LEVEL = 5
@@ -70,8 +71,13 @@ def restored_entries(
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
         LONG_HEAD: msgspec.json.encode(_skipping(long, wall, FIRST_LONG)),
-        RESTORES: msgspec.json.encode([*backup.restores, Restore(wall, backup.taken_at)]),
+        RESTORES: msgspec.json.encode([*backup.restores, Restore(wall, backup.taken_at, _lacked_slots(backup))]),
     }
+
+
+def _lacked_slots(backup: Backup) -> tuple[int, int] | None:
+    slots = [copy.serial for copy in backup.lacked if copy.kind in PACKED_KINDS]
+    return (min(slots), max(slots)) if slots else None
 
 
 def _skipping(head: H, wall: float, first: int = 0) -> H:

@@ -20,7 +20,7 @@ from shoal.runtime.terminal import note
 from shoal.windows.calendar import Page, page_in, roster_key
 from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
-from shoal.windows.restores import RESTORES, Restore
+from shoal.windows.restores import RESTORES, Restore, restores_in
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.files import copy_named, file_name
 from shoal.windows.store.interface import Copy, FileListing
@@ -64,7 +64,7 @@ class Backup(msgspec.Struct, kw_only=True):
 
     @property
     def restores(self) -> list[Restore]:
-        return msgspec.json.decode(self.snapshot.entries.get(RESTORES, b"[]"), type=list[Restore])
+        return restores_in(self.snapshot.entries.get(RESTORES))
 
     @property
     def copies(self) -> set[Copy]:

@@ -162,9 +162,17 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
 
 
 def summary(
-    nodes: list[NodeStatus], troubles: list[Trouble], silent_relays: Iterable[str] = (), caution: str | None = None
+    nodes: list[NodeStatus],
+    troubles: list[Trouble],
+    silent_relays: Iterable[str] = (),
+    caution: str | None = None,
+    lacked: Mapping[str, list[str]] | None = None,
 ) -> str:
-    if wrong := [trouble.text for trouble in troubles]:
+    """What a restored backup `lacked` is named by its kind. Nothing can mend that, so it is no trouble."""
+    lost = ", ".join(f"{kind} ({_some(names)})" for kind, names in (lacked or {}).items())
+    losses = [f"the restored backup lacked some {lost}"] if lost else []
+    if troubles:
+        wrong = [*(trouble.text for trouble in troubles), *losses]
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
         return sentence[0].upper() + sentence[1:] if sentence.startswith(("the ", "no ", "relay ")) else sentence
     doings = {
@@ -178,7 +186,8 @@ def summary(
             doings.setdefault(f"set aside for {node.slow}", []).append(node.name)
     aside = "".join(f" ({_some(names)} {_is(len(names))} {doing})" for doing, names in doings.items() if names)
     up = f"All {len(nodes)} nodes are up" if nodes[1:] else "The node is up"
-    return f"{up}{aside}, and nothing is missing{f', but {caution}' if caution else ''}."
+    but = ", and ".join(filter(None, [*losses, caution]))
+    return f"{up}{aside}{'' if losses else ', and nothing is missing'}{but and f', but {but}'}."
 
 
 def zones_caution(roster: Roster) -> str | None:

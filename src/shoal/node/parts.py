@@ -10,6 +10,7 @@ from shoal.casework.service import Casework
 from shoal.erasure.service import Eraser
 from shoal.node.comparisons import Comparisons
 from shoal.node.gauges import Gauges
+from shoal.node.lacked import Lacked
 from shoal.node.listeners import Listeners
 from shoal.node.relays import RelayWatch
 from shoal.node.rpc.dispatcher import Dispatcher
@@ -37,6 +38,7 @@ class Parts:
     parsing: Turns = field(default_factory=Turns)
     listeners: Listeners = field(default_factory=Listeners)
     comparisons: Comparisons = field(default_factory=Comparisons)
+    lacked: Lacked = field(default_factory=Lacked)
 
 
 @dataclass

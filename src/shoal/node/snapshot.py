@@ -56,9 +56,18 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
 
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
+    page = page_in(entries := await entries_but_seals(ledger))
+    return Snapshot(entries, [_holding(item, page) async for item in paced(await stored_in(entries))], page.floor, now)
+
+
+async def entries_but_seals(ledger: Ledger) -> dict[str, bytes]:
     found = await ledger.scan(_AFTER_SEALS, _LAST_KEY) | await ledger.scan("", SEALS)
-    entries = {key: entry.value for key, entry in found.items() if not key.startswith((LIVES, MANIFESTS, FOLDED))}
-    page, head = page_in(entries), msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
+    return {key: entry.value for key, entry in found.items() if not key.startswith((LIVES, MANIFESTS, FOLDED))}
+
+
+async def stored_in(entries: dict[str, bytes]) -> list[Stored]:
+    """Those of the entries that point at retained objects."""
+    head = msgspec.json.decode(entries.get(HEAD, b"{}"), type=Head)
     long = msgspec.json.decode(entries.get(LONG_HEAD, b"{}"), type=LongHead)
     items, retained = list[Stored](), [(pointer_key(each.oldest), pointer_key(each.version)) for each in (head, long)]
     async for key, value in paced(entries.items()):
@@ -70,7 +79,7 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
             items += [pointer] if pointer.holders else []
         elif any(first <= key <= last for first, last in retained):
             items.append(msgspec.json.decode(value, type=Pointer))
-    return Snapshot(entries, [_holding(item, page) async for item in paced(items)], page.floor, now)
+    return items
 
 
 async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:

@@ -211,7 +211,7 @@ async def survey(parts: Parts) -> Surveyed:
     wrong = troubles(nodes, keeper.rerouting.live_crews(settings.slot(now)), signs)
     status = Status(
         healthy=not wrong,
-        summary=summary(nodes, wrong, silent_relays, caution),
+        summary=summary(nodes, wrong, silent_relays, caution, await parts.lacked.names(keeper.ledger, head, page)),
         troubles=wrong,
         now=now,
         closed_through=closed_through,

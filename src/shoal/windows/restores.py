@@ -8,10 +8,18 @@ RESTORES = "restores"
 
 
 class Restore(msgspec.Struct, frozen=True):
-    """By the wall clock: when it was made, and when its backup had been taken."""
+    """By the wall clock: when it was made, and when its backup had been taken.
+
+    `lacked_slots` are the first and the last of which that backup lacked a window.
+    """
 
     at: float
     taken_at: float
+    lacked_slots: tuple[int, int] | None = None
+
+
+def restores_in(value: bytes | None) -> list[Restore]:
+    return msgspec.json.decode(value or b"[]", type=list[Restore])
 
 
 class LastRestore:
@@ -25,6 +33,6 @@ class LastRestore:
         """Or 0 if there has been none."""
         if self._at is None:
             entry = await self._ledger.get(RESTORES)
-            restores = msgspec.json.decode(entry.value, type=list[Restore]) if entry else []
+            restores = restores_in(entry.value if entry else None)
             self._at = restores[-1].at if restores else 0.0
         return self._at
