@@ -36,5 +36,5 @@ A log that cannot be read at a start keeps its noted count, and is scanned when 
 
 ## What was left
 
-A member with a damaged window does not copy it again, so status fails until that window is sealed. The end of SQLite's own log can still be lost
+The end of SQLite's own log can still be lost
 unnoticed while a node is down. That is the same as an old image, and [is noticed if a mate was missing](bugs/two-old-images-sealed-short-windows.md).

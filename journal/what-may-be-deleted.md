@@ -15,7 +15,8 @@ the store, the ledger and backups, and judged the rest by what the file holds. T
 | | Unlisted logs | Those of unsealed windows have been taken back, unless an erasure comes first. **Was unsafe** once the database had been set aside. |
 | `store/batch_database.py` | The database | It is proven damaged, and its sound rows are synced in the new one. **Was unsafe.** |
 | `store/packing.py` | A pack's end, packs and loose objects | They are not kept, or are in a pack that this pass has read or written. **Was unsafe** for a doubted pack and a damaged table. |
-| `store/objects.py` | An object | Its bytes were read, and fail their digest. It is deleted and not set aside, even if it was the last copy. |
+| `store/objects.py` | An object | Its bytes were read, and fail their digest. It is only set aside. **Was unsafe** for a last copy. |
+| `store/last_resort.py` | Damaged files and spare manifests | The node has a sound copy, the ledger no longer names it, or an erasure has come. |
 | `store/repair.py`, `store/folded.py` | Objects, packs and manifests | They have expired, or the ledger has been read and does not name them. No rival's goes during an erasure. |
 | `store/holders.py` | Copies of another crew's lane | Each member has said twice that it has them, and is listed. |
 | `erasure/service.py` | An unpublished result | It was read, and names an erased person. |

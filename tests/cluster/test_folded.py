@@ -92,6 +92,7 @@ def test_what_a_backup_could_not_get_is_missing_after_the_restore_and_holds_up_n
             cluster.kill(name)
             objects = cluster.directory / name / "objects"
             min(objects.glob("manifest-0-*")).unlink()
+            shutil.rmtree(objects.with_name("spares"), ignore_errors=True)
             max(objects.glob("pack-1-*")).unlink()
         for name in cluster.names:
             cluster.local.start(name)

@@ -61,8 +61,20 @@ class Platter:
                 )
 
 
+class NoShelf:
+    """Keeps nothing, so the protocol must do without. tests/cluster/test_last_copies.py has the real ones."""
+
+    async def files(self):
+        return []
+
+    async def put(self, file, blob):
+        pass
+
+
 class Disk:
     """Implements `Disk` for one process. Requests finish in order, unless the process dies first."""
+
+    set_aside = spares = NoShelf()
 
     def __init__(self, world, node):
         self._world, self._node, self._machine, self._platter = world, node, node.machine, node.machine.platter
@@ -180,7 +192,7 @@ class Disk:
 
         await self._request(truncate)
 
-    async def remove(self, digest):
+    async def remove(self, digest, is_damaged=False):
         def unlist():
             if copy := self._copies.discard(digest):
                 self._packed.discard(copy)

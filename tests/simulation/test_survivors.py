@@ -292,3 +292,48 @@ def test_two_old_images_seal_nothing_if_the_third_member_only_missed_a_batch():
         perform_with_loss(script)
     except Violation as violation:
         assert promises.NOT_IN_SEAL not in str(violation)
+
+
+def test_a_member_that_could_not_write_copies_what_it_missed_before_it_counts_as_whole():
+    async def script(stage):
+        stage.blame(stage.c)
+        stage.c.full = 1
+        await asyncio.sleep(12)
+        record = stage.record()
+        assert await stage.save(record)
+        with stage.lost(stage.c, "Append"):
+            stage.c.full = 0
+            while stage.c.name in stage.c.node.calendar.page.unusable or stage.c.node.keeper.member.windows_behind():
+                await asyncio.sleep(0.001)
+        assert any(record in batch for batch in stage.c.platter.batches.get(WINDOW, ()))
+        await stage.close()
+
+    perform(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the survivor cannot know what only its mates had")
+def test_the_survivor_seals_the_window_although_both_mates_are_lost_at_once():
+    async def script(stage):
+        await stage.save(stage.record())
+        await asyncio.sleep(1)
+        await empty_together(stage, stage.a, stage.c)
+        await stage.close(through=stage.b)
+        await asyncio.sleep(30)
+        assert WINDOW in stage.history.seals
+
+    perform_with_loss(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a status cannot afford to read the whole disk")
+def test_a_copy_that_has_just_rotted_does_not_count():
+    async def script(stage):
+        await stage.save(stage.record())
+        await stage.close()
+        await asyncio.sleep(10)
+        await stage.on(stage.a, lambda node: node.keeper.lack())
+        stage.blame(stage.a, spoiled=True)
+        objects, digest = stage.a.platter.objects, stage.history.seals[WINDOW].digest
+        objects[digest] = objects[digest][0], b"rot"
+        assert (await stage.on(stage.a, lambda node: node.keeper.lack())).copies
+
+    perform(script)

@@ -103,11 +103,35 @@ async def test_after_a_kill_not_even_the_last_confirmed_batch_can_be_lost_unnoti
         (lambda path: os.truncate(path.with_name("1"), FRAME_BYTES), [*BATCHES[:3], *BATCHES[6:]]),
     ],
 )
-async def test_a_damaged_or_lost_file_never_passes_for_whole_even_after_an_erasure(start, damage, left):
+async def test_a_damaged_or_lost_file_passes_for_whole_only_once_its_batches_are_copied_again(start, damage, left):
     store = start(damage)
     assert (await read(store, WINDOW), store.damaged()) == ((left, False), {WINDOW})
     await store.rewrite_batches(lambda batch: batch)
-    assert await read(start(), WINDOW) == (left, False)
+    store = start()
+    assert await read(store, WINDOW) == (left, False)
+
+    async def copy(batches, is_all):
+        await asyncio.gather(*(store.append(WINDOW, batch) for batch in batches))
+        return is_all
+
+    lost = [batch for batch in BATCHES if batch not in left]
+    assert not await store.mend(WINDOW, lambda: copy([], False)) and store.damaged() == {WINDOW}
+    assert await store.mend(WINDOW, lambda: copy(lost, True))
+    assert (await read(store, WINDOW), store.damaged()) == (([*left, *lost], True), set())
+    assert (await read(start(), WINDOW))[0] == [*left, *lost]
+
+
+async def test_a_copy_makes_up_only_for_what_was_lost_before_it(start, tmp_path):
+    async def copy(meanwhile):
+        meanwhile(files(tmp_path)[0])
+        return True
+
+    await read(store := start(overwrite(100, b"rot")), WINDOW)
+    with pytest.raises(RetryLater):
+        await store.mend(WINDOW, lambda: copy(overwrite(100, b"rot")))
+    assert await store.mend(WINDOW, lambda: copy(lambda _: None))
+    overwrite(FRAME_BYTES + 100, b"rot")(files(tmp_path)[0])
+    assert not (await read(store, WINDOW))[1] and store.damaged() == {WINDOW}
 
 
 async def test_a_batch_whose_sync_failed_is_not_kept_and_spoils_no_other(start, monkeypatch):

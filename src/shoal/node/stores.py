@@ -49,6 +49,8 @@ FILES = (
     Stock("objects/groups-* objects/index-*", "kept", "rewritten", "with its versions, unless it is ruled on"),
     Stock("objects/case-* objects/members-*", "kept", "rewritten", "once it is forgotten or unused"),
     Stock("objects/audit-*", "kept", "rewritten", "after a million events"),
+    Stock("damaged/*", "dropped", "deleted", "once the node has a sound copy, or with its object"),
+    Stock("spares/manifest-*", "dropped", "names nobody", "with its manifest"),
     Stock("derived/* sightings/*", "dropped", "deleted", "at the floors"),
     Stock("unfinished/* *.draft", "dropped", "deleted", "at the next start or write"),
     Stock("ledger-key", "dropped", "rewritten", "never"),

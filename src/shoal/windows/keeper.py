@@ -143,6 +143,7 @@ class Keeper:
             "look for stray batches": self.member.adopt_stray_batches,
             "note its disk's progress": self.member.keep_noting_progress,
             "make up for its absences": self.member.make_up_for_absences,
+            "mend damaged windows": self.member.mend_damaged_windows,
             "cover for absent mates": self.member.cover_for_absent_mates,
             "follow the calendar": self.calendar.follow,
             "watch its mates": liveness.watch_mates,

@@ -22,6 +22,7 @@ from shoal.windows.store.interface import START, Bookmark, Disk
 
 START_PATIENCE_S = 2.0
 SEALS_POLL_S = 1.0
+DAMAGE_POLL_S = 2.0
 
 
 class Append(Call[int | None]):
@@ -230,9 +231,32 @@ class CrewMember:
             (self._caught_up if await self._copy_from_mates(window, epoch) else self._lost).add(window)
 
         if windows:
-            begin = partial(self._calendar.update, lambda page: replace(page, epoch=max(page.epoch, epoch)))
-            await keep_trying(begin, "begin a new epoch")
+            await self._begin_epoch(epoch)
             await self._for_each_open(windows, copy)
+
+    async def _begin_epoch(self, epoch: int) -> None:
+        begin = partial(self._calendar.update, lambda page: replace(page, epoch=max(page.epoch, epoch)))
+        await keep_trying(begin, "begin a new epoch")
+
+    async def mend_damaged_windows(self) -> None:
+        """Catches up, as after a start, on each open window that has lost batches. It confirms none meanwhile."""
+
+        async def mend(window: Window) -> None:
+            if await self._disk.mend(window, partial(self._copy_from_mates, window, epochs[window])):
+                del epochs[window]
+            else:
+                hopeless.add(window)
+
+        epochs, hopeless = dict[Window, int](), set[Window]()
+        while True:
+            await asyncio.sleep(DAMAGE_POLL_S)
+            damaged, page = self._disk.damaged(), self._calendar.page
+            hopeless &= damaged
+            epochs = {each: epochs.get(each, page.epoch + 1) for each in damaged - hopeless if each.slot > page.closed}
+            if (epoch := max(epochs.values(), default=0)) > page.epoch:
+                await self._begin_epoch(epoch)
+            for window in sorted(epochs):
+                await or_none(mend(window))
 
     async def note_recovery(self) -> None:
         """After the catch-up, tells the ledger which slots this disk is still no witness for."""
@@ -258,22 +282,23 @@ class CrewMember:
         await self._absences.run()
 
     async def make_up_for_absences(self) -> None:
-        """What was acknowledged while this node was paused or cut off is on only two disks."""
+        """What was acknowledged while this node was paused, cut off or unable to write is on only two disks."""
 
         async def copy(window: Window) -> None:
             await self._copy_from_mates(window, 0)
             self._missed.discard(window)
 
+        def is_left_out(page: Page) -> bool:
+            return self._name in page.unusable
+
         calendar = self._calendar
         await calendar.until(lambda page: self._name not in page.away)
         while True:
-            await calendar.until(lambda page: self._name in page.away)
-            while self._name in calendar.page.away:
+            await calendar.until(is_left_out)
+            while is_left_out(calendar.page):
                 self._missed = set(calendar.crewed_by(self._name, calendar.page.closed + 1))
                 await calendar.changed.after(calendar.changed.count)
-            await first_done(
-                self._for_each_open(sorted(self._missed), copy), calendar.until(lambda page: self._name in page.away)
-            )
+            await first_done(self._for_each_open(sorted(self._missed), copy), calendar.until(is_left_out))
 
     async def _for_each_open(self, windows: list[Window], copy: Callable[[Window], Awaitable[None]]) -> None:
         room = asyncio.Semaphore(4)

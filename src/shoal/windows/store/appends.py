@@ -13,10 +13,10 @@ import sqlite3
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Generator
+from collections.abc import Awaitable, Callable, Collection, Generator
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
@@ -52,6 +52,13 @@ _Request = tuple[Callable[[], Any], asyncio.Future[Any], int]
 log = logging.getLogger(__name__)
 
 
+class _Loss(NamedTuple):
+    """A window's damaged rows, and how many of its batches are in no sound row."""
+
+    rows: frozenset[int] = frozenset()
+    batches: int = 0
+
+
 def _only_reading(work: Callable[[], T]) -> T | RetryLater:
     """A log that cannot be read fails no other request."""
     try:
@@ -69,6 +76,7 @@ class Appends:
         self._reserve_bytes = min(MOST_RESERVE_BYTES, shutil.disk_usage(folder).total // 20)
         self.damaged = frozenset[Window]()  # replaced whole, since the thread writes it and the loop reads it
         self._written = Counter[Window]()  # into the database itself; touched only by the thread
+        self._made_good = dict[Window, _Loss]()  # the rows stay, since bookmarks count on them
         self._unwanted = frozenset[Window]()  # those that it has failed to discard
         self._uncommitted: list[Window] = []
         self._busy_since: float | None = None
@@ -110,22 +118,55 @@ class Appends:
 
     def read(self, window: Window, after: Bookmark) -> asyncio.Future[Batches]:
         def select() -> Batches:
-            sound, size, is_damaged, last = list[bytes](), 0, after.is_damaged, after.row
-            with contextlib.closing(self._rows(window, after.row)) as rows:
-                for row, batch in rows:
-                    last, is_damaged = row, is_damaged or not batch
-                    sound += [batch] * bool(batch)
-                    if (size := size + len(batch)) >= READ_BYTES:
-                        break
-            at = Bookmark(last, after.batches + len(sound), is_damaged)
-            if size >= READ_BYTES:
+            (rows, expected), made_good = self._page(window, after.row), self._made_good.get(window, _Loss())
+            sound = list(filter(None, rows.values()))
+            is_damaged = after.is_damaged or not all(batch or row in made_good.rows for row, batch in rows.items())
+            at = Bookmark(max(rows, default=after.row), after.batches + len(sound), is_damaged)
+            if expected is None:
                 return Batches(sound, False, at, at)
-            is_short = at.batches < self._written[window] + self._uncommitted.count(window) + self._logs.count(window)
+            is_short = at.batches < expected - made_good.batches
             if is_damaged or (is_short and not after.row):
                 self.damaged |= {window}
             return Batches(sound, not (is_damaged or is_short), None, at)
 
         return self._request(partial(_only_reading, select))
+
+    def _page(self, window: Window, after: int) -> tuple[dict[int, bytes], int | None]:
+        """The next few batches by row. The last page also says how many the whole window should have."""
+        page, size = dict[int, bytes](), 0
+        with contextlib.closing(self._rows(window, after)) as rows:
+            for row, batch in rows:
+                page[row] = batch
+                if (size := size + len(batch)) >= READ_BYTES:
+                    return page, None
+        return page, self._written[window] + self._uncommitted.count(window) + self._logs.count(window)
+
+    async def mend(self, window: Window, copy: Callable[[], Awaitable[bool]]) -> bool:
+        """Only what was lost before the copy began is made good. The next life finds it again, and copies again."""
+
+        def note() -> None:
+            if window in self.damaged:  # or it has been discarded
+                self._made_good[window] = loss
+                self.damaged -= {window}
+
+        await self._request(partial(self._logs.close_files_of, window))
+        loss = await self._loss_of(window)
+        if not await copy():
+            return False
+        if await self._loss_of(window) != loss:
+            raise RetryLater("the window's batches are still changing")
+        await self._request(note)
+        return True
+
+    async def _loss_of(self, window: Window) -> _Loss:
+        damaged, sound, after = set[int](), 0, 0
+        while True:
+            rows, expected = await self._request(partial(_only_reading, partial(self._page, window, after)))
+            damaged.update(row for row, batch in rows.items() if not batch)
+            sound += sum(map(bool, rows.values()))
+            if expected is not None:
+                return _Loss(frozenset(damaged), expected - sound)
+            after = max(rows)
 
     def touched(self) -> asyncio.Future[set[Window]]:
         """The windows whose files another program has plainly changed, but for those that are known to be damaged."""
@@ -170,6 +211,7 @@ class Appends:
             self._connection().execute("DELETE FROM batches WHERE lane = ? AND slot = ?", window)
             self._logs.discard(window)
             self._written.pop(window, None)
+            self._made_good.pop(window, None)
             self.damaged -= {window}
 
         try:

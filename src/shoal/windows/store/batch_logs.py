@@ -175,6 +175,11 @@ class BatchLogs:
         log.bounds.append(log.bounds[-1] + size)
         self.nbytes += size
 
+    def close_files_of(self, window: Window) -> None:
+        """Its next batch starts a new one. After a restart, no frame can be found beyond a damaged head."""
+        for log in self._of_window.get(window, ()):
+            log.takes_more = False
+
     def commit(self) -> None:
         """The database's own commit must follow."""
         for descriptor, _ in self._unsynced.values():

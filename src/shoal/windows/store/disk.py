@@ -7,8 +7,9 @@ from shoal.runtime.syncing import sync
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
 from shoal.windows.store.batch_checks import BatchChecker
-from shoal.windows.store.files import ObjectFiles
-from shoal.windows.store.interface import START, Batches, Bookmark
+from shoal.windows.store.files import SET_ASIDE, ObjectFiles
+from shoal.windows.store.interface import START, Batches, Bookmark, Shelf
+from shoal.windows.store.shelf import FolderShelf
 
 
 class Store(ObjectFiles):
@@ -16,6 +17,8 @@ class Store(ObjectFiles):
 
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
+        self.set_aside: Shelf = FolderShelf(folder / SET_ASIDE)
+        self.spares: Shelf = FolderShelf(folder / "spares")
         self._appends = Appends(folder)
         self._checker = BatchChecker(self._appends)
         for each in (folder, folder.parent):  # the last life may have ended before one of these syncs
@@ -45,6 +48,9 @@ class Store(ObjectFiles):
 
     def damaged(self) -> set[Window]:
         return set(self._appends.damaged)
+
+    async def mend(self, window: Window, copy: Callable[[], Awaitable[bool]]) -> bool:
+        return await self._appends.mend(window, copy)
 
     async def check_batches(self) -> bool:
         await self._checker.check()

@@ -21,6 +21,7 @@ from shoal.windows.store.interface import MANY_BYTES, Copy, FileListing, PackMem
 from shoal.windows.store.packs import PACK, Keys, PackIndex, PackTable
 
 _OBJECT_NAME = re.compile(r"([a-z]+)-(\d+)-(\d+)-([0-9a-f]+)")
+SET_ASIDE = "damaged"
 SWEEP_SHARE = 0.02  # of a core, for looking at the objects' times
 T = TypeVar("T")
 
@@ -32,6 +33,14 @@ def file_name(copy: Copy) -> str:
 def copy_named(name: str) -> Copy | None:
     found = _OBJECT_NAME.fullmatch(name)
     return found and Copy(sys.intern(found[1]), int(found[2]), int(found[3]), found[4])
+
+
+async def on_disk(work: Callable[[], T], threads: ThreadPoolExecutor | None = None) -> T:
+    """In a thread. A failure of the disk is raised as RetryLater."""
+    try:
+        return await asyncio.get_running_loop().run_in_executor(threads, work)
+    except OSError as error:
+        raise RetryLater(f"the disk failed: {error}") from error
 
 
 class ObjectFiles:
@@ -72,7 +81,7 @@ class ObjectFiles:
     async def look_again(self, at_times: bool = True) -> None:
         if at_times:
             await self._doubt_the_rewritten()
-        if (changed_at := await self._in_thread(self._changed_at)) == self._listed_at:
+        if (changed_at := await on_disk(self._changed_at)) == self._listed_at:
             return
         listed = set(self._files)
         before = listed.union(self._turns)
@@ -81,7 +90,7 @@ class ObjectFiles:
             new, found = self._list(before)
             return new, self._keys_of(new), listed - found
 
-        new, keys, gone = await self._in_thread(compare)
+        new, keys, gone = await on_disk(compare)
         for digest in gone:
             self._files.doubt(digest)
         new = [copy for copy in new if copy.digest not in self._turns and copy.digest not in self._files]
@@ -112,7 +121,7 @@ class ObjectFiles:
                         found[copy.digest] = stat.st_mtime_ns
             return found, time.thread_time() - cpu_s
 
-        found, cpu_s = await self._in_thread(rewritten)
+        found, cpu_s = await on_disk(rewritten)
         for digest, written_at in found.items():
             if digest not in self._turns and written_at != self._written_at.get(digest):
                 self._files.doubt(digest)
@@ -120,7 +129,7 @@ class ObjectFiles:
 
     async def put(self, copy: Copy, blob: bytes) -> None:
         async def write() -> None:
-            await self._in_thread(lambda: self._write(copy, blob), self._writers)
+            await on_disk(lambda: self._write(copy, blob), self._writers)
             self._files.add(copy)
             if copy.kind == PACK:
                 self._packed.add({copy: PackTable.in_blob(copy, blob).keys()})
@@ -140,7 +149,7 @@ class ObjectFiles:
         files = list(map(self.file_with, digests))
         if not any(files):
             return [None] * len(digests)
-        answers = await self._in_thread(lambda: self._read(digests, files))
+        answers = await on_disk(lambda: self._read(digests, files))
         for place, (digest, file, found) in enumerate(zip(digests, files, answers, strict=False)):
             if file and isinstance(found, OSError):
                 async with self._turns.get(file.digest) or contextlib.nullcontext():
@@ -157,7 +166,7 @@ class ObjectFiles:
 
     async def members(self, pack: Copy) -> list[PackMember]:
         try:
-            return await self._in_thread(lambda: self._table_of(pack).members())
+            return await on_disk(lambda: self._table_of(pack).members())
         except RetryLater:
             self._files.doubt(pack.digest)
             raise
@@ -171,11 +180,11 @@ class ObjectFiles:
                 return PackTable(pack, file).keys()
 
         async def change() -> None:
-            self._packed.add({pack: await self._in_thread(cut, self._writers)})
+            self._packed.add({pack: await on_disk(cut, self._writers)})
 
         await self._change(pack, change)
 
-    async def remove(self, digest: str) -> None:
+    async def remove(self, digest: str, is_damaged: bool = False) -> None:
         if (copy := self._files.discard(digest)) is None:
             return
         self._packed.discard(copy)
@@ -184,7 +193,7 @@ class ObjectFiles:
             self._files.discard(digest)  # a write that went first has listed it again
             self._packed.discard(copy)
             try:
-                await self._in_thread(lambda: self._unlink(self._path(copy)))
+                await on_disk(lambda: self._unlink(self._path(copy), is_damaged))
             except RetryLater:
                 self._files.add(copy)  # or it would stay for good, with whatever was erased from it
                 self._files.doubt(digest)
@@ -233,9 +242,13 @@ class ObjectFiles:
                 keys[pack] = self._table_of(pack).keys()
         return keys
 
-    def _unlink(self, path: Path) -> None:
+    def _unlink(self, path: Path, is_damaged: bool) -> None:
         try:
-            path.unlink()
+            if is_damaged:
+                (folder := self._objects.with_name(SET_ASIDE)).mkdir(exist_ok=True)
+                path.replace(folder / path.name)
+            else:
+                path.unlink()
         except FileNotFoundError:
             self._objects.stat()  # if the whole folder is away, the file may come back with it
 
@@ -274,10 +287,3 @@ class ObjectFiles:
         finally:
             Path(temporary).unlink(missing_ok=True)
         sync(self._objects)
-
-    @staticmethod
-    async def _in_thread(work: Callable[[], T], threads: ThreadPoolExecutor | None = None) -> T:
-        try:
-            return await asyncio.get_running_loop().run_in_executor(threads, work)
-        except OSError as error:
-            raise RetryLater(f"the disk failed: {error}") from error

@@ -127,8 +127,24 @@ class Batches(NamedTuple):
     at: Bookmark
 
 
+class Shelf(Protocol):
+    """Files that do not count as copies. They may not be synced, so a reader checks their digests."""
+
+    async def files(self) -> list[Copy]:
+        """In order."""
+
+    async def get(self, file: Copy) -> bytes: ...
+
+    async def put(self, file: Copy, blob: bytes) -> None: ...
+
+    async def remove(self, file: Copy) -> None: ...
+
+
 class Disk(Protocol):
-    """Every method raises RetryLater when the disk fails or is full."""
+    """Every method raises RetryLater when the disk fails or is full. last_resort.py looks after the shelves."""
+
+    set_aside: Shelf
+    spares: Shelf
 
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         """Queues the batch at once, so that every later `read` sees it. The awaitable ends when it is synced."""
@@ -148,7 +164,10 @@ class Disk(Protocol):
         """The windows that have batches."""
 
     def damaged(self) -> set[Window]:
-        """The windows that are known to have lost batches since the node started."""
+        """The windows that are known to have lost batches since the node started, and have not been mended."""
+
+    async def mend(self, window: Window, copy: Callable[[], Awaitable[bool]]) -> bool:
+        """If `copy` says that it has appended all that a damaged window had lost, the window is whole again."""
 
     async def check_batches(self) -> bool:
         """Reads them again for a moment, so that `damaged` is up to date. False while some cannot be read."""
@@ -170,8 +189,8 @@ class Disk(Protocol):
     async def get_many(self, digests: Sequence[str]) -> list[bytes | None]:
         """The same for the first few, until they pass MANY_BYTES. One that cannot be read is None."""
 
-    async def remove(self, digest: str) -> None:
-        """Removes a file, and never a member."""
+    async def remove(self, digest: str, is_damaged: bool = False) -> None:
+        """Removes a file, and never a member. One that `is_damaged` is set aside."""
 
     def copies(self) -> FileListing:
         """The files. The members of packs are not among them."""

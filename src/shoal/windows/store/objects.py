@@ -112,7 +112,7 @@ class Objects:
         return self._disk.has(digest)
 
     async def read(self, digest: str) -> bytes:
-        """This node's copy. A damaged one is removed, so that repair fetches another."""
+        """This node's copy. A damaged one is set aside, so that repair fetches another."""
         file, blob = self._disk.file_with(digest), await self._disk.get(digest)
         if blob is not None and digest_of(blob) == digest:
             return blob
@@ -122,9 +122,9 @@ class Objects:
 
     async def drop_damaged(self, file: Copy) -> None:
         if file.kind != PACK:
-            log.error("Object %s does not match its digest, so it will be fetched again.", file.digest)
+            log.error("Object %s does not match its digest, so it is set aside and will be fetched again.", file.digest)
             self.found_damage.fire()
-            await self._disk.remove(file.digest)
+            await self._disk.remove(file.digest, is_damaged=True)
         elif await self.packer.mend(file):
             self.found_damage.fire()
 

@@ -56,7 +56,7 @@ class Packer:
         self._disk.copies().doubt(pack.digest)
         sound = await in_thread_if_large(len(blob), partial(rescued, pack, blob))
         if not sound or await self.add(sound) != pack:
-            await self._disk.remove(pack.digest)
+            await self._disk.remove(pack.digest, is_damaged=True)
         return True
 
     def is_whole(self, pack: Copy, sound: list[PackMember], size: int) -> bool:
@@ -83,13 +83,14 @@ class Packer:
                         small[pack] = digests
             loose, made = [copy.digest for copy in kept if copy.digest in files], dict[Copy, set[str]]()
             moving = set(filter(self._disk.has, unplaced)).union(*spoilt.values()) & unplaced
+            damaged = set[Copy]()
             if moving or spoilt or len(small) > 1:
                 moving.update(*small.values())
-                made = await self._move([copy for copy in kept if copy.digest in moving])
-                await self._remove([pack.digest for pack in (*spoilt, *small) if pack not in made])
-            await self._remove([digest for digest in loose if digest in moving or digest not in unplaced])
+                made = await self._move([copy for copy in kept if copy.digest in moving], damaged)
+                await self._remove([pack.digest for pack in (*spoilt, *small) if pack not in made], damaged)
+            await self._remove([digest for digest in loose if digest in moving or digest not in unplaced], damaged)
             if not unplaced.difference(*made.values()):
-                await self._remove([pack.digest for pack in unread if pack not in made])
+                await self._remove([pack.digest for pack in unread if pack not in made], damaged)
 
     async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
         """Cuts off the members after the last that is wanted, and returns the rest."""
@@ -102,18 +103,20 @@ class Packer:
             await self._disk.truncate(pack, members[count - 1].stop)
         return members[:count]
 
-    async def _move(self, copies: list[Copy]) -> dict[Copy, set[str]]:
-        """Writes them into new packs, and says what each has. A damaged one is left out, so repair will fetch it."""
+    async def _move(self, copies: list[Copy], damaged: set[Copy]) -> dict[Copy, set[str]]:
+        """Writes them into new packs, and says what each has. One that is `damaged` is left out, and its file noted."""
         made = dict[Copy, set[str]]()
         while digests := [copy.digest for copy in copies]:
             if None in (blobs := await self._disk.get_many(digests)):
                 raise RetryLater("an object could not be read")
-            if sound := await sound_among(digests, blobs):
+            sound = await sound_among(digests, blobs)
+            damaged.update(filter(None, (self._disk.file_with(d) for d in digests[: len(blobs)] if d not in sound)))
+            if sound:
                 pack = await self.add([(copy, sound[copy.digest]) for copy in copies if copy.digest in sound])
                 made[pack] = set(sound)
             copies = copies[len(blobs) :]
         return made
 
-    async def _remove(self, digests: Sequence[str]) -> None:
+    async def _remove(self, digests: Sequence[str], damaged: set[Copy]) -> None:
         for digest in digests:
-            await self._disk.remove(digest)
+            await self._disk.remove(digest, self._disk.copies().get(digest) in damaged)

@@ -19,7 +19,7 @@ STATUS_SHARE = 0.02  # of the time, however often status is asked for
 
 
 class Scrubber:
-    """Reading a damaged object removes it, so that repair fetches another."""
+    """Reading a damaged object sets it aside, so that repair fetches another."""
 
     def __init__(self, disk: Disk, objects: Objects) -> None:
         self.has_read_all = asyncio.Event()

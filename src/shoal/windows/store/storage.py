@@ -23,6 +23,7 @@ from shoal.windows.store.folded import FoldedRepair
 from shoal.windows.store.holders import OtherHolders
 from shoal.windows.store.interface import Disk
 from shoal.windows.store.inventory import Inventory
+from shoal.windows.store.last_resort import LastResort
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.repair import Repair
 from shoal.windows.store.scrubbing import Scrubber
@@ -53,6 +54,7 @@ class Storage:
         holders = OtherHolders(name, calendar, network, self.objects)
         self.repair = Repair(name, calendar, ledger, disk, self.objects, holders, self.catalogs, load)
         self._folded = FoldedRepair(name, calendar, disk, self.objects, self.seals, holders)
+        self._last_resort = LastResort(name, calendar, disk, self.objects.packer, self.seals, self.catalogs)
         self._inventory = Inventory(name, calendar, disk, self.catalogs, self._folded)
 
     def duties(self) -> Duties:
@@ -61,6 +63,7 @@ class Storage:
             "check its copies": self.scrubber.run,
             "repair copies": partial(self._repeat, self._repair_once),
             "repair folded windows": partial(self._repeat, self._folded.one_pass),
+            "keep damaged files and spares": partial(self._repeat, self._last_resort.one_pass),
             "fold windows": partial(self._repeat, self.folding.one_pass),
         }
 
@@ -73,8 +76,9 @@ class Storage:
     async def drop_replaced(self) -> None:
         """Ends once the objects that an erasure has replaced have left this disk."""
         await self._disk.look_again()
-        await self.repair.drop_replaced()
-        await self._folded.drop_replaced()
+        async with self._last_resort.erasing():
+            await self.repair.drop_replaced()
+            await self._folded.drop_replaced()
 
     async def _repeat(self, one_pass: Callable[[], Awaitable[bool]]) -> None:
         """Passes repeat while there is work, and otherwise follow the calendar. The pauses let sealing go first."""

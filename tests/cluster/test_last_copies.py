@@ -1,0 +1,118 @@
+"""What is left when every copy of something is damaged or gone."""
+
+import shutil
+
+from shoal.backup.folder import BackupFolder
+from tests.cluster.test_backup import publish, restored
+from tests.cluster.test_folded import FOLDED_TO, HOUR, NOW, advance, fill, folded_messages
+from tests.support.cluster import rig, shoal, wait_for
+from tests.support.scripted import END, START, chatter, sighting
+
+
+def flip(path):
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+
+def until_healthy(cluster):
+    return wait_for(lambda: (status := cluster.status())["healthy"] and status, "a healthy cluster")
+
+
+def test_a_damaged_file_is_set_aside_until_it_reads_sound_or_expires_and_a_manifest_has_a_spare():
+    def names(folder, pattern="*"):
+        return {path.name for path in (node / folder).glob(pattern)}
+
+    def damage(files):
+        for name in files:
+            flip(node / "objects" / name)
+        wait_for(lambda: not cluster.status()["healthy"] and names("damaged") == files, "the files to be set aside")
+
+    with rig(1, lanes=1, clock=START, retain_s=4 * HOUR) as cluster:
+        node, messages = cluster.directory / "n0", fill(cluster)
+        cluster.save([sighting("newest", NOW + 1)])
+        advance(cluster, NOW + 900)
+        wait_for(lambda: names("spares") == names("objects", "manifest-*"), "the spares")
+        first, second, *_ = sorted(names("spares"))
+        (node / "objects" / first).unlink()
+        flip(node / "objects" / second)
+        cluster.kill("n0")
+        cluster.local.start("n0")
+        until_healthy(cluster)
+        assert folded_messages(cluster) == messages
+
+        (newest,) = names("objects", f"messages-0-{NOW // 150}-*")
+        damage({newest, min(names("objects", "pack-*"))})
+        for name in names("damaged"):
+            flip(node / "damaged" / name)
+        wait_for(lambda: not names("damaged"), "them to be taken back")
+        until_healthy(cluster)
+        assert folded_messages(cluster) == messages and len(cluster.messages(FOLDED_TO, NOW + 900)) == 1
+
+        damage({newest})
+        shoal("expiry", "--give-up", NOW + 900, "--cluster", cluster.directory)
+        for hours in 10, 20:
+            cluster.save([sighting(f"after{hours}", NOW + 901 + (hours - 10) * HOUR)])
+            advance(cluster, NOW + 900 + hours * HOUR)
+        wait_for(lambda: not names("damaged") and names("spares").isdisjoint({first, second}), "all to expire")
+
+
+def test_an_erasure_leaves_no_damaged_file():
+    with rig(1, lanes=1, clock=START) as cluster:
+        node = cluster.directory / "n0"
+        publish(cluster, START, sighting("theirs", START + 1, "zebulon", "xylograph"))
+        cluster.pause("n0")
+        shutil.copytree(node / "objects", node / "damaged")
+        cluster.resume("n0")
+        shoal("erase", "zebulon", "--cluster", cluster.directory)
+        assert not list((node / "damaged").iterdir())
+
+
+def test_a_node_copies_lost_batches_again_so_that_another_disk_may_go():
+    with rig(3, lanes=1, clock=START) as cluster:
+        records = [sighting(f"m{n}", START + 1, f"user{n}", f"{n} " * 300) for n in range(2000)]
+        for first in range(0, len(records), 200):
+            cluster.save(records[first : first + 200])
+        until_healthy(cluster)
+        shutil.rmtree(logs := cluster.directory / "n1" / "appends-logs-1")
+        wait_for(lambda: cluster.status()["healthy"] and logs.exists(), "the batches to be copied")
+        cluster.kill("n2")
+        shutil.rmtree(cluster.directory / "n2")
+        assert cluster.save([sighting("last", START + 2)])["late"] == 0
+        cluster.local.start("n2")
+        cluster.close_through(END)
+        assert len(cluster.messages(START, END)) == len(records) + 1
+
+
+def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):
+    def newest():
+        versions = new.when_sealed("GET", "/v1/results").json()["versions"]
+        return max(each["version"] for each in versions if each["to"] == END)
+
+    folder = BackupFolder(tmp_path / "backup")
+    with rig(1, lanes=2, clock=START) as old:
+        result, _ = publish(old, START)
+        group, objects = result["groups"][0]["id"], old.directory / "n0" / "objects"
+        old.request("PUT", f"/v1/verdicts/{group}", json={"verdict": "coordinated", "reason": "spam"})
+        wait_for(lambda: any(objects.glob("case-*")) and any(objects.glob("members-*")), "the case to be kept")
+        shoal("backup", "--messages", "--out", folder.path, "--cluster", old.directory)
+    with restored(folder.path, tmp_path / "whole") as new:
+        assert "nothing is missing" in until_healthy(new)["summary"]
+    backup = folder.read()
+    lost = min(copy for copy in backup.copies if copy.kind == "messages")
+    backup.lacking = [copy.digest for copy in backup.copies if copy == lost or copy.kind in ("case", "members")]
+    folder.finish(backup)  # a real one takes a minute to give them up
+    with restored(folder.path, tmp_path / "new") as new:
+        summary = until_healthy(new)["summary"]
+        assert f"kept cases ({group})" in summary and f"member lists ({group})" in summary and "windows (" in summary
+        assert "nothing is missing" not in summary
+
+        new.save([sighting(f"late{n}", START + 100 + n, f"latecomer{n}") for n in range(200)])
+        new.save(chatter(20, END, END + 900))
+        advance(new, END + 900)
+        wait_for(lambda: newest() > result["version"], "a reissue")
+        reissue = new.when_sealed("GET", f"/v1/results/{newest()}").json()
+        missing = [
+            (each["lane"], each["start"]) for each in reissue["coverage"]["windows"] if each["state"] == "missing"
+        ]
+        assert missing == [(lost.lane, lost.serial * 150)]
+        assert reissue["messages"] == new.query(START, END, allow_missing=True)["messages"] > result["messages"]
