@@ -41,6 +41,32 @@ def holds(new, old):
     return new == old
 
 
+@pytest.fixture(scope="module")
+def renamed_member(tmp_path_factory, released):
+    """The case of a group that the release published, and a look-up of a member who freed their name in its range."""
+    folder, old_name, at = tmp_path_factory.mktemp("renamed") / "site", bot_names(0)[0], START + 450
+    said = [each | {"user": "guest"} if each["user"] == old_name and each["ts"] > at else each for each in bots(1)]
+    rename = [{"ts": at, "user": name, "same_as": old_name} for name in ("guest", old_name)]
+    with up(folder, "--nodes", 1, "--clock", START, env=released) as (_, old):
+        answer(old, "POST", "/v1/records", json_lines([*chatter(200), *said, *rename]).encode())
+        answer(old, "POST", "/v1/clock", {"now": END + 3})
+        (group,) = answer(old, "GET", "/v1/results/latest").json()["groups"]
+    with up(folder) as (_, new):
+        paths = f"/v1/case?version=1&group={group['id']}", "/v1/lookup?user=guest"
+        return [answer(new, "GET", path).json() for path in paths]
+
+
+def test_a_released_version_keeps_the_evidence_of_a_member_who_freed_their_name(renamed_member):
+    assert len(renamed_member[0]["messages"]) == len(bots(1))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="release 0.1.0 did not say which holder of a name it meant"
+)
+def test_a_look_up_finds_that_member_in_the_released_version(renamed_member):
+    assert renamed_member[1]["matches"]
+
+
 @pytest.mark.parametrize("flags", [["--merge", "once"], ["--etcd"]], ids=["sqlite", "etcd"])
 def test_a_released_cluster_opens_whole(tmp_path, released, flags):
     folder, later = tmp_path / "site", END + 900

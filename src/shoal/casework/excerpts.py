@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
@@ -216,7 +217,8 @@ class Excerpts:
         def count(sighted: Table) -> Table:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
             nearby = result.scope.nearby(settings)._replace(stamps=stamps)
-            return counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
+            table = counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
+            return _by_founding_names(table) if result.version and result.release == "0.1.0" else table
 
         return await asyncio.to_thread(Table.of, records), count
 
@@ -350,6 +352,13 @@ class Excerpts:
         if ready := self._tables.if_ready(source):
             return await asyncio.to_thread(lambda: from_shards(ready.tables()))
         return await asyncio.to_thread(from_object, await source.fetch(self._objects))
+
+
+def _by_founding_names(table: Table) -> Table:
+    """Release 0.1.0 took everybody who began under a name for one person."""
+    places = dict[str, int]()
+    people = [places.setdefault(founding_name(name), len(places)) for name in table.names]
+    return dataclasses.replace(table, names=list(places), user=np.array(people, np.int32)[table.user])
 
 
 def _stamps_of(names: Set[str], stamps: Iterable[Stamp]) -> list[Stamp]:
