@@ -1,11 +1,12 @@
 """Windows that have been folded into manifests and packs, beside everything else that happens to stored windows."""
 
+import contextlib
 import shutil
 
 from shoal.backup.folder import BackupFolder
 from tests.cluster.test_backup import restored
-from tests.support.cluster import rig, shoal, shoal_json, wait_for
-from tests.support.scripted import START, chatter, sighting
+from tests.support.cluster import GaveUp, rig, shoal, shoal_json, wait_for
+from tests.support.scripted import END, START, chatter, sighting
 from tests.support.traces import files_with, sound_objects
 
 HOUR = 3600
@@ -20,8 +21,14 @@ def fill(cluster, *more):
     cluster.close_through(START + HOUR)
     assert cluster.save([sighting("late", START + 20, "zebulon", "xylograph")])["late"] == 1
     advance(cluster, NOW)
+    wait_for(lambda: newest_version(cluster, END) > 1, "the late message to be counted")
     until_packed(cluster)
     return folded_messages(cluster)
+
+
+def newest_version(cluster, end):
+    versions = cluster.when_sealed("GET", "/v1/results").json()["versions"]
+    return max(each["version"] for each in versions if each["to"] == end)
 
 
 def folded_messages(cluster, node="n0"):
@@ -31,6 +38,18 @@ def folded_messages(cluster, node="n0"):
 def advance(cluster, end):
     cluster.close_through(end)
     cluster.latest(lambda result: result["to"] == end)
+
+
+def until_expired(cluster, now, kept_from, step_s, patience_s=2):
+    """Moves the clock on from `now`, since what a gap or a long result holds back goes only at a later refresh."""
+    for end in range(now + step_s, now + 30 * step_s, step_s):
+        with contextlib.suppress(GaveUp):
+            return wait_for(
+                lambda: cluster.when_sealed("GET", "/v1/expiry").json()["kept_from"] >= kept_from, "expiry", patience_s
+            )
+        cluster.save([sighting(f"at{end}", end - step_s + 1)])
+        advance(cluster, end)
+    raise GaveUp("nothing expired")
 
 
 def until_packed(cluster):

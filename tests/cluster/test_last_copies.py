@@ -4,9 +4,19 @@ import shutil
 
 from shoal.backup.folder import BackupFolder
 from tests.cluster.test_backup import publish, restored
-from tests.cluster.test_folded import FOLDED_TO, HOUR, NOW, advance, fill, folded_messages
+from tests.cluster.test_folded import (
+    FOLDED_TO,
+    HOUR,
+    NOW,
+    advance,
+    fill,
+    folded_messages,
+    newest_version,
+    until_expired,
+)
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, chatter, sighting
+from tests.support.traces import files_with
 
 
 def flip(path):
@@ -49,10 +59,7 @@ def test_a_damaged_file_is_set_aside_until_it_reads_sound_or_expires_and_a_manif
         assert folded_messages(cluster) == messages and len(cluster.messages(FOLDED_TO, NOW + 900)) == 1
 
         damage({newest})
-        shoal("expiry", "--give-up", NOW + 900, "--cluster", cluster.directory)
-        for hours in 10, 20:
-            cluster.save([sighting(f"after{hours}", NOW + 901 + (hours - 10) * HOUR)])
-            advance(cluster, NOW + 900 + hours * HOUR)
+        until_expired(cluster, NOW + 900, NOW + 6 * HOUR, 5 * HOUR)
         wait_for(lambda: not names("damaged") and names("spares").isdisjoint({first, second}), "all to expire")
 
 
@@ -83,11 +90,23 @@ def test_a_node_copies_lost_batches_again_so_that_another_disk_may_go():
         assert len(cluster.messages(START, END)) == len(records) + 1
 
 
-def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):
-    def newest():
-        versions = new.when_sealed("GET", "/v1/results").json()["versions"]
-        return max(each["version"] for each in versions if each["to"] == END)
+def test_the_messages_of_a_window_that_cannot_be_sealed_expire_before_its_aliases():
+    with rig(1, lanes=1, clock=START, retain_s=12 * HOUR, long_every_s=0) as cluster:
+        node = cluster.directory / "n0"
+        cluster.save(
+            [sighting("m", START + 1, text="xylograph"), {"ts": START + 2, "user": "zeb", "same_as": "zebulon"}]
+        )
+        for turn in range(3):
+            cluster.save([sighting(f"m{turn}-{n}", START + 1, f"user{n}", "xylograph " * 99) for n in range(300)])
+        cluster.kill("n0")
+        flip(max((node / "appends-logs-1").iterdir()))
+        cluster.local.start("n0")
+        until_expired(cluster, START, END, 3 * HOUR)
+        wait_for(lambda: not files_with(node, "xylograph"), "the messages to go")
+        assert files_with(node, "zebulon")
 
+
+def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):
     folder = BackupFolder(tmp_path / "backup")
     with rig(1, lanes=2, clock=START) as old:
         result, _ = publish(old, START)
@@ -109,8 +128,8 @@ def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_win
         new.save([sighting(f"late{n}", START + 100 + n, f"latecomer{n}") for n in range(200)])
         new.save(chatter(20, END, END + 900))
         advance(new, END + 900)
-        wait_for(lambda: newest() > result["version"], "a reissue")
-        reissue = new.when_sealed("GET", f"/v1/results/{newest()}").json()
+        wait_for(lambda: newest_version(new, END) > result["version"], "a reissue")
+        reissue = new.when_sealed("GET", f"/v1/results/{newest_version(new, END)}").json()
         missing = [
             (each["lane"], each["start"]) for each in reissue["coverage"]["windows"] if each["state"] == "missing"
         ]

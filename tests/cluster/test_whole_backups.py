@@ -12,7 +12,7 @@ from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.passing import Passing
 from shoal.windows import calendar
 from tests.cluster.test_backup import publish, restored
-from tests.cluster.test_folded import HOUR, NOW, advance, fill
+from tests.cluster.test_folded import HOUR, NOW, advance, fill, until_expired
 from tests.support.cluster import rig, shoal
 from tests.support.scripted import END, START, chatter, sighting
 
@@ -54,6 +54,7 @@ def test_a_manifest_that_has_only_aliases_left_counts_as_lacking_if_it_cannot_be
     with rig(1, lanes=1, clock=START, retain_s=3 * HOUR) as old, (folder := BackupFolder(tmp_path)).writing(False):
         fill(old)
         advance(old, NOW + 2 * HOUR)
+        until_expired(old, NOW + 2 * HOUR, START + HOUR, 900, patience_s=15)
         assert asyncio.run(taking.take(old.directory, folder, True, None)).still_to_come
 
 

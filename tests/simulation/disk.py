@@ -120,6 +120,9 @@ class Disk:
 
         await self._request(discard)
 
+    async def drop_messages(self, window):
+        pass
+
     def windows(self):
         return sorted(self._platter.batches)
 

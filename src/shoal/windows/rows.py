@@ -38,6 +38,12 @@ def joined(blob: bytes, rows: NDArray[np.void]) -> bytes:
     return _grouped(blob, rows, np.zeros(len(rows), np.int64)).get(0, b"")
 
 
+def only_aliases_of(batch: bytes) -> bytes:
+    rows = rows_of(blob := blobs.unlisted(batch))
+    aliases = rows[tags_of(blob, rows) == ALIAS_TAG]
+    return blobs.listed(joined(blob, aliases) if len(aliases) else b"")
+
+
 def by_slot(blob: bytes, window_s: int) -> dict[int, bytes]:
     """The records of each slot, going by their own times."""
     runs = np.frombuffer(blobs.slot_runs(blob, window_s), ROW)

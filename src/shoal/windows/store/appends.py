@@ -225,8 +225,8 @@ class Appends:
         if not self._has_room(0):
             self._request(self._shrink).cancel()
 
-    async def rewrite(self, change: Callable[[bytes], bytes]) -> None:
-        """Changes every batch, a page at a time, and leaves no trace of the old ones. A damaged one is emptied."""
+    async def rewrite(self, change: Callable[[bytes], bytes], only: Window | None = None) -> None:
+        """Changes every batch, or `only` a window's, and leaves no trace of the old ones. A damaged one is emptied."""
 
         def rewrite_page(after: int) -> int | None:
             db, size = self._connection(), 0
@@ -235,17 +235,17 @@ class Appends:
                     return None
                 after, lane, slot, stored, batch = found[0]
                 is_sound = batch and stored == checksum(Window(lane, slot), batch)
-                if (new := change(batch) if is_sound else b"") != batch:
+                if only in (None, (lane, slot)) and (new := change(batch) if is_sound else b"") != batch:
                     values = checksum(Window(lane, slot), new), new, after
                     db.execute("UPDATE batches SET checksum = ?, batch = ? WHERE rowid = ?", values)
                 size += len(batch or b"") + PAGE_BYTES
             return after
 
-        for step in rewrite_page, partial(self._logs.rewrite_one, change):
+        for step in rewrite_page, partial(self._logs.rewrite_one, change, only):
             row: int | None = 0
             while row is not None:
                 row = await self._request(partial(step, row))
-        await self._request(partial(self._scrub, is_erasing=True))
+        await self._request(partial(self._scrub, is_erasing=only is None))
 
     def is_full(self) -> bool:
         """Looks afresh, since there may have been no batch since room was made or taken."""

@@ -241,9 +241,9 @@ class BatchLogs:
                 log.path.unlink(missing_ok=True)
             self._count_bytes()
 
-    def rewrite_one(self, change: Callable[[bytes], bytes], after: int) -> int | None:
+    def rewrite_one(self, change: Callable[[bytes], bytes], only: Window | None, after: int) -> int | None:
         """Changes the batches of the next file after the one with this number, and gives its own, if there is one."""
-        later = (log for log in self._all() if log.row.number > after)
+        later = (log for log in self._all() if log.row.number > after and only in (None, log.window))
         if (log := min(later, key=lambda log: log.row, default=None)) is None:
             return None
         self.commit()

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 
 from shoal.runtime.syncing import sync
+from shoal.windows.rows import only_aliases_of
 from shoal.windows.settings import Window
 from shoal.windows.store.appends import Appends
 from shoal.windows.store.batch_checks import BatchChecker
@@ -42,6 +43,9 @@ class Store(ObjectFiles):
 
     async def rewrite_batches(self, change: Callable[[bytes], bytes]) -> None:
         await self._appends.rewrite(change)
+
+    async def drop_messages(self, window: Window) -> None:
+        await self._appends.rewrite(only_aliases_of, window)
 
     def windows(self) -> list[Window]:
         return sorted(self._appends.sizes)

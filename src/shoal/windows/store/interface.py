@@ -160,6 +160,9 @@ class Disk(Protocol):
 
     async def discard(self, window: Window) -> None: ...
 
+    async def drop_messages(self, window: Window) -> None:
+        """Leaves only the aliases in the window's batches."""
+
     def windows(self) -> list[Window]:
         """The windows that have batches."""
 

@@ -18,6 +18,7 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.load import NodeLoad
 from shoal.windows.seal.folding import SealFolding
 from shoal.windows.seal.seals import Seals
+from shoal.windows.settings import Window
 from shoal.windows.store.catalog import Catalog, SealCatalog
 from shoal.windows.store.folded import FoldedRepair
 from shoal.windows.store.holders import OtherHolders
@@ -46,6 +47,7 @@ class Storage:
         self, name: str, calendar: Calendar, ledger: Ledger, network: Messenger, disk: Disk, load: NodeLoad
     ) -> None:
         self._calendar, self._disk, self._load, self._audited_at = calendar, disk, load, -math.inf
+        self._only_aliases = set[Window]()  # unsealed windows whose messages have expired, and been dropped
         self.objects = Objects(name, calendar, network, disk)
         self.seals = Seals(ledger, calendar, self.objects)
         self.catalogs: list[Catalog] = [SealCatalog(name, calendar, self.seals)]
@@ -132,4 +134,10 @@ class Storage:
             small = [window for window in rest if self._disk.size(window) <= SMALL_WINDOW_BYTES]
             await few_at_a_time(self._disk.discard, small, SMALL_WINDOWS_AT_ONCE)  # they share a sync
             await few_at_a_time(self._disk.discard, list(rest)[len(small) :], 1)
+            self._only_aliases &= (
+                expired := {window for window in closed if window.slot < page.floor}.difference(done)
+            )
+            for window in sorted(expired - self._only_aliases):
+                await self._disk.drop_messages(window)
+                self._only_aliases.add(window)
         return len(done) == len(closed)
