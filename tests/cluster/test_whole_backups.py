@@ -44,6 +44,19 @@ def test_an_update_keeps_what_a_restore_has_lost_within_one_period_and_outlasts_
     assert msgspec.json.decode(planted.get(LONG_HEAD, b"{}"), type=LongHead).number_after(0) > FIRST_LONG + 99
 
 
+def test_an_update_keeps_the_decisions_of_backups_that_do_not_say_when_they_were_taken(tmp_path):
+    with rig(1, clock=START) as old:
+        for name in "early", "late":
+            old.request("PATCH", "/v1/allowlist", json={"add": [name], "reason": "ours"})
+            shoal("backup", "--cluster", old.directory, "--out", tmp_path / name)
+            (folder := BackupFolder(tmp_path / name)).finish(replace(folder.read(), taken_at=0.0))  # as 0.5.0 wrote it
+    with restored(tmp_path / "early", tmp_path / "new") as new:
+        new.request("PATCH", "/v1/allowlist", json={"add": ["since"], "reason": "ours"})
+        updating = "backup", "--update", "--cluster", new.directory, "--out"
+        assert "had less" in shoal(*updating, tmp_path / "late", status=1).stderr
+        shoal(*updating, tmp_path / "early")
+
+
 def test_a_manifest_that_has_only_aliases_left_counts_as_lacking_if_it_cannot_be_had(tmp_path, monkeypatch):
     fetch = folded.FoldedCopier._fetch
 

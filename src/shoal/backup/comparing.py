@@ -12,7 +12,6 @@ from shoal.windows.seal.seals import SEALS, Seal, seals_in
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 
-DECISIONS = "allowlist", "rules", "verdict/", "watches"
 HAD_LESS = "this cluster was restored from a backup that had less than that one; choose a new folder"
 
 
@@ -34,11 +33,11 @@ def why_worse(backup: Backup, earlier: Backup, folder: BackupFolder) -> str | No
 
 def _lacks_decisions(backup: Backup, earlier: Backup) -> bool:
     """Analysts change their minds, so a difference is a loss only in a cluster that never had the earlier's state."""
-    ours, theirs = backup.restores, earlier.restores
-    if ours[: len(theirs)] == theirs and all(each.taken_at >= earlier.taken_at for each in ours[len(theirs) :]):
+    ours, theirs, digest = backup.restores, earlier.restores, earlier.decisions_digest
+    had_it = (each.taken_at >= earlier.taken_at > 0 or each.decisions == digest for each in ours[len(theirs) :])
+    if ours[: len(theirs)] == theirs and all(had_it):
         return False
-    decided = (each for each in earlier.snapshot.entries.items() if each[0].startswith(DECISIONS))
-    return any(backup.snapshot.entries.get(key) != value for key, value in decided)
+    return not earlier.decisions.items() <= backup.decisions.items()
 
 
 def _lacks_windows(backup: Backup, earlier: Backup, folder: BackupFolder) -> bool:

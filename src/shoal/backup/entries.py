@@ -71,7 +71,9 @@ def restored_entries(
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
         LONG_HEAD: msgspec.json.encode(_skipping(long, wall, FIRST_LONG)),
-        RESTORES: msgspec.json.encode([*backup.restores, Restore(wall, backup.taken_at, _lacked_slots(backup))]),
+        RESTORES: msgspec.json.encode(
+            [*backup.restores, Restore(wall, backup.taken_at, _lacked_slots(backup), decisions=backup.decisions_digest)]
+        ),
     }
 
 

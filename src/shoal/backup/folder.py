@@ -30,6 +30,7 @@ from shoal.windows.store.packs import PACK, PackTable, packed
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
+DECISIONS = "allowlist", "rules", "verdict/", "watches"
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -65,6 +66,14 @@ class Backup(msgspec.Struct, kw_only=True):
     @property
     def restores(self) -> list[Restore]:
         return restores_in(self.snapshot.entries.get(RESTORES))
+
+    @property
+    def decisions(self) -> dict[str, bytes]:
+        return {key: value for key, value in self.snapshot.entries.items() if key.startswith(DECISIONS)}
+
+    @property
+    def decisions_digest(self) -> str:
+        return digest_of(msgspec.msgpack.encode(self.decisions, order="sorted"))
 
     @property
     def copies(self) -> set[Copy]:

@@ -10,12 +10,14 @@ RESTORES = "restores"
 class Restore(msgspec.Struct, frozen=True):
     """By the wall clock: when it was made, and when its backup had been taken.
 
-    `lacked_slots` are the first and the last of which that backup lacked a window.
+    `lacked_slots` are the first and the last of which that backup lacked a window. `decisions` is the digest of
+    its verdicts and rules, for a backup of 0.5.0 or earlier does not say when it was taken.
     """
 
     at: float
     taken_at: float
     lacked_slots: tuple[int, int] | None = None
+    decisions: str = ""
 
 
 def restores_in(value: bytes | None) -> list[Restore]:
