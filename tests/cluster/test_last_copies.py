@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from shoal.backup.folder import BackupFolder
 from tests.cluster.test_backup import publish, restored
 from tests.cluster.test_folded import (
@@ -104,6 +106,24 @@ def test_the_messages_of_a_window_that_cannot_be_sealed_expire_before_its_aliase
         until_expired(cluster, START, END, 3 * HOUR)
         wait_for(lambda: not files_with(node, "xylograph"), "the messages to go")
         assert files_with(node, "zebulon")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="events that are not packed yet read as absent")
+def test_the_audit_log_does_not_pass_for_whole_once_its_key_is_lost():
+    with rig(1, lanes=1, clock=START) as cluster:
+        wait_for((cluster.directory / "n0" / "ledger-key").exists, "the key")
+        cluster.request("DELETE", "/v1/tokens/metrics")
+        wait_for(lambda: b"tokens/metrics" in cluster.request("GET", "/v1/audit"), "the event")
+        until_healthy(cluster)
+        cluster.kill("n0")
+        (cluster.directory / "n0" / "ledger-key").unlink()
+        cluster.local.start("n0")
+        wait_for(
+            lambda: cluster.call("GET", "/v1/audit").status == 200 or "without the key" in cluster.status()["summary"],
+            "a new key",
+        )
+        answer = cluster.call("GET", "/v1/audit")
+        assert answer.status == 503 or b"tokens/metrics" in answer.body or b"LOST" in answer.body
 
 
 def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):
