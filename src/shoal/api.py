@@ -159,9 +159,14 @@ class Client:
         given = {"room": room, "ts": _epoch(ts), "id": id, "around": around}
         return self._call(lambda it: asked_when_sealed(it, "conversation", Conversation, given, allow_missing))
 
-    def account(self, name: str, *, allow_missing: bool = False) -> Account:
-        """One person's names, rooms, pace, messages and groups. It needs an investigator."""
-        return self._call(lambda cluster: asked_when_sealed(cluster, "account", Account, {"name": name}, allow_missing))
+    def account(self, name: str, *, at: float | None = None, allow_missing: bool = False) -> Account:
+        """One person's names, rooms, pace, messages and groups. It needs an investigator.
+
+        `at` is the end of the range that showed the name, in case it has passed to somebody else.
+        """
+        return self._call(
+            lambda cluster: asked_when_sealed(cluster, "account", Account, {"name": name, "at": at}, allow_missing)
+        )
 
     def verdict(
         self,

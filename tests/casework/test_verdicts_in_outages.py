@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import time
 
 import pytest
@@ -93,9 +94,35 @@ def test_a_case_from_a_long_result_is_completed_from_a_later_one():
         wait_for(lambda: not desk.get("case", group=id, kept="true")["evidence"]["missing"], "a whole case")
 
 
-@pytest.fixture(scope="module")
-def held_after_a_restore(tmp_path_factory):
-    tmp_path = tmp_path_factory.mktemp("restore")
+def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
+    def restore(name, *more):
+        return shoal("restore", tmp_path / "backup", "--dir", tmp_path / name, "--nodes", 1, *more).stderr
+
+    crews = {name: crew_of(name) for name in ("given", "changed", "withdrawn", "same")}
+    with contextlib.ExitStack() as stack:
+        with rig(1, clock=float(START)) as cluster:
+            tool, desk = stack.enter_context(subscribed(cluster, *VERDICTS)), Desk(cluster.directory)
+            found = desk.quarter(0, *(turns(0, crews[it], line_of(it), 25 * n) for n, it in enumerate(crews)))
+            ids = {name: found[crew[0]] for name, crew in crews.items()}
+            for name in "changed", "withdrawn", "same":
+                desk.verdict(ids[name], "coordinated", "a scam")
+            shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
+            desk.verdict(ids["given"], "coordinated", "a scam")
+            desk.verdict(ids["changed"], "benign", "ours")
+            desk.request("DELETE", f"/v1/verdicts/{ids['withdrawn']}")
+            tool.distinct(6)
+            assert "The old cluster still answers" in restore("beside it")
+            cluster.kill("n0")
+            shutil.copytree(cluster.directory, old := tmp_path / "old", ignore=shutil.ignore_patterns("objects"))
+        assert "Webhooks" not in restore("trial", "--trial", "--since", old)
+        assert "later verdicts on 3 groups" in restore("copy", "--since", old)
+        with up(tmp_path / "copy"):
+            tool.distinct(9)
+    assert ban_list(tool.taken) == {ids[name]: ("coordinated", set(crews[name])) for name in crews if name != "given"}
+
+
+@pytest.fixture
+def held_after_losing_the_ledger(tmp_path):
     with contextlib.ExitStack() as stack:
         with rig(1, clock=float(START)) as cluster:
             tool, desk = stack.enter_context(subscribed(cluster, *VERDICTS)), Desk(cluster.directory)
@@ -103,19 +130,15 @@ def held_after_a_restore(tmp_path_factory):
             shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
             desk.verdict(id, "coordinated", "a scam")
             tool.distinct(1)
-        shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--nodes", 1)
+        assert "warning: no webhook" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy").stderr
         with up(tmp_path / "copy"):
             Desk(tmp_path / "copy").until_told()
     return ban_list(tool.taken)
 
 
-def test_a_ban_tool_holds_no_more_after_a_restore_than_it_was_told(held_after_a_restore):
-    assert all(each == ("coordinated", set(CREW)) for each in held_after_a_restore.values())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restored cluster has never heard of that verdict.")
-def test_a_ban_tool_is_told_of_a_verdict_that_a_restore_undoes(held_after_a_restore):
-    assert not held_after_a_restore
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that is left has heard of that verdict.")
+def test_a_ban_tool_is_told_of_a_verdict_that_was_lost_with_the_ledger(held_after_losing_the_ledger):
+    assert not held_after_losing_the_ledger
 
 
 def test_the_rulings_of_parted_groups_go_with_their_people():
@@ -126,7 +149,9 @@ def test_the_rulings_of_parted_groups_go_with_their_people():
     ruled_on = {on: RuledOn("g-a", set(on)) for on in ("abc", "xyz", "abcxyz")}
     ours, theirs, none = given("coordinated", "abc"), given("benign", "xyz"), Ruling(None, "", "bo", 2)
     assert shared_out([ours, theirs], ruled_on, people) == {"g-a": [ours], "g-b": [theirs]}
-    assert shared_out([ours, theirs, none], ruled_on, people) == {"g-a": [ours, none], "g-b": [theirs, none]}
+    maybe_meant = given("coordinated", "abc", needs_review=True)
+    assert shared_out([ours, theirs, none], ruled_on, people) == {"g-a": [maybe_meant], "g-b": [theirs, none]}
+    assert shared_out([ours, none, theirs], ruled_on, people) == {"g-a": [ours, none], "g-b": [theirs]}
     back = given("coordinated", "abc", restored=Reversal("bo", 2))
     assert shared_out([ours, theirs, back], ruled_on, people) == {"g-a": [ours], "g-b": [theirs, none]}
     on_all, in_doubt = given("watch", "abcxyz"), given("watch", "abcxyz", needs_review=True)

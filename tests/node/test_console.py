@@ -79,16 +79,16 @@ def check_one_group(page, crew, people):
     assert cells(part(page, "Keywords").locator("tbody tr"))[0][1:] == ["100%", "0%", "90", "15"]
     for time, _, room, relays, text in cells(part(page, "Sample messages").locator("tbody tr")):
         assert re.fullmatch(r"2026-01-01 00:\d\d:\d\d", time) and relays == "r0, r1"
-        assert room.startswith(r"@<b>room</b>\n") and text.endswith(r"<img src=x onerror=alert(1)> =cmd|\n\x07")
+        assert room.startswith(r"@<b>room</b>\x0a") and text.endswith(r"<img src=x onerror=alert(1)> =cmd|\n\x07")
     members = part(page, "Why each member is in it").locator("tbody tr")
     shown = {row[0]: row[2:4] for row in cells(members)}
     assert len(shown) == 15
-    for name in ("<script>alert(1)</script>", "=1+1", r"two\nlines", r"bell\x07\x00\x1b[2j", "__proto__"):
+    for name in ("<script>alert(1)</script>", "=1+1", r"two\x0alines", r"bell\x07\x00\x1b[2j", "__proto__"):
         assert shown[name] == ["6", "6"]
     members.filter(has_text="<script>").get_by_role("button", name="Samples").click()
     expect(part(page, "Sample messages").locator("tbody tr td:nth-child(2)")).to_have_text([CREW[0]] * 6)
     expect(page.locator("main img, main script, main b")).to_have_count(0)
-    go(page, r"two\nlines", r"User two\nlines")
+    go(page, r"two\x0alines", r"User two\x0alines")
     expect(page.locator("main")).to_contain_text("1 group in the 2 retained versions")
 
 

@@ -366,7 +366,7 @@ def test_news_reaches_every_page_and_a_newer_name_finds_its_history(cluster, pag
     narrow(page, "Member", "Newest")
     expect(page.locator("tbody td.id a")).to_have_text([cluster.bots])
     go(page, "Decisions", "Decisions")
-    expect(notices).to_contain_text("Version 3 has been published")
+    expect(notices).to_contain_text("Version 3 reissues an earlier result")
     press(page, "Dismiss")
     expect(notices).to_have_text("")
 

@@ -77,12 +77,12 @@ class Answer:
         return json.loads(self.body)
 
 
-def call(url, method, path, *, token=None, body=None, timeout_s=PATIENCE_S):
+def call(url, method, path, *, token=None, body=None, timeout_s=PATIENCE_S, headers=()):
     """One request to one node, with no retry. A body that is not bytes is sent as JSON."""
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body).encode()
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)) as connection:
-        connection.request(method, path, body, {"Authorization": f"Bearer {token}"} if token else {})
+        connection.request(method, path, body, dict(headers) | ({"Authorization": f"Bearer {token}"} if token else {}))
         response = connection.getresponse()
         return Answer(response.status, response.headers, response.read())
 

@@ -114,10 +114,14 @@ def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
 
 
 class Surviving(NamedTuple):
-    """Unless the old cluster's own ledger `was_read`, whatever no command has recorded is not `known`."""
+    """Unless the old cluster's own ledger `was_read`, whatever no command has recorded is not `known`.
+
+    The `folders` have turned out to be of the backup's cluster.
+    """
 
     known: Withdrawals
     was_read: bool
+    folders: tuple[Path, ...] = ()
 
 
 def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
@@ -126,12 +130,14 @@ def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
     found = [Surviving(each, False) for each in _kept_in(folder / OBJECTS)]
     for each in named:
         found += (some := _found_in(each))
-        if not any(own.is_of_cluster(known) for known, _ in some):
+        if not any(own.is_of_cluster(it.known) for it in some):
             raise CommandError(f"{each} has no record of this backup's cluster; name its folder, or a later backup")
     if backup.origin:
-        found += _found_in(path_of(backup.origin))
+        found += (some := _found_in(origin := path_of(backup.origin)))
+        if any(own.is_of_cluster(each.known) for each in some):
+            named = [*named, origin]
     was_read = any(each.was_read and own.is_of_cluster(each.known) for each in found)
-    return Surviving(own.with_all(each.known for each in found), was_read)
+    return Surviving(own.with_all(each.known for each in found), was_read, tuple(named))
 
 
 def _found_in(folder: Path) -> list[Surviving]:

@@ -340,6 +340,10 @@ class _Step(NamedTuple):
     overruled: Ruling | None
     deed: Ruling | Reversal
 
+    def logged(self, number: int, id: str, ids: Iterable[str] = ()) -> Logged:
+        change = VerdictChange(number, self.ruling, self.overruled, self.deed.by, self.deed.at, sorted({*ids} - {id}))
+        return Logged(f"{id}/verdict/{number}", self.kind, id, msgspec.Raw(msgspec.json.encode(change)))
+
 
 def _steps(old: Verdicts, new: Ruling) -> list[_Step]:
     """Those of one more ruling. Going back withdraws one verdict, and gives another again."""
@@ -364,22 +368,33 @@ def _writes(
 
     That entry comes first. The events are numbered from `sequence`.
     """
-    id, ids = same.current(group), same.ids_of(group)
+    ids = same.ids_of(group)
     first, *rest = sorted({VERDICTS + each for each in ids}.intersection(stored)) or [VERDICTS + group]
     if len(rest) >= MOST_IDS:
         raise BadDecision(f"the group has verdicts under more than {MOST_IDS} ids, too many to change")
-
-    def logged(number: int, step: _Step) -> Logged:
-        change = VerdictChange(number, step.ruling, step.overruled, step.deed.by, step.deed.at, sorted({*ids} - {id}))
-        return Logged(f"{id}/verdict/{number}", step.kind, id, msgspec.Raw(msgspec.json.encode(change)))
-
-    events = [logged(number, step) for number, step in enumerate(steps, sequence)]
+    events = [step.logged(number, same.current(group), ids) for number, step in enumerate(steps, sequence)]
     entry = partial(
         _Stored, sequence=sequence + len(events) - 1 if events else UNSET, calls=[*calls[-MOST_CALLS:]] or UNSET
     )
     pasts = {first: rulings} | dict.fromkeys(rest, rulings[-1:])
     values = {key: msgspec.json.encode(entry(key.removeprefix(VERDICTS), past)) for key, past in pasts.items()}
     return values | entries_for(events) | unfiled_marker(group, values[first])
+
+
+def events_going_back(
+    group: str, restored: bytes | None, later: Sequence[bytes | None], now: float
+) -> dict[str, bytes]:
+    """What a restore must log if any `later` entry of the group has had an event since. None is an unreadable one."""
+    own, *others = (msgspec.json.decode(it, type=_Stored) if it else _Stored(group, []) for it in (restored, *later))
+    newest = max(others, key=lambda each: each.sequence or 0)
+    if all(later) and (newest.sequence or 0) <= (own.sequence or 0):
+        return {}
+    deed, told = Ruling(None, "", "shoal", int(now)), Verdicts(group, newest.rulings)
+    undone = replace(deed, verdict=last.verdict, member_list=last.member_list) if (last := told.last_given) else deed
+    step = _Step("verdict.withdrawn", undone, None, deed)
+    if standing := Verdicts(group, own.rulings).standing:
+        step = _Step("verdict.given", standing, told.standing and undone, deed)
+    return entries_for([step.logged(max(int(1000 * now), *((it.sequence or 0) + 1 for it in (own, newest))), group)])
 
 
 def _event_without(event: Logged, erased: Erased) -> Logged:

@@ -25,8 +25,8 @@ def as_csv(report: Report) -> bytes:
 
     With no group there is one row, for the version and its coverage.
     """
-    whole = _of_report(report)
-    columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *whole, "ruled"]
+    whole = {**_of_report(report), **_unfinished(report)}
+    columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *_of_report(report), "ruled", *whole]
 
     def rows() -> Iterator[Facts]:
         for group in report.groups:
@@ -71,7 +71,7 @@ def as_graphml(report: Report) -> bytes:
             ElementTree.SubElement(element, "data", key=key).text = harmless(str(value))
 
     coverage = msgspec.json.encode(report.coverage).decode()
-    describe(graph, {**_of_report(report), "coverage": coverage})
+    describe(graph, {**_of_report(report), **_unfinished(report), "coverage": coverage})
     names = sorted({name for group in report.groups for name in group.members})
     people = {name: f"u{number}" for number, name in enumerate(names)}
     for name, node in people.items():
@@ -133,6 +133,13 @@ def _of_report(report: Report) -> Facts:
         "windows_down": report.coverage.down,
         "alias_gaps": len(report.coverage.alias_gaps),
         "outages": " ".join(f"{_utc(each.start)}/{_utc(each.end)}" for each in report.coverage.outages),
+    }
+
+
+def _unfinished(report: Report) -> Facts:
+    return {
+        "relays_behind": sum(each.state == "behind" for each in report.coverage.delivery),
+        "interim": "yes" if report.interim else "no",
     }
 
 

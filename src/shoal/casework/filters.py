@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from shoal.casework.readings import refanged
 from shoal.casework.search import Term
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
@@ -41,7 +42,7 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
 
         `people` are the members whom `user` stands for by an alias or a nick that the result does not know.
         """
-        keyword, user = Term("keyword", self.keyword or ""), Term("user", self.user or "").name
+        keyword, user = Term("keyword", refanged(self.keyword or "")), Term("user", self.user or "").name
 
         def is_user(member: str) -> bool:
             return member in people or user in (member, *result.other_names.get(member, ()))

@@ -69,7 +69,7 @@ class Matches(msgspec.Struct):
     `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
     The first page also has the kept `cases` that match, which may be older than every version, and the
     `unreadable_cases` that could not be searched for a user. Its `campaigns` are the matches in long results, each
-    in the newest that has it.
+    in the newest that has it. `read_as` is what was looked up, if that is not what was typed, and `notes` say so.
     """
 
     matches: list[Match]
@@ -80,6 +80,14 @@ class Matches(msgspec.Struct):
     cases: list[KeptCase] = []
     unreadable_cases: list[KeptCase] = []
     campaigns: list[Match] = []
+    read_as: str | None = None
+    notes: list[str] = []
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether all was searched, and nothing found."""
+        found = self.matches, self.unreadable, self.cases, self.unreadable_cases, self.campaigns
+        return self.people == [] and not any(found)
 
 
 class History:
@@ -122,6 +130,14 @@ class History:
         unreadable = [version.version for (_, version), hits in zip(page, found, strict=True) if hits is None]
         shown = None if people is None else sorted({person.shown for person in people} - {term.name})
         return Matches(matches, len(numbers) - len(unreadable), unreadable, following, shown)
+
+    async def dropped(self, before: int | None, limit: int) -> int:
+        """How many numbers of that page are those of interim versions which are gone."""
+        files = await or_none(self._archive.groups.storage.fresh())
+        if not (files and files.thinned):
+            return 0
+        numbers = (await self._page(before, limit))[0]
+        return len(numbers) - len(await self._archive.pointers_of(numbers))
 
     async def campaigns(self, term: Term, people: Set[Person] | None = frozenset()) -> Matches:
         """Each matching group of the long results, in the newest that matches."""

@@ -84,8 +84,10 @@ class Keeping:
     ) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
-        `ended` is how many erasures had ended before the group was `found`.
+        `ended` is how many erasures had ended before the group was `found`. The reason may have been written before
+        one, so it is cleared as those in the ledger were.
         """
+        verdict = replace(verdict, reason=self._calendar.erased.from_text(verdict.reason))
         if found is None:
             if verdict.excepted or verdict.include or verdict.shown is not None:
                 raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
@@ -317,7 +319,7 @@ class Keeping:
         await self._store.add(case, ended, ids, basis)
 
     async def in_version(self, version: int, id: str) -> Found | None:
-        if (published := await self._archive.read(version)) is None:
+        if (published := await self._archive.read_if_kept(version)) is None:
             return None
         return await self._among(await asyncio.to_thread(msgspec.json.decode, published.result, type=Result), id)
 

@@ -88,10 +88,10 @@ class Names:
         people = (_person(who, holders) for who in found.union(who for _, who in holders.links(name)))
         return {person for person in people if person.labels != {name}}
 
-    async def person_called(self, label: str) -> Person:
-        """Whom results call so now."""
+    async def person_called(self, label: str, end: float | None = None) -> Person:
+        """Whom results call so now, or whom a range with this end does."""
         holders = await self._holders({founding_name(label)})
-        return _person(holders.called(label, self._calendar.page.closed_through), holders)
+        return _person(holders.called(label, end or self._calendar.page.closed_through), holders)
 
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""

@@ -120,9 +120,13 @@ def with_covers(report: Report, member_lists: Iterable[MemberList]) -> Report:
 
 
 def fingerprint(report: Report) -> str:
-    """It changes with the groups that a report shows, their members, and who is ruled what."""
+    """It changes with the groups that a report shows, their members, and who is ruled what.
+
+    A query's also changes with its counts and its gaps. A version's are fixed.
+    """
     verdicts = {id: (each.verdict, each.reason) for id, each in (report.verdicts or {}).items()}
     shown = sorted(
         (each.id, each.members, verdicts.get(each.id), report.cover_of(each).ruled) for each in report.groups
     )
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(shown))
+    read = [] if report.version else [report.messages, report.users, report.coverage.unread]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode([*shown, *read]))

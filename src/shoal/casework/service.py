@@ -1,6 +1,7 @@
 """One node's part in casework, wired together."""
 
 import asyncio
+import contextlib
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Container, Hashable
@@ -22,7 +23,7 @@ from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
-from shoal.casework.history import History, Match, Matches
+from shoal.casework.history import PAGE_VERSIONS, History, Match, Matches
 from shoal.casework.ids.upkeep import keep_up_with_ids
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
@@ -33,6 +34,7 @@ from shoal.casework.queue.bulk import BulkRuling
 from shoal.casework.queue.claims import Claims
 from shoal.casework.queue.listing import GroupQueue
 from shoal.casework.queue.rulings import RecordedRulings
+from shoal.casework.readings import room_readings
 from shoal.casework.remembered import RememberedNames
 from shoal.casework.report import Report, report_of, with_covers, with_rules
 from shoal.casework.rules.service import BenignRules
@@ -170,6 +172,8 @@ class Casework:
     async def filtered(self, report: Report, by: Filter) -> Report:
         if by == Filter():
             return report
+        if by.in_room and not (report.rooms and by.in_room in report.rooms):
+            by = replace(by, in_room=await self._room_meant(report, by.in_room))
         in_room, has_expired = {group.id for group in report.groups if by.in_room in group.rooms}, False
         if by.in_room and (not report.rooms or by.in_room in report.rooms):
             try:
@@ -184,6 +188,15 @@ class Casework:
         filtered = Filtered(by, len(report.groups) - len(groups), has_expired)
         return replace(report, groups=groups, covers=covers or UNSET, filter=filtered)
 
+    async def _room_meant(self, report: Report, typed: str) -> str:
+        """Another spelling of one of the groups' busiest rooms, unless some group was in a room of just that name."""
+        busiest = {room for group in report.groups for room in group.rooms}
+        meant = next(filter(busiest.__contains__, room_readings(typed)), typed)
+        with contextlib.suppress(NotRetained):
+            if meant != typed and await self.inquiry.groups_in(report, typed):
+                return typed
+        return meant
+
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
         people = await self.names.people_known_as(as_shown(user)) if user else ()
         return {name for each in people for name in each.labels if each.is_member(name, end)}
@@ -191,6 +204,7 @@ class Casework:
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
         people = await self.history.people_of(term)
         found = await self.history.look_up(term, before, limit, people)
+        found = replace(found, searched=max(found.searched - await self.history.dropped(before, limit), 0))
         if before:
             return found
         long = await self.history.campaigns(term, people)
@@ -200,6 +214,12 @@ class Casework:
             return replace(found, cases=cases, unreadable_cases=unreadable)
         cases = await self.keeping.listed(term.text if term.kind == "group" else None)
         return replace(found, cases=[case for case in cases if term.kind == "group" or term.is_among(case.keywords)])
+
+    async def has_nothing_on(self, term: Term) -> bool:
+        found = await self.look_up(term, None, PAGE_VERSIONS)
+        while found.is_empty and found.next:
+            found = await self.look_up(term, found.next, PAGE_VERSIONS)
+        return found.is_empty
 
     async def _case_of(self, result: Result, group: str, origin: Origin) -> CaseFile:
         """A group that the allowlist hides altogether is kept with every member, since the verdict is on them.

@@ -33,6 +33,8 @@ def ask_and_show(
 
     found = asyncio.run(ask())
     (print_json if arguments.json else show)(found)
+    for each in found.notes:
+        note(harmless(each))
     if missing := found.coverage.windows:
         note(f"This leaves out {counted(len(missing), 'missing window')}.")
     if found.coverage.aliases_unread:
@@ -48,7 +50,7 @@ def ask_and_show(
 
 
 def messages_table(messages: Sequence[FoundMessage]) -> str:
-    rows = [[moment(each.ts), each.room, each.user, each.nick, each.id, each.text] for each in messages]
+    rows = [[moment(each.ts), each.room, each.user, each.nick or each.name, each.id, each.text] for each in messages]
     return table(["TIME", "ROOM", "USER", "NICK", "ID", "TEXT"], rows)
 
 

@@ -44,7 +44,7 @@ LONG_ANSWER_S = 600.0  # for any other, such as a query or an erasure
 SLOWEST_BYTES_A_S = 1 << 15  # a body adds to the limit at this rate
 MOST_DOUBLINGS = 3  # of the limit, in case the node or the link is only slow
 _QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/results", "/v1/results/latest")
-_DECISION_PATHS = "/v1/verdicts/", "/v1/allowlist", "/v1/rules", "/v1/watches"
+_DECISION_PATHS = "/v1/verdicts/", "/v1/allowlist", "/v1/rules", "/v1/claims", "/v1/webhooks", "/v1/watches"
 _QUERY_PATHS = ("/v1/queries", "/v1/report", "/v1/evidence", "/v1/case")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 

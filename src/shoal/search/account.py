@@ -1,29 +1,53 @@
 """What is known of one person: a search of all their retained messages, and a look-up in the retained versions."""
 
+import math
+
+from msgspec.structs import replace
+
 from shoal.casework.history import AFTER_EVERY_LONG, Match
 from shoal.casework.names import Person
 from shoal.casework.search import Term
 from shoal.casework.service import Casework
-from shoal.identity.names import MOST_NICKS
+from shoal.identity.names import MOST_NICKS, as_shown
 from shoal.runtime.network import RetryLater
 from shoal.search.answers import Account, AccountGroup
-from shoal.search.service import MessageSearch, SearchAsked
+from shoal.search.service import MessageSearch, SearchAsked, SearchOutcome
 from shoal.search.tally import busiest
+from shoal.search.typed import Meanings
 
 RECENT = 50
-HOUR_S = 3600
+HOUR_S, SHORTEST_PACED_S = 3600, 60
 
 
-async def account(search: MessageSearch, casework: Casework, name: str, allow_missing: bool) -> Account:
-    """If several people have gone by the name, it is of the one who spoke last."""
-    asked = SearchAsked(allow_missing=allow_missing, older=RECENT)
-    found = await search.find_by(name, asked)
+async def account(
+    search: MessageSearch, casework: Casework, name: str, allow_missing: bool, at: float | None = None
+) -> Account:
+    """Of the person whom results call so, or a range that ends `at` that time. Or else of its last user who spoke."""
+    asked, meanings = SearchAsked(allow_missing=allow_missing, older=RECENT), Meanings(search)
+
+    async def of(name: str) -> SearchOutcome:
+        then = at and await _called(casework, as_shown(name), allow_missing, at)
+        return await search.find_by(then.shown if then else name, asked)
+
+    found = await of(name)
+    if not found.total and (meant := await meanings.name(name)) != name:
+        found = await of(meant)
     person = found.older[0].user if found.older else found.users[0]
     if others := [each for each in found.users if each != person]:
         found = await search.find(asked._replace(people={person}))
     first, last = (found.newer[0].ts, found.older[0].ts) if found.total else (None, None)
     groups, unreadable = await _groups_of(casework, person, allow_missing)
+    hours = max(last - first, SHORTEST_PACED_S) / HOUR_S if first and last and found.total > 1 else 1
+
+    def while_seen(group: AccountGroup) -> AccountGroup:
+        """Unless the messages of its first range have begun to expire."""
+        if not (first and last) or not first < group.last_seen or last < group.first_seen:
+            return group
+        since = max(group.first_seen, math.floor(first)) if group.first_seen >= found.start else group.first_seen
+        return replace(group, first_seen=since, last_seen=min(group.last_seen, math.ceil(last)))
+
     return Account(
+        notes=meanings.notes,
         start=found.start,
         end=found.end,
         coverage=found.coverage,
@@ -32,25 +56,29 @@ async def account(search: MessageSearch, casework: Casework, name: str, allow_mi
         first_seen=first,
         last_seen=last,
         messages=found.total,
-        pace=round(found.total / max(((last or 0) - (first or 0)) / HOUR_S, 1), 2),
+        pace=round(found.total / hours, 2),
         timeline=found.timeline,
         rooms=busiest(found.tally.rooms, len(found.tally.rooms)),
         names=found.names,
         nicks=list(busiest(found.tally.nicks, MOST_NICKS)),
-        groups=groups,
+        groups=list(map(while_seen, groups)),
         unreadable=unreadable,
         recent=found.older,
     )
 
 
-async def _groups_of(casework: Casework, person: str, allow_missing: bool) -> tuple[list[AccountGroup], list[int]]:
-    """Newest first, with the versions that could not be searched. An old one may mean somebody else by the name."""
+async def _called(casework: Casework, label: str, allow_missing: bool, end: float | None = None) -> Person:
     try:
-        who = await casework.names.person_called(person)
+        return await casework.names.person_called(label, end)
     except RetryLater:
         if not allow_missing:
             raise
-        who = Person(person, person)
+        return Person(label, label)
+
+
+async def _groups_of(casework: Casework, person: str, allow_missing: bool) -> tuple[list[AccountGroup], list[int]]:
+    """Newest first, with the versions that could not be searched. An old one may mean somebody else by the name."""
+    who = await _called(casework, person, allow_missing)
     seen, unreadable, pages = dict[str, list[Match]](), list[int](), [None, AFTER_EVERY_LONG]
     while pages:
         page = await casework.history.look_up(Term("user", person), pages.pop(), people={who})

@@ -7,7 +7,10 @@ from shoal.windows.calendar import Outage
 
 
 class FoundMessage(msgspec.Struct, omit_defaults=True):
-    """As `GET /v1/messages` gives it. `user` is the person, under whatever name they spoke."""
+    """As `GET /v1/messages` gives it. `user` is the person, under whatever name they spoke.
+
+    A conversation also has that `name`, if it is another.
+    """
 
     user: str
     id: str
@@ -15,6 +18,7 @@ class FoundMessage(msgspec.Struct, omit_defaults=True):
     room: str
     text: str
     nick: str = ""
+    name: str = ""
 
 
 class SearchedRuns(msgspec.Struct):
@@ -45,9 +49,12 @@ class SearchCoverage(msgspec.Struct):
 
 
 class SearchedRange(msgspec.Struct, kw_only=True):
+    """`notes` say if a name or a room was read in another way than it was typed, or if there is no such thing."""
+
     start: float = msgspec.field(name="from")
     end: float = msgspec.field(name="to")
     coverage: SearchCoverage
+    notes: list[str] = []
 
 
 class MessageTimeline(msgspec.Struct):
@@ -86,7 +93,7 @@ class Conversation(SearchedRange, kw_only=True):
 
 
 class AccountGroup(msgspec.Struct):
-    """A group as the newest `version` with this member has it, and the time that such versions span.
+    """A group as the newest `version` with this member has it, and the part of such versions' time in which they spoke.
 
     Its `verdict` is given only if it covers this member. `ruled` says whether it does, as an export does.
     """
@@ -105,8 +112,8 @@ class Account(SearchedRange, kw_only=True):
     """What is retained of the person whom results call `name`. `others` have also gone by the name that was asked for.
 
     `messages` is their number, and `recent` the newest of them. `pace` is how many that is an hour, between the first
-    and the last. `rooms` has the number in each. `names` are those that aliases give them, and `nicks` those that they
-    showed. The `unreadable` versions could not be searched for `groups` just now.
+    and the last but over at least a minute. `rooms` has the number in each. `names` are those that aliases give them,
+    and `nicks` those that they showed. The `unreadable` versions could not be searched for `groups` just now.
     """
 
     name: str

@@ -189,7 +189,7 @@ class MessageSearch:
             clocks_capped=is_capped(scope.clocks, *span) or are_capped(plan.links, *span, kept_from),
             copies_capped=found.may_share and not found.are_few,
         )
-        older, newer = ([_shown(each, who[each.speaker]) for each in side] for side in sides)
+        older, newer = ([_shown(each, who[each.speaker], asked.names_as_now) for each in side] for side in sides)
         summary = tally, _timeline(tally.bins, plan.asked.bin_s, scope.start), counts
         return SearchOutcome(start, end, coverage, *summary, older, newer, sorted(asked.people), sorted(names))
 
@@ -319,9 +319,11 @@ def _with_few_to_resolve(tally: MatchTally) -> MatchTally:
     return replace(tally, speakers=[*plain, *aliased[:MOST_RESOLVED]], is_capped=True)
 
 
-def _shown(entry: PageEntry, person: str) -> FoundMessage:
-    each = entry.message
-    return FoundMessage(person, each.id, each.ts, each.room, each.text, each.nick)
+def _shown(entry: PageEntry, person: str, with_name: bool) -> FoundMessage:
+    each, name = entry.message, entry.speaker.name
+    return FoundMessage(
+        person, each.id, each.ts, each.room, each.text, each.nick, name if with_name and name != person else ""
+    )
 
 
 def _bin_for(span_s: float, most_bins: int) -> int:

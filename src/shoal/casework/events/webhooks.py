@@ -14,6 +14,7 @@ from yarl import URL
 from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS, EventKind
 from shoal.casework.events.log import EventLog, LoggedKind
 from shoal.casework.events.receiver import Format, new_secret
+from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.versions import Archive
@@ -27,6 +28,7 @@ class NewWebhook(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     """`console` is the address that links in its events begin with. By default it is that of the node which calls.
 
     If the URL has been added before, what is left out stays as it was, and so does its secret without `new_secret`.
+    With an `id`, it is that webhook which is changed. It gets this URL, and keeps the events that it is owed.
     """
 
     url: Annotated[str, msgspec.Meta(max_length=2000)]
@@ -34,6 +36,7 @@ class NewWebhook(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     events: Annotated[list[EventKind], msgspec.Meta(min_length=1)] | None = None
     console: Annotated[str, msgspec.Meta(max_length=200)] | None = None
     new_secret: bool = False
+    id: Annotated[str, msgspec.Meta(max_length=16)] | None = None
 
     def __post_init__(self) -> None:
         if not _is_web_address(self.url):
@@ -80,6 +83,7 @@ class Webhook(msgspec.Struct, frozen=True, kw_only=True):
     def changed_by(self, asked: NewWebhook, can_sign: bool) -> "Webhook":
         return replace(
             self,
+            url=asked.url,
             paused_until=None,
             format=asked.format or self.format,
             events=tuple(kind for kind in EVERY_KIND if kind in (asked.events or self.events)),
@@ -133,6 +137,23 @@ class Progress(msgspec.Struct, frozen=True):
 _decode = msgspec.json.Decoder(Progress).decode
 
 
+def _id_for(asked: NewWebhook, urls: dict[str, str]) -> str:
+    """A webhook is named after its first URL, so two calls that add one at once name it alike."""
+    holder = next((id for id, url in urls.items() if url == asked.url), None)
+    if asked.id and asked.id not in urls:
+        raise ValueError(f"there is no webhook {asked.id}")
+    if asked.id and holder not in (None, asked.id):
+        raise ValueError(f"webhook {holder} has that URL already")
+    if id := asked.id or holder:
+        return id
+    if len(urls) >= MOST_WEBHOOKS:
+        raise ValueError(f"a cluster takes {MOST_WEBHOOKS} webhooks; remove one first")
+    id = asked.url
+    while (id := xxhash.xxh3_64_hexdigest(id.encode())) in urls:
+        pass
+    return id
+
+
 class Webhooks:
     def __init__(self, ledger: Ledger, archive: Archive, log: EventLog) -> None:
         self._ledger, self._archive, self._log = ledger, archive, log
@@ -158,15 +179,17 @@ class Webhooks:
             needed.update(each for each in versions if each > max(progress.seen, progress.webhook.through))
         return needed
 
-    async def add(self, asked: NewWebhook, by: str, can_sign: bool) -> Webhook:
-        """It hears only of what happens from now on. Raises ValueError if there are too many."""
-        if len([each for each in await self.listed() if each.url != asked.url]) >= MOST_WEBHOOKS:
-            raise ValueError(f"a cluster takes {MOST_WEBHOOKS} webhooks; remove one first")
-        id = xxhash.xxh3_64_hexdigest(asked.url.encode())
+    async def add(self, asked: NewWebhook, by: str, can_sign: bool, call: str | None = None) -> Webhook:
+        """It hears only of what happens from now on. Raises ValueError if it cannot be added."""
+        id = _id_for(asked, {each.id: each.url for each in await self.listed()})
         while True:
             old, revision = await self.progress(id) or (await self._fresh(id, asked.url, by), 0)
+            if (noted := await noting_call(self._ledger, STAMP, call)) is None:
+                if not revision or old.webhook.url != asked.url:
+                    raise ValueError("the webhook was added, but somebody has removed it or changed its URL since")
+                return old.webhook
             webhook = old.webhook.changed_by(asked, can_sign)
-            also = {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
+            also = noted | {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
             long = (old.long or await self._end_of(self._archive.long)) if "campaign.new" in webhook.events else UNSET
             new = replace(old, webhook=webhook, long=long)
             if await self._ledger.swap(PREFIX + id, revision, msgspec.json.encode(new), also):
@@ -185,11 +208,15 @@ class Webhooks:
         known = tuple(group.id for group in latest.groups) if latest else ()
         return FeedPlace(head.done, known, head.version)
 
-    async def remove(self, id: str) -> None:
+    async def remove(self, id: str, call: str | None = None) -> None:
         """Its subscription goes first, since one without a webhook could not be seen, and would keep the log."""
+        if (noted := await noting_call(self._ledger, STAMP, call)) is None:
+            return
         await self._unsubscribe(id)
         await self._ledger.delete(PREFIX + id, f"{PREFIX}{id} ")
-        while (stamp := await self._ledger.get(STAMP)) and not await self._ledger.swap(STAMP, stamp.revision, b"1"):
+        while (stamp := await self._ledger.get(STAMP)) and not await self._ledger.swap(
+            STAMP, stamp.revision, b"1", noted
+        ):
             pass
 
     async def _unsubscribe(self, id: str) -> None:

@@ -23,14 +23,15 @@ def shared_out(
     """Each group's own rulings. `ruled_on` is by the ids of member lists, and `people` by those of groups.
 
     A verdict goes to the group that has most of its people, or else stays where it was shown. It also goes to every
-    group that it mostly covers. Unless that is clearly one group, an analyst must look at it. A withdrawal left nobody
-    with a verdict, so it is every group's.
+    group that it mostly covers. Unless that is clearly one group, an analyst must look at it. A withdrawal was of the
+    verdict before it. Its author may have meant the other groups' too, so an analyst must look at those.
     """
     pasts, last = defaultdict[str, list[Ruling]](list), set[str]()
     for ruling in rulings:
         if not ruling.verdict:
-            for past in (each for each in pasts.values() if each[-1].verdict):
-                past.append(ruling)
+            for id, past in pasts.items():
+                if past[-1].verdict:
+                    past.append(ruling if id in last else replace(past.pop(), needs_review=True))
             continue
         shown = ruled_on[ruling.member_list_id]
         shared, _, owner = max((len(own & shown.people), id == shown.id, id) for id, own in people.items())

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from shoal.casework.decisions import BadDecision, Conflict
+from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.restored import RestoredIds
 
@@ -38,7 +39,9 @@ class Claims:
     async def read(self) -> Claimed:
         return (await self._read())[0]
 
-    async def claim(self, groups: Sequence[str], by: str, *, take_over: bool = False) -> Claimed:
+    async def claim(
+        self, groups: Sequence[str], by: str, *, take_over: bool = False, call: str | None = None
+    ) -> Claimed:
         """All of them or none. Raises Conflict if a colleague has one, unless that is to be taken over."""
 
         def with_them(old: Claimed) -> Claimed:
@@ -48,9 +51,9 @@ class Claims:
                 raise BadDecision(f"nothing was changed: at most {MOST_CLAIMS:,} groups can be claimed at a time")
             return new
 
-        return await self._change(with_them)
+        return await self._change(with_them, call)
 
-    async def release(self, groups: Sequence[str], by: str | None = None) -> Claimed:
+    async def release(self, groups: Sequence[str], by: str | None = None, call: str | None = None) -> Claimed:
         """With `by`, it raises Conflict if a colleague has one."""
         ids = set(map((await self._restored.read()).current, groups))
 
@@ -59,13 +62,15 @@ class Claims:
                 _refuse_colleagues(old, sorted(ids), by)
             return {id: claim for id, claim in old.items() if id not in ids}
 
-        return await self._change(without_them)
+        return await self._change(without_them, call)
 
-    async def _change(self, change: Callable[[Claimed], Claimed]) -> Claimed:
+    async def _change(self, change: Callable[[Claimed], Claimed], call: str | None) -> Claimed:
         while True:
             old, revision = await self._read()
+            if (also := await noting_call(self._ledger, CLAIMS, call)) is None:
+                return old
             value = msgspec.json.encode(_StoredClaims(new := change(old)))
-            if new == old or await self._ledger.swap(CLAIMS, revision, value):
+            if (new == old and not also) or await self._ledger.swap(CLAIMS, revision, value, also):
                 return new
 
     async def _read(self) -> tuple[Claimed, int]:

@@ -80,13 +80,13 @@ class GroupQueue:
             await self._add_members(page.groups)
         return page
 
-    async def claim(self, groups: Sequence[str], by: str, *, take_over: bool) -> Claimed:
+    async def claim(self, groups: Sequence[str], by: str, *, take_over: bool, call: str | None = None) -> Claimed:
         await self.require()
         records = await self._recall.records(await self._archive.fresh_head(), (), groups)
         ids = list(map((await self._archive.restored.read()).current, groups))
         if unknown := [id for id in ids if id not in records]:
             raise BadDecision(f"nothing was changed: the queue has no group {unknown[0]}")
-        return await self.claims.claim(ids, by, take_over=take_over)
+        return await self.claims.claim(ids, by, take_over=take_over, call=call)
 
     async def related(self, result: Result, groups: Iterable[Group] | None = None) -> dict[str, list[Related]]:
         """By the ids of a result's groups. Raises RetryLater if the records cannot be read."""

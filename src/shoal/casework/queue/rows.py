@@ -6,12 +6,15 @@ from datetime import UTC, datetime
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
+import xxhash
 from msgspec import UNSET, UnsetType
 
 from shoal.casework.filters import Text
 from shoal.casework.queue.claims import Claimed
 from shoal.casework.queue.related import Related, Relations
+from shoal.casework.readings import refanged, room_readings
 from shoal.casework.search import Term
+from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.groups.record import GroupSummary
 
 DAY_S = 86_400
@@ -90,7 +93,8 @@ class DayCount(msgspec.Struct):
 class QueuePage(msgspec.Struct):
     """`total` groups pass the filter. The rest is of the whole queue, which leaves out the `allowlisted` groups.
 
-    The versions in `unread` could not be read, so their groups may be lacking.
+    The versions in `unread` could not be read, so their groups may be lacking. A call that gives this
+    `fingerprint` is refused unless the same groups pass, as they were and with the same verdicts.
     """
 
     groups: list[QueueRow]
@@ -99,6 +103,7 @@ class QueuePage(msgspec.Struct):
     allowlisted: int
     days: list[DayCount]
     unread: list[int]
+    fingerprint: str = ""
 
 
 class WholeQueue(NamedTuple):
@@ -136,7 +141,9 @@ class WholeQueue(NamedTuple):
         relations = Relations(self.groups.values() if shown else (), shown, self.oldest)
         rows = [self._row(each, asked.since, relations.of(each)) for each in shown]
         waiting = sum(map(self.is_open, self.groups.values()))
-        return QueuePage(rows, len(passed), waiting, self.allowlisted, self.days(), list(self.unread))
+        facts = [(it.id, it.version, it.size, self.tally_of(it), it.ruling and it.ruling.at) for it in passed]
+        fingerprint = xxhash.xxh3_64_hexdigest(msgspec.json.encode(facts))
+        return QueuePage(rows, len(passed), waiting, self.allowlisted, self.days(), list(self.unread), fingerprint)
 
     def days(self) -> list[DayCount]:
         """Oldest first. A range that ends at midnight belongs to the day before."""
@@ -155,10 +162,12 @@ class WholeQueue(NamedTuple):
         if asked.assignee:
             yield lambda each: (self.assignee_of(each) or "-") == asked.assignee
         if asked.keyword:
-            term = Term("keyword", asked.keyword)
-            yield lambda each: term.is_among((*each.keywords, *each.links, *each.sites))
+            term = Term("keyword", refanged(asked.keyword))
+            yield lambda each: term.is_among((*each.keywords, *each.links, *each.sites, *_sites_among(each.keywords)))
         if asked.room:
-            yield lambda each: asked.room in each.rooms
+            known = {room for each in self.groups.values() for room in each.rooms}
+            meant = next(filter(known.__contains__, room_readings(asked.room)), None)
+            yield lambda each: meant in each.rooms
         if asked.rule:
             yield lambda each: self.rules.get(each.id) == asked.rule
         if asked.min_size:
@@ -187,6 +196,11 @@ class WholeQueue(NamedTuple):
             related=related,
             parts=group.parts,
         )
+
+
+def _sites_among(keywords: Iterable[str]) -> frozenset[str]:
+    """A summary's own are only the rare ones."""
+    return keys_of(each for each in keywords if "." in each).sites
 
 
 def _changes(group: GroupSummary, since: float | None) -> list[RowChange]:

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Annotated
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
 from shoal.casework.decisions import BadDecision, Decisions, Verdicts
@@ -39,6 +40,19 @@ class NewRule(NewOrder, kw_only=True):
     scripts: Annotated[tuple[Typed, ...], msgspec.Meta(max_length=20)] = ()
     like: Annotated[str, msgspec.Meta(max_length=100)] | None = None
     rooms: Annotated[tuple[Typed, ...], msgspec.Meta(max_length=1000)] = ()
+
+
+class AddedRule(BenignRule, frozen=True, kw_only=True):
+    """`notes` say how its rooms were read, and which of its rooms and links may not do what was meant."""
+
+    notes: list[str] | UnsetType = UNSET
+
+    @classmethod
+    def of(cls, rule: BenignRule, typed_links: Sequence[str], on_rooms: Sequence[str]) -> "AddedRule":
+        typed = keys_of(word for link in typed_links for word in typed_keywords(link))
+        sites = sorted(typed.links & typed.sites)
+        on_links = (f'"{each}" vouches only for that very link, and for no page of the site.' for each in sites)
+        return cls(**asdict(rule), notes=[*on_rooms, *on_links] or UNSET)
 
 
 class HiddenGroup(msgspec.Struct):

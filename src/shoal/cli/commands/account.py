@@ -2,18 +2,19 @@
 
 import argparse
 
-from shoal.cli import searching
+from shoal.cli import options, searching
 from shoal.runtime.terminal import counted, harmless, moment, note, some, table
 from shoal.search.answers import Account, AccountGroup
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("name", metavar="NAME", help="what results call them, or else another name or a nick of theirs")
+    parser.add_argument("--at", type=options.epoch, metavar="TIME", help="the end of the range that showed the name")
     searching.add_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    return searching.ask_and_show(arguments, "account", Account, {"name": arguments.name}, _show)
+    return searching.ask_and_show(arguments, "account", Account, {"name": arguments.name, "at": arguments.at}, _show)
 
 
 def _show(found: Account) -> None:

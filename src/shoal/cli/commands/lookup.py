@@ -11,7 +11,7 @@ from shoal.cli.commands.versions import remarks
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster, Params
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import counted, harmless, moment, some, table
+from shoal.runtime.terminal import counted, harmless, moment, note, some, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,6 +40,8 @@ def run(arguments: argparse.Namespace) -> int:
             print(f"\nIn long results:\n{table(header, list(map(_row, found.campaigns)))}")
         if found.cases:
             print(f"\nKept cases:\n{cases_table(found.cases)}")
+    for each in found.notes:
+        note(harmless(each))
     if found.unreadable:
         raise CommandError(f"these versions could not be searched: {some(list(map(str, found.unreadable)), 20)}")
     if found.unreadable_cases:

@@ -1,6 +1,7 @@
 """`shoal restore`: the folder of a new cluster that starts as a backup ended."""
 
 import argparse
+from collections.abc import Sequence
 from pathlib import Path
 
 from shoal.backup.catching_up import CaughtUp, caught_up
@@ -8,6 +9,7 @@ from shoal.backup.entries import restored_level
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.records import surviving
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
+from shoal.backup.undone_verdicts import has_ban_tools, still_answers, verdicts_in, with_events
 from shoal.cli import options
 from shoal.cli.commands.init import require_hosts, say_next_steps
 from shoal.deploy.hosts import parse_host, read_hosts
@@ -21,6 +23,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dir", type=Path, required=True, metavar="D", help="a new folder for the cluster")
     since = "the old cluster's folder or a later backup, for what was revoked or erased since"
     parser.add_argument("--since", type=Path, action="append", default=[], metavar="FOLDER", help=since)
+    parser.add_argument(
+        "--trial", action="store_true", help="the old cluster goes on, so take back none of its verdicts"
+    )
     add = parser.add_argument_group("where it runs (default: as the old cluster did)").add_argument
     add("--nodes", type=options.node_count, metavar="N", help="on this machine, with this many nodes")
     add("--host", action="append", default=[], metavar="HOST", help="on this host; give it for each")
@@ -42,7 +47,10 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
     if (arguments.nodes and hosts) or (not hosts and (arguments.etcd or arguments.data)):
         raise CommandError("give --nodes for a cluster on this machine, or hosts with any --etcd and --data; not both")
     restored = f"Restored the cluster as of {moment(backup.snapshot.now)}"
-    known, was_read = surviving(backup, folder.path, arguments.since)
+    known, was_read, old_folders = surviving(backup, folder.path, arguments.since)
+    of_verdicts = None
+    if has_ban_tools(backup) and not arguments.trial:
+        backup, of_verdicts = _telling_ban_tools(backup, old_folders)
     latest = caught_up(backup, known)
     if hosts:
         require_hosts(hosts)
@@ -60,11 +68,26 @@ def _restore(backup: Backup, folder: BackupFolder, arguments: argparse.Namespace
     elif level < NEWEST_LEVEL:
         note(f"Release {RELEASE_OF_LEVEL[level]} can start it too, until you run `shoal upgrade --finish`.")
     _say_what_came_along(latest, was_read, arguments.dir)
+    if of_verdicts:
+        note(of_verdicts)
     if not (backup.has_messages or backup.has_aliases):
         note("This backup has no aliases, so whoever was renamed before it counts as a new person.")
     if backup.lacking:
         note(f"The backup lacks {counted(len(backup.lacking), 'object')}, which the cluster will show as missing.")
     return 0
+
+
+def _telling_ban_tools(backup: Backup, folders: Sequence[Path]) -> tuple[Backup, str]:
+    compare = "compare your ban tool's list with `GET /v1/member-lists`."
+    if any(map(still_answers, folders)):
+        return (
+            backup,
+            f"The old cluster still answers, so webhooks keep its verdicts. If you replace it, {compare}",
+        )
+    if not (later := [found for each in folders if (found := verdicts_in(each)) is not None]):
+        return backup, f"warning: no webhook can be told which later verdicts are undone, so {compare}"
+    backup, groups = with_events(backup, later)
+    return backup, f"Found later verdicts on {counted(groups, 'group')}. Webhooks will be told that those are undone."
 
 
 def _say_what_came_along(latest: CaughtUp, was_read: bool, directory: Path) -> None:

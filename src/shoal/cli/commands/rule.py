@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from shoal.casework.rules.rule import BenignRule
-from shoal.casework.rules.service import NewRule, RuleRecord
+from shoal.casework.rules.service import AddedRule, NewRule, RuleRecord
 from shoal.cli import orders
 from shoal.cli.render import print_json
 from shoal.runtime.terminal import harmless, moment, some, table
@@ -31,7 +31,8 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.json:
         print_json(msgspec.Raw(answer))
     elif action == "add":
-        print(*_described(msgspec.json.decode(answer, type=BenignRule)), sep="\n")
+        added = msgspec.json.decode(answer, type=AddedRule)
+        print(*_described(added), *map(harmless, added.notes or ()), sep="\n")
     elif action == "show":
         record = msgspec.json.decode(answer, type=RuleRecord)
         print(*_described(record), "", _hidden(record), sep="\n")

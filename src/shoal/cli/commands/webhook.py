@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add.add_argument("--events", nargs="+", action="extend", choices=EVERY_KIND, metavar="E", help=kinds)
     add.add_argument("--console", metavar="URL", help="where links in events lead (default: the node that calls)")
     add.add_argument("--new-secret", action="store_true", default=None, help="replace the secret that signs its calls")
+    add.add_argument("--id", metavar="ID", help="give the URL to this webhook, in place of its own")
     listing = actions.add_parser("list", help="list the webhooks, and any trouble in calling them")
     remove = actions.add_parser("remove", help="stop calling a URL, and drop the events that it is owed")
     remove.add_argument("url", metavar="URL", help="or its id")

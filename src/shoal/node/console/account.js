@@ -1,8 +1,8 @@
 // What is known of one person.
 
 import { badge, el, link, named, section, some, table } from "./dom.js";
-import { count, span } from "./format.js";
-import { accountLink, ask, busiestTable, covered, messagesTable, searchLink, timelinePlot } from "./messages.js";
+import { count, duration, span } from "./format.js";
+import { accountLink, ask, busiestTable, covered, messagesTable, roomLink, searchLink, timelinePlot } from "./messages.js";
 import { keywordLink } from "./report.js";
 
 export async function accountPage(parameters) {
@@ -13,7 +13,7 @@ export async function accountPage(parameters) {
     found.nicks.length > 0 && ["Nicks", some(found.nicks, 10)],
     ["Messages", messages ? searchLink({ user }, count(messages)) : "None is retained."],
     messages > 0 && ["Seen (UTC)", span({ from: found.first_seen, to: found.last_seen })],
-    messages > 0 && ["Pace", `${found.pace.toLocaleString("en-US")} an hour`],
+    messages > 1 && ["Pace", `${found.pace.toLocaleString("en-US")} an hour, over ${duration(Math.max(found.last_seen - found.first_seen, 60))}`],
   ];
   return [
     el("h1", "Account ", named(user)),
@@ -29,7 +29,7 @@ export async function accountPage(parameters) {
         found.groups.length ? groupsTable(found.groups) : el("p.note", "In no group of a retained version."),
         el("p", link("lookup", { user }, "Every version, kept cases and the allowlist")),
       ),
-      messages > 0 && section("Rooms", busiestTable("Room", found.rooms, (room) => searchLink({ user, room }, named(room)))),
+      messages > 0 && section("Rooms", busiestTable("Room", found.rooms, messages, (room) => roomLink({ user }, room))),
     ),
     messages > 0 && section("Latest messages", messagesTable(found.recent)),
   ];

@@ -16,6 +16,13 @@ function silent() {
   throw new Refusal(0, "this node does not answer");
 }
 
+/** The API names the type that it expected, which only a programmer can use. */
+function plainly(reason) {
+  if (!/^the (parameters are|body is) not what this call takes/.test(reason)) return reason;
+  const name = reason.match(/`\$\.(\w+)|field `(\w+)/)?.findLast(Boolean);
+  return `the value${name ? ` for "${name.replaceAll("_", " ")}"` : ""} is missing or cannot be used, so check the form and the address`;
+}
+
 async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${(token.get() ?? "").replace(/[^ -~]/g, "?")}` };
   if (/^(report|evidence|case)\?/.test(path)) headers[PROGRESS] = "1";
@@ -23,7 +30,7 @@ async function call(method, path, body, signal) {
   if (response.headers.has(PROGRESS)) response = await afterProgress(response).catch(silent);
   if (response.ok) return response;
   const answer = await response.json().catch(() => ({}));
-  throw new Refusal(response.status, answer.error || `the node answered with status ${response.status}`);
+  throw new Refusal(response.status, plainly(answer.error) || `the node answered with status ${response.status}`);
 }
 
 export const send = async (...request) => (await call(...request)).json().catch(silent);
@@ -52,7 +59,11 @@ export async function lookUp(parameters) {
 
 export async function download(path, parameters) {
   const response = await call("GET", path + search(parameters));
-  const href = URL.createObjectURL(await response.blob());
-  el("a", { href, download: response.headers.get("Content-Disposition").split('"')[1] }).click();
+  saveAs(response.headers.get("Content-Disposition").split('"')[1], await response.blob());
+}
+
+export function saveAs(name, blob) {
+  const href = URL.createObjectURL(blob);
+  el("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -1,34 +1,42 @@
 // Claims and verdicts on the groups that are chosen in the queue.
 
 import { get, send } from "./api.js";
+import { batchOf } from "./batch.js";
 import { reason, signing, VERDICTS, withReason } from "./decisions.js";
 import { action, badge, choice, el, field, fill, form, named, said, some, table } from "./dom.js";
+import { dropDraft } from "./drafts.js";
 import { count, counted } from "./format.js";
+import { asThisPerson } from "./identity.js";
 
 const GROUPS_A_CALL = 25;
 
 const people = (number) => (number === 1 ? "1 person" : `${count(number)} people`);
 
 async function inCalls(items, call) {
-  const answers = [];
-  for (let first = 0; first < items.length; first += GROUPS_A_CALL) answers.push(await call(items.slice(first, first + GROUPS_A_CALL)));
+  const [answers, requireSamePerson] = [[], asThisPerson()];
+  for (let first = 0; first < items.length; first += GROUPS_A_CALL) {
+    requireSamePerson();
+    answers.push(await call(items.slice(first, first + GROUPS_A_CALL)));
+  }
   return answers;
 }
 
-/** A verdict takes two steps. The first shows whom it would cover, and the second gives it to just those. */
-export function bulkPanel(chosen, claims, onRuled) {
+/** A verdict takes two steps. The first shows whom it would cover, and the second gives it to just those.
+ * `tick` marks the chosen groups in the list, and says how many of them it has. */
+export function bulkPanel(tick, claims, onRuled) {
   const [label, review, outcome] = [el("strong"), el("div"), el("div.outcome")];
   const verdict = Object.assign(choice("verdict", VERDICTS, "", "Choose…"), { required: true });
-  const state = () => JSON.stringify([[...chosen].sort(), ...new FormData(entry)]);
+  const state = () => JSON.stringify([...new FormData(entry)]);
   let reviewed;
   const entry = form("Review", [field("Verdict", verdict), reason(), signing()], async (values) => {
-    const [asked, mine] = [withReason(values), state()];
-    const groups = (await inCalls([...chosen], (group) => get("reach", { group }))).flatMap((each) => each.groups);
+    const [asked, mine] = [withReason({ verdict: values.verdict, reason: values.reason, by: values.by }), state()];
+    const groups = (await inCalls(batch.ids(), (group) => get("reach", { group }))).flatMap((each) => each.groups);
     if (mine !== state()) return;
     reviewed = mine;
     fill(outcome);
     fill(review, confirmation(groups, asked, claims, give, () => fill(review))).querySelector(".cancel").focus();
   });
+  const batch = batchOf(entry);
   async function give(groups, values) {
     const seen = groups.map(({ id, version, seen, fingerprint }) => ({ id, version, seen, fingerprint }));
     const answers = [];
@@ -37,7 +45,8 @@ export function bulkPanel(chosen, claims, onRuled) {
       (error) => (answers.length ? error : Promise.reject(error)),
     );
     const [ruled, refused] = [answers.flatMap((each) => each.ruled), answers.flatMap((each) => Object.entries(each.refused))];
-    for (const id of ruled) chosen.delete(id);
+    batch.finish(ruled);
+    if (!entry.isConnected && !batch.ids().length) dropDraft(entry.dataset.about);
     fill(review);
     fill(outcome, [
       ruled.length > 0 && el("p.callout.good", { role: "status" }, `Ruled ${counted(ruled.length, "group")} ${values.verdict}.`),
@@ -46,14 +55,17 @@ export function bulkPanel(chosen, claims, onRuled) {
     ]);
     if (outcome.isConnected) await onRuled();
   }
-  const claiming = el("p", label, " ", action("Claim these", () => claims.claim([...chosen])), " ", action("Release these", () => claims.release([...chosen])));
+  const deeds = { "Claim these": claims.claim, "Release these": claims.release, "Untick these": batch.remove };
+  const claiming = el("p", label, Object.entries(deeds).map(([words, deed]) => [" ", action(words, () => deed(batch.ids()))]));
   const panel = el("div.bulk", claiming, entry, review);
   function redraw() {
-    [panel.hidden, label.textContent] = [!chosen.size, `${counted(chosen.size, "group")} chosen`];
+    const chosen = new Set(batch.ids());
+    const elsewhere = chosen.size - tick(chosen);
+    [panel.hidden, label.textContent] = [!chosen.size, `${counted(chosen.size, "group")} chosen${elsewhere ? `, ${count(elsewhere)} not in this list` : ""}`];
     if (reviewed !== state()) fill(review);
   }
   entry.addEventListener("input", redraw);
-  return { node: el("div.at-foot", outcome, panel), redraw };
+  return { node: el("div.at-foot", outcome, panel), redraw, batch };
 }
 
 function confirmation(reached, values, claims, give, cancel) {

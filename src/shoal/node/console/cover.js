@@ -1,5 +1,6 @@
 // Which of a group's members its verdict is on, and which the analyst leaves out of her next one.
 
+import { digest } from "./digests.js";
 import { action, el, fill, joined, named, some } from "./dom.js";
 import { retype } from "./drafts.js";
 import { count, counted } from "./format.js";
@@ -12,11 +13,13 @@ export function share(cover) {
 }
 
 /** The parts of a group's page that follow the verdict's cover. Whoever has been left out stays out, so the `fields`
- * have only the names that she has ticked or unticked herself. */
+ * have only the digests of the names that she has ticked or unticked herself. */
 export function covering(group, first) {
   let [cover, ruled, excepted, leftOut, stillOut = []] = [];
   const fields = ["except", "include"].map((name) => el("input", { name, type: "hidden", value: "[]", oninput: redraw }));
-  const typed = () => fields.map(({ value }) => JSON.parse(value));
+  const members = new Map(group.members.map((name) => [digest(name), name]));
+  const digests = () => fields.map(({ value }) => JSON.parse(value));
+  const typed = () => digests().map((keys) => keys.flatMap((key) => members.get(key) ?? []));
 
   function part(spec, draw) {
     const holder = el(`${spec}.covering`, { redraw: () => fill(holder, draw()) });
@@ -38,10 +41,10 @@ export function covering(group, first) {
     redraw();
   }
   function leaveOut(name, isOut) {
-    const [ticked, unticked] = typed().map((names) => names.filter((each) => each !== name));
-    if (isOut) ticked.push(name);
-    else if (stillOut.includes(name)) unticked.push(name);
-    [ticked, unticked].forEach((names, place) => retype(fields[place], JSON.stringify(names)));
+    const [ticked, unticked] = digests().map((keys) => keys.filter((each) => each !== digest(name)));
+    if (isOut) ticked.push(digest(name));
+    else if (stillOut.includes(name)) unticked.push(digest(name));
+    [ticked, unticked].forEach((keys, place) => retype(fields[place], JSON.stringify(keys)));
   }
   /** Once they are saved, they must not undo what a colleague decides later. */
   const forgetTicks = () => fields.forEach((each) => (each.value = "[]"));
@@ -75,5 +78,5 @@ export function covering(group, first) {
     ["Leave out", (row) => box(nameIn(row)), "tight"],
   ];
   show(first);
-  return { fields, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", intent) };
+  return { fields, typed, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", intent) };
 }

@@ -1,5 +1,6 @@
 // The plot of groups by the day on which they were first seen, and by their verdict.
 
+import { saveAs } from "./api.js";
 import { el, table } from "./dom.js";
 import { count, counted, iso, sum } from "./format.js";
 
@@ -28,6 +29,13 @@ export function daysPlot(days) {
     ),
     el("details", el("summary", "The counts as a table"), el("div.narrow", table(columns, days.toReversed(), 14))),
   );
+}
+
+/** The very counts that are shown. They hold no user's text. */
+export function exportDays(days) {
+  const columns = ["day", "none", "coordinated", "watch", "benign", "hidden"];
+  const rows = [columns, ...days.map((each) => columns.map((column) => each[column]))];
+  saveAs("shoal-queue-days.csv", new Blob(rows.map((row) => `${row.join(",")}\r\n`), { type: "text/csv" }));
 }
 
 function stack(counts, most) {

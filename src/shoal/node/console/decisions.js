@@ -1,11 +1,12 @@
 // Verdicts and the allowlist.
 
 import { get, send } from "./api.js";
+import { digest, quoting } from "./digests.js";
 import { action, askingAction, badge, choice, el, field, fill, filtered, form, later, link, problem, said } from "./dom.js";
 import { address, named, place, search, section, some, table, unspelled } from "./dom.js";
 import { draftOn, dropDraft, moveDraft, retype } from "./drafts.js";
 import { count, counted, moment } from "./format.js";
-import { signature, tokenName } from "./identity.js";
+import { asThisPerson, signature, tokenName } from "./identity.js";
 import { successorOf, userLink } from "./report.js";
 
 export const VERDICTS = ["coordinated", "watch", "benign"];
@@ -100,14 +101,16 @@ function holdsEnter(entry) {
 export function goOnTo(successor) {
   const parameters = place()[1];
   const was = parameters.get("group");
-  moveDraft(was, successor);
+  moveDraft(was, successor, document.querySelector(".verdict [name=reason]")?.value);
   location.replace(address("group", { ...Object.fromEntries(parameters), room: parameters.getAll("room"), group: successor, was }));
 }
 
 /** For a query's group that has another id by now. If a colleague has ruled under that one, she is shown it first. */
 async function ruleOnSuccessor(id, source, verdict, refusal) {
-  const successor = refusal.status === 404 && source.from && (await successorOf(source, verdict.shown));
+  const requireSamePerson = asThisPerson();
+  const successor = refusal.status === 404 && source.from && (await successorOf(source, verdict.shown.map(digest)));
   if (!successor) throw refusal;
+  requireSamePerson();
   try {
     await send("PUT", `verdicts/${successor}${search({ ...source, seen: 0 })}`, verdict);
     dropDraft(id);
@@ -132,9 +135,9 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
   }
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
-    const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED)) });
+    const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED).map(digest)) });
     const typed = () => JSON.stringify([...new FormData(entry)]);
-    let submitted;
+    let submitted, warnedOf;
     function changed({ revision }, outcome) {
       if (outcome === "saved" && typed() === submitted) {
         dropDraft(id);
@@ -145,15 +148,27 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       else seen.value = revision;
       return onChange();
     }
-    function save(values) {
-      const verdict = { verdict: values.verdict, reason: values.reason, by: values.by, except: JSON.parse(values.except), shown: members };
-      if (values.include !== "[]") verdict.include = JSON.parse(values.include);
+    async function warnOfClaim() {
+      const claimant = (await get("claims"))[verdicts.current_id]?.by;
+      if ([undefined, tokenName.get(), warnedOf].includes(claimant)) return;
+      warnedOf = claimant;
+      hold();
+      throw new Error(`Nothing was saved: ${claimant} has claimed this group. Click Save again to rule on it, which ends that claim.`);
+    }
+    async function save(values) {
+      const [[except, include], requireSamePerson] = [cover.typed(), asThisPerson()];
+      const verdict = withReason({ verdict: values.verdict, reason: values.reason, by: values.by, except, shown: members });
+      if (include.length) verdict.include = include;
       submitted = typed();
-      return rule("PUT", source, withReason(verdict), Number(values.seen)).catch((error) => ruleOnSuccessor(id, source, verdict, error));
+      await warnOfClaim();
+      requireSamePerson();
+      return rule("PUT", source, verdict, Number(values.seen)).catch((error) => ruleOnSuccessor(id, source, verdict, error));
     }
     const [[holder, rule], last] = [ruler(verdicts, draw, changed), hasLapsed ? null : verdicts.rulings.at(-1)];
     const finding = Object.assign(choice("verdict", VERDICTS, last?.verdict, "Choose…"), { required: true });
-    const fields = [field("Verdict", finding), signing(), reason(last?.reason), seen, ...cover.fields, source.from && remembered];
+    const why = reason(last?.reason);
+    Object.assign(why.lastChild, quoting(verdicts.rulings.map((each) => each.reason)));
+    const fields = [field("Verdict", finding), signing(), why, seen, ...cover.fields, source.from && remembered];
     const entry = form("Save the verdict", fields, save);
     entry.append(cover.intent(), el("p.note.intent", "It will be recorded under the name ", el("strong", said(tokenName.get())), "."));
     entry.dataset.about = id;

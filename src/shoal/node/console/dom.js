@@ -31,10 +31,10 @@ function byNumber(character) {
 /** Control characters and direction marks are spelled out, as the commands do. */
 export const spelled = (text) => text.replace(UNSEEN, (character) => BY_LETTER[character] ?? byNumber(character));
 
-/** A name or a room, with what it has at its ends spelled out too, since fields drop spaces around what is typed. */
+/** A name or a room, in a form that can be typed again. Fields drop spaces at its ends, so those are spelled out too. */
 export function spelledName(name) {
   const literal = name.replace(BY_NUMBER, (shown) => (unspelled(shown) === shown ? shown : byNumber("\\") + shown.slice(1)));
-  return spelled(literal).replace(/^\s|\s$/g, byNumber);
+  return literal.replace(UNSEEN, byNumber).replace(/^\s|\s$/g, byNumber);
 }
 
 /** What was typed, with the characters that `spelledName` shows by their numbers put back. */
@@ -56,6 +56,9 @@ export const folded = (text) => text.normalize("NFKC").toLowerCase().toUpperCase
 export const said = (text) => el("bdi", spelled(text));
 
 export const named = (name) => el("bdi", spelledName(name));
+
+/** A parameter that is given even if it is empty, as a room's name may be. */
+export const evenEmpty = (value) => (value === "" ? new String("") : value);
 
 /** A list is a repeated parameter, and an absent value is left out. */
 export function search(parameters) {
@@ -152,6 +155,16 @@ export function filtered(label, rows, words, show, value = "") {
 
 export const problem = ({ message, remedy }) => el("p.callout.bad", { role: "alert" }, spelled(message), remedy && [" ", remedy]);
 
+/** How the node read what was typed, or that it knows no such thing. */
+export const notesOn = ({ notes = [] }) => notes.map((note) => el("p.callout.warn", said(note)));
+
+/** What is wrong with a number or a time in a form of filters, if anything. */
+export function slipIn(filters) {
+  const odd = [...filters.elements].find(({ type, validity }) => (type === "number" ? !validity.valid : validity.badInput));
+  const wanted = odd?.type === "number" ? `a whole number${odd.validity.rangeUnderflow ? `, from ${odd.min} up` : ""}` : "a date and a time of day";
+  return odd && new Error(`${odd.labels[0].textContent} must be ${wanted}.`);
+}
+
 /** Stands in for what a promise will make, so that a slow part holds up no other. */
 export function later(promise) {
   const holder = el("div", el("p.note.loading", "Loading…"));
@@ -186,11 +199,13 @@ function guarded(work) {
 
 export const action = (label, work, spec = "button") => el(spec, { type: "button", onclick: guarded(work) }, label);
 
-/** An action that first asks its question, in its own place. Cancel has the focus, so a second Enter does no harm. */
+/** An action that first asks its question, in its own place. Cancel has the focus, so a second Enter does no harm.
+ * If there is no question just then, it goes ahead. */
 export function askingAction(label, question, work) {
   const first = () => action(label(), ask, "button.plain");
   const holder = el("span", first());
   function ask() {
+    if (!question()) return work();
     const cancel = action("Cancel", () => fill(holder, first()).firstChild.focus());
     fill(holder, el("span.question", { role: "alertdialog", ariaLabel: question() }, question(), " ", cancel, " ", action("Yes", work)));
     cancel.focus();

@@ -1,6 +1,8 @@
 // What the analyst has typed. It is in the tab's storage, so it outlasts a reload, and it goes with her to another node.
 // A form that is `about` a group has one draft, whichever result shows the group. Any other belongs to its history entry.
 
+import { noteDrafting } from "./identity.js";
+
 export const FIELDS = "input:not([type=password]), textarea, select";
 
 const MOST_DRAFTS = 50;
@@ -13,7 +15,16 @@ function change(edit) {
   const drafts = stored();
   edit(drafts);
   sessionStorage.setItem("drafts", JSON.stringify([...drafts].slice(-MOST_DRAFTS)));
+  tellOtherTabs();
 }
+
+function tellOtherTabs() {
+  const isBegun = (draft) => ["verdict", "reason", "except", "include"].some((name) => !["", "[]"].includes(draft[name]?.value ?? ""));
+  noteDrafting([...stored()].some(([key, draft]) => typeof key === "string" && isBegun(draft)));
+}
+
+addEventListener("pageshow", tellOtherTabs);
+addEventListener("pagehide", () => noteDrafting(false));
 
 const keyOf = (field) => field.form?.dataset.about ?? onScreen;
 
@@ -22,15 +33,17 @@ const nameOf = (field) => (field.form?.dataset.about ? field.name : `${field.for
 /** The filters of a list are in its address already. */
 const keptFields = (main) => [...main.querySelectorAll(FIELDS)].filter((field) => !field.closest(".filters, .undrafted"));
 
-/** Each keystroke is noted at once, with the rest of its form, so no way of leaving or drawing a page can lose it. */
+/** Each keystroke is noted at once, with its form's hidden fields, so no way of leaving or drawing a page can lose it.
+ * A page's own form is noted whole when it is sent. One about a group may have been filled in from the cluster. */
 function noteDraft({ target }) {
   const main = target.closest("main");
-  const fields = main ? keptFields(main).filter((each) => (each.form ?? each) === (target.form ?? target)) : [];
+  const isNoted = (each) => each === target || (each.form === target ? !target.dataset.about : each.type === "hidden" && each.form === target.form);
+  const fields = main ? keptFields(main).filter(isNoted) : [];
   if (!fields.length) return;
   change((drafts) => {
     const [key, draft] = [keyOf(fields[0]), drafts.get(keyOf(fields[0])) ?? {}];
     for (const field of fields.filter((each) => each === target || !Object.hasOwn(draft, nameOf(each)))) {
-      draft[nameOf(field)] = { value: field.value, checked: field.checked };
+      draft[nameOf(field)] = { value: field.toDraft?.(field.value) ?? field.value, checked: field.checked };
     }
     drafts.delete(key); // so that it is the newest
     drafts.set(key, draft);
@@ -50,7 +63,7 @@ export async function restoreDrafts(main) {
     for (const field of keptFields(main).filter((each) => !restored.has(each))) {
       const typed = drafts.get(keyOf(field))?.[nameOf(field)];
       restored.add(field);
-      if (typed) Object.assign(field, typed).dispatchEvent(new Event("input", { bubbles: true }));
+      if (typed) retype(Object.assign(field, { checked: typed.checked }), field.fromDraft?.(typed.value) ?? typed.value);
     }
     if (!main.querySelector(".loading")) return;
     await pause();
@@ -64,9 +77,10 @@ export const draftOn = (group) => stored().get(group);
 
 export const dropDraft = (group) => change((drafts) => drafts.delete(group));
 
-/** For a group that has got another id. She has seen no verdict under that one. */
-export function moveDraft(group, successor) {
+/** For a group that has got another id. She has seen no verdict under that one, so her `reason` can quote none. */
+export function moveDraft(group, successor, reason) {
   const draft = draftOn(group);
+  if (draft?.reason && reason) draft.reason.value = reason;
   if (draft) change((drafts) => drafts.set(successor, { ...draft, seen: { value: 0 } }).delete(group));
 }
 

@@ -5,7 +5,7 @@ import { action, el, fill, filtered, named, section, some, spelled, table } from
 import { count, counted, percent } from "./format.js";
 import { conversationLink } from "./messages.js";
 import { bar } from "./plots.js";
-import { hasGaps, keywordLink, nicksOf, userLink } from "./report.js";
+import { hasGaps, isPartial, keywordLink, memberLink, nicksOf } from "./report.js";
 
 /** Whether a missing window or a netsplit touches the group. */
 export function touches({ missing, silent, renamed }, report) {
@@ -19,7 +19,7 @@ export function touches({ missing, silent, renamed }, report) {
     !carriers.length && (silent.length ? "No silent relay is known to carry its members. " : "No relay was silent. "),
     renamed > 0 && `${counted(renamed, "member")} also spoke under other names, as after a netsplit.`,
   ];
-  return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed || hasGaps(report) ? "warn" : "good"}`, sentences);
+  return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed || isPartial(report) ? "warn" : "good"}`, sentences);
 }
 
 export function keywordRates(group, evidence) {
@@ -31,17 +31,18 @@ export function keywordRates(group, evidence) {
   const columns = [
     ["Keyword", keywordLink],
     ["Members' messages", (keyword) => share(theirs(keyword), "strong"), "tight"],
-    ["Everyone else's", (keyword) => share(rates.get(keyword)?.background, "faint"), "tight"],
+    ["Everyone else's", (keyword) => share(rates.get(keyword)?.background, "faint") || el("span.note", "not measured in this result"), "tight"],
     evidence && ["Messages", (keyword) => count(counts.get(keyword).messages), "number"],
     evidence && ["Members", (keyword) => count(counts.get(keyword).members), "number"],
   ];
   return table(columns, group.keywords, 8);
 }
 
-export const memberCell = (report, name) => [userLink(name), el("small", some(nicksOf(report, name), 3))];
+export const memberCell = (report, name) => [memberLink(name, report.to), el("small", some(nicksOf(report, name), 3))];
 
 export function membersAndSamples(evidence, source, report, cover) {
   const [strong, weak] = [false, true].map((isWeakest) => evidence.samples.filter((each) => each.is_weakest === isWeakest));
+  const samples = (messages) => samplesTable(messages, report.to);
   const holder = el("div", samples(strong));
   async function showSamplesOf({ name }) {
     const everyone = action("Show the whole group's", () => fill(holder, samples(strong)), "button.plain");
@@ -74,12 +75,12 @@ export function membersAndSamples(evidence, source, report, cover) {
   ];
 }
 
-function samples(messages) {
+function samplesTable(messages, end) {
   const shown = (each) => each.nick || each.name;
   const unknown = { title: "The record named no relay, or the node that took it in is down." };
   const columns = [
     ["Time (UTC)", (each) => conversationLink(each), "tight"],
-    ["User", (each) => [userLink(each.user), shown(each) !== each.user && el("small", "as ", named(shown(each)))]],
+    ["User", (each) => [memberLink(each.user, end), shown(each) !== each.user && el("small", "as ", named(shown(each)))]],
     ["Room", (each) => named(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
     ["Text", (each) => el("div.text", marked(each)), "wide"],

@@ -13,6 +13,13 @@ export const sum = (numbers) => numbers.reduce((total, number) => total + number
 
 export const iso = (epoch) => new Date(epoch * 1000).toISOString().slice(0, 19);
 
+/** The epoch of a field's date and time. */
+export function typedTime(text) {
+  const epoch = Date.parse(`${text}Z`) / 1000;
+  if (!(epoch >= 0)) throw new Error("Give each time with a year of four digits, from 1970 on.");
+  return epoch;
+}
+
 export const clock = (epoch) => iso(epoch).slice(11);
 
 export const moment = (epoch) => iso(epoch).replace("T", " ");

@@ -11,7 +11,7 @@ import { hiddenByAllowlist } from "./groups.js";
 import { campaigns, keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
 import { placeInQueue } from "./related.js";
-import { exports, filterOf, hasGaps, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
+import { exports, filterOf, isPartial, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
 import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
 
@@ -28,7 +28,8 @@ export async function groupPage(parameters, view) {
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
 
   const source = { ...report.source, group: id };
-  const [evidence, past] = [get("evidence", source), lookUp({ group: id })];
+  const [stored, past] = [get("evidence", source), lookUp({ group: id })];
+  const evidence = stored.then((each) => ofEveryMember(each, report));
   const whenRead = (draw, without = () => null) => later(evidence.then(draw, without));
   const track = report.tracking[id];
   const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
@@ -55,14 +56,14 @@ export async function groupPage(parameters, view) {
   drawLapse(report);
   // Expired messages are read from the kept case, and the allowlist may have changed since it was kept.
   const showKept = () => location.replace(address("group", { ...source, ...filterOf(parameters), kept: true }));
-  evidence.then((found) => isOfOthers(found, group) && !parameters.has("kept") && here === location.hash && showKept(), () => {});
+  if (!parameters.has("kept")) stored.then((each) => isOfAnotherCase(each, report, source)).then((isSo) => isSo && here === location.hash && showKept(), () => {});
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source, () => onScreen)),
     el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
     el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
     parameters.has("kept") && el("p.callout", parameters.has("last_seen") && !report.messages ? LAST_SEEN : KEPT),
-    hasGaps(report) && wholeness(report),
+    isPartial(report) && wholeness(report),
     parameters.has("was") && succession(parameters.get("was"), id),
     lapse,
     cover.warning(),
@@ -103,9 +104,21 @@ function saysSomethingElse({ reason, basis }) {
   return el("p.callout.bad", title, "It was ruled benign (", said(reason), ") when ", then, basis.size ? `, with ${basis.size} members.` : ".");
 }
 
-function isOfOthers(evidence, group) {
-  const members = new Set(group.members);
-  return evidence.members.length !== members.size || evidence.members.some(({ name }) => !members.has(name));
+/** Whether the evidence is from a kept case of the same range, which has other members than the report. */
+async function isOfAnotherCase(evidence, report, source) {
+  const members = new Set(report.groups[0].members);
+  const areOthers = (names) => names.length !== members.size || names.some((name) => !members.has(name));
+  if (evidence.to !== report.to || !areOthers(evidence.members.map(({ name }) => name))) return false;
+  const kept = await getReport({ ...source, kept: true });
+  return kept.to === report.to && areOthers(kept.groups[0].members);
+}
+
+/** A member whose messages have all expired keeps a row, since a verdict would cover them. */
+function ofEveryMember(evidence, { groups: [group], to }) {
+  if (evidence.to !== to) throw new Error("The messages of this result have expired. A case that was kept from another is listed below.");
+  const heard = new Set(evidence.members.map(({ name }) => name));
+  const nothing = { other_names: [], messages: 0, with_keywords: 0, in_bursts: 0, keywords: [], keyword_bins: [], other_bins: [] };
+  return { ...evidence, members: [...evidence.members, ...group.members.filter((name) => !heard.has(name)).map((name) => ({ ...nothing, name }))] };
 }
 
 const overview = (found, report) => [expiredPart(found, report), touches(found, report), section("Members against time", totals(found), membersPlot(found))];

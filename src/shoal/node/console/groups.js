@@ -2,8 +2,9 @@
 
 import { share } from "./cover.js";
 import { address, badge, choice, clickDone, el, field, fill, link, place, problem, said, section, some } from "./dom.js";
-import { named, spelledName, table, unspelled } from "./dom.js";
+import { named, slipIn, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
+import { FIRST_LONG } from "./notices.js";
 import { sparkline } from "./plots.js";
 import { filterOf, heading, keywordLink, missingWindows, nextLong, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
@@ -15,7 +16,7 @@ export async function groupsPage(parameters, view) {
   const groups = report.groups.length + (report.filter?.left_out ?? 0);
   const [nothing, list] = [report.failure ? "failed" : "no data", { report }];
   return [
-    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`, () => list.report),
+    heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`, () => (list.slip ? Promise.reject(list.slip) : list.report)),
     wholeness(report, link("coverage", report.source, "Coverage")),
     groups ? [terms(), filterable(report, filterOf(parameters), list)] : nothingFound(report),
     hiddenByAllowlist(report),
@@ -23,7 +24,13 @@ export async function groupsPage(parameters, view) {
   ];
 }
 
-export const campaignsPage = (parameters, view) => groupsPage(new URLSearchParams({ ...Object.fromEntries(parameters), long: true }), view);
+export function campaignsPage(parameters, view) {
+  const version = Number(parameters.get("version"));
+  if (version > 0 && version < FIRST_LONG) {
+    throw Object.assign(new Error(`Version ${version} is not a long result.`), { remedy: link("groups", { version }, "Show its groups") });
+  }
+  return groupsPage(new URLSearchParams({ ...Object.fromEntries(parameters), long: true }), view);
+}
 
 function noLongResult(reload) {
   const waiting = live("p", (status) => {
@@ -56,11 +63,9 @@ function filterable(first, filter, list) {
   const holder = el("div.ranking", { onkeydown: stepThroughRows }, ranking(first, filter));
   const pin = () => history.replaceState(history.state, "", address("groups", { ...first.source, ...filter }));
   async function apply() {
-    const odd = [...controls.elements].find(({ type, validity }) => type === "number" && !validity.valid);
-    if (odd) {
+    if ((list.slip = slipIn(controls))) {
       filter = { ...filter }; // so that an answer which is on its way does not replace the sentence
-      const message = `${odd.labels[0].textContent} must be a whole number.`;
-      fill(holder, problem({ message })).ariaBusy = "false";
+      fill(holder, problem(list.slip)).ariaBusy = "false";
       return;
     }
     const typed = [...new FormData(controls)].map(([name, value]) => [name, unspelled(value.trim())]);
@@ -88,7 +93,7 @@ function filterable(first, filter, list) {
     field("Member", input("user")),
     first.version && field("History", pick("status", "any", "new", "continuing", "returning")),
     field("Verdict", pick("verdict", "any", "none", "partial", "coordinated", "watch", "benign", "hidden")),
-    field("Least size", input("min_size", "number")),
+    field("Least size", Object.assign(input("min_size", "number"), { min: 0 })),
     first.version && field("Least growth", input("min_growth", "number")),
     field("Sort by", pick("sort", "score", "size", ...(first.version ? ["growth"] : []))),
   );

@@ -2,12 +2,13 @@
 
 import { get, lookUp } from "./api.js";
 import { signed } from "./decisions.js";
-import { address, badge, choice, el, folded, form, link, named, said, section, some, table, unspelled } from "./dom.js";
+import { address, badge, choice, el, folded, form, link, named, notesOn, said, section, some, table, unspelled } from "./dom.js";
 import { visit, withControls } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { mayInvestigate } from "./identity.js";
 import { accountLink, searchLink } from "./messages.js";
 import { keywordLink, outages, userLink } from "./report.js";
+import { live } from "./status.js";
 
 const KINDS = ["user", "keyword", "group"];
 
@@ -21,8 +22,9 @@ export function searchForm() {
 
 export async function lookUpPage(parameters) {
   const kind = KINDS.find((each) => parameters.has(each)) ?? "user";
-  const text = parameters.get(kind) ?? "";
-  const [found, allowlist] = await Promise.all([lookUp({ [kind]: text }), get("allowlist")]);
+  if (!parameters.get(kind)) throw new Error("Type a name, a keyword or a group's id to look up.");
+  const [found, allowlist] = await Promise.all([lookUp({ [kind]: parameters.get(kind) }), get("allowlist")]);
+  const text = found.read_as ?? parameters.get(kind);
   const people = new Set([kind === "user" && folded(text), ...found.matches.map((match) => match.member)]);
   const listing = (words, entries) =>
     entries.filter((entry) => entry.users.some((user) => people.has(user)))
@@ -31,7 +33,8 @@ export async function lookUpPage(parameters) {
   return [
     el("h1", `${kind[0].toUpperCase()}${kind.slice(1)} `, named(text)),
     el("p.note", `${counted(groups, "group")} in the ${counted(found.searched, "retained version")} searched.`),
-    mayInvestigate() && kind === "user" && el("p", accountLink(text, "Open the account")),
+    notesOn(found),
+    mayInvestigate() && kind === "user" && el("p", accountLink(text, parameters.get("at"), "Open the account")),
     mayInvestigate() && kind === "keyword" && el("p", searchLink({ q: text }, "Search all messages for it")),
     withControls(text) !== text && el("p.callout.warn", "A backslash was taken as typed. ", link("lookup", { [kind]: withControls(text) }, "Read it as a tab or a line break"), "."),
     found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
@@ -87,12 +90,14 @@ export function matchesTable({ matches, unreadable, people }, page) {
   ];
 }
 
+const latestMark = ({ version }) => live("span", (status) => [status.latest_version, status.long?.version].includes(version) && [badge("latest"), " "]);
+
 export async function versionsPage(parameters) {
   const { versions, next, outages: down } = await get("results", { before: parameters.get("before"), long: parameters.get("long"), limit: 200 });
   const columns = [
     ["Result", ({ version }) => link("groups", { version }, `Version ${version}`), "tight"],
     ["Range (UTC)", span, "tight"],
-    ["Remarks", remarks, "wide"],
+    ["Remarks", (each) => [latestMark(each), remarks(each)], "wide"],
   ];
   return [
     el("h1", "Versions"),

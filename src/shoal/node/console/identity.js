@@ -58,12 +58,30 @@ export const token = {
   },
 };
 
+/** For work of several calls. What it returns throws once the tab has become somebody else's. */
+export function asThisPerson() {
+  const secret = token.get();
+  return () => {
+    if (token.get() !== secret) throw new Error("Somebody else has signed in since.");
+  };
+}
+
 const ofHolder = (key) => ({
   get: () => localStorage.getItem(key + slot()) ?? "",
   set: (value) => token.get() && localStorage.setItem(key + slot(), value),
 });
 
 export const [signature, tokenName, tokenRole] = [ofHolder("by"), ofHolder("name"), ofHolder("role")];
+
+const DRAFTING = `drafting ${Math.random()}`;
+
+/** Tells the other tabs whether this one has a verdict that is not saved. */
+export const noteDrafting = (isSo) => (isSo && token.get() ? localStorage.setItem(DRAFTING, slot()) : localStorage.removeItem(DRAFTING));
+
+export function draftingInOtherTabs() {
+  const tabs = Object.keys(localStorage).filter((key) => key.startsWith("drafting") && key !== DRAFTING);
+  return [...new Set(tabs.map((key) => localStorage.getItem(`name${localStorage.getItem(key)}`)))].filter(Boolean).sort();
+}
 
 export const INVESTIGATORS = ["investigator", "admin"];
 

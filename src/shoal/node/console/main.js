@@ -6,13 +6,13 @@ import { ALERT_PAGES } from "./alerts.js";
 import { get } from "./api.js";
 import { coveragePage } from "./coverage.js";
 import { decisionsPage } from "./decisions.js";
-import { action, address, el, field, fill, form, joined, link, place, problem, said } from "./dom.js";
+import { action, address, askingAction, el, field, fill, form, joined, link, place, problem, said, spelled } from "./dom.js";
 import { restoreDrafts, unpackDrafts } from "./drafts.js";
 import { groupPage } from "./group.js";
 import { campaignsPage, groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
-import { INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
-import { elsewhere, notices, nowViewing } from "./notices.js";
+import { draftingInOtherTabs, INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
+import { elsewhere, FIRST_LONG, notices, nowViewing } from "./notices.js";
 import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
 import { queuePage } from "./queue.js";
@@ -65,7 +65,8 @@ async function show() {
   if ([401, 403].includes(content.status)) return signIn(whyRefused(content));
   fill(main, content instanceof Error ? failed(content) : content);
   restoreDrafts(main);
-  nowViewing((shown = view).version);
+  nowViewing((shown = view));
+  if (page.startsWith("group") && view.version >= FIRST_LONG) markTab("campaigns");
   main.ariaBusy = "false";
   document.title = `${main.querySelector("h1").textContent} · Shoal`;
   redrawLive();
@@ -85,18 +86,25 @@ function whyRefused({ status, message }) {
   return /revoked/.test(message) ? `${message} Ask an admin for a new one.` : "The cluster does not know that token.";
 }
 
+function markTab(page) {
+  for (const tab of nav.querySelectorAll(".tab")) tab.ariaCurrent = tab.textContent.toLowerCase().startsWith(page) ? "page" : null;
+}
+
 function drawNav(page) {
-  const tabs = TABS.map((tab) => {
-    const ariaCurrent = tab.toLowerCase().startsWith(page) ? "page" : null;
-    return el("a.tab", { href: address(tab.toLowerCase()), ariaCurrent }, tab);
-  });
+  const tabs = TABS.map((tab) => el("a.tab", { href: address(tab.toLowerCase()) }, tab));
   const health = live("span.health", ({ healthy, summary }, failure) => {
     const [kind, label] = failure ? ["bad", "No status"] : healthy ? ["good", "Healthy"] : ["bad", "Not healthy"];
     return el(`a.${kind}`, { href: address("coverage"), title: failure?.message ?? summary }, label);
   });
   fill(aside, notices());
   const me = el("strong.me", { title: "Verdicts and changes are recorded under this name" }, said(tokenName.get()));
-  fill(nav, tabs, searchForm(), health, me, action("Sign out", signOut, "button.plain")).hidden = false;
+  fill(nav, tabs, searchForm(), health, me, askingAction(() => "Sign out", whoWouldLoseWork, signOut)).hidden = false;
+  markTab(page);
+}
+
+function whoWouldLoseWork() {
+  const names = draftingInOtherTabs().map(spelled).join(" and ");
+  return names && `Another tab has an unsaved verdict of ${names}, which will be lost. Sign out in every tab?`;
 }
 
 function signOut() {
@@ -121,10 +129,11 @@ function signIn(reason) {
 }
 
 function failed(error) {
+  const group = place()[0] === "group" && place()[1].get("group");
   return [
     el("h1", "This page cannot be shown"),
     problem(error),
-    el("p", action("Try again", show), " ", link("groups", {}, "Latest groups")),
+    el("p", action("Try again", show), " ", joined([link("groups", {}, "Latest groups"), group && link("lookup", { group }, "Look this group up")], " · ")),
     [0, 503].includes(error.status) && el("p", elsewhere()),
   ];
 }
@@ -137,7 +146,9 @@ addEventListener("hashchange", async ({ oldURL }) => {
   if (await show()) restore(main, before);
 });
 addEventListener("again", show);
-addEventListener("leaving", signOut);
+addEventListener("forgotten", () => fill(main)); // it was drawn for somebody else
+addEventListener("leaving", () => (draftingInOtherTabs().some((name) => name !== tokenName.get()) ? signIn() : signOut()));
+new ResizeObserver(() => main.style.setProperty("--notices", `${aside.offsetHeight}px`)).observe(aside);
 addEventListener("storage", () => token.get() || nav.hidden || signIn()); // she has signed out in another tab
 arrive();
 show();

@@ -11,8 +11,10 @@ import { live, otherNodes, redrawLive } from "./status.js";
 let viewed = {}; // the page's version, what has superseded it, and the newest version when that was asked
 let announced = null; // the newest version that the analyst knows of
 
-export function nowViewing(version) {
-  viewed = { version };
+/** A page of many versions says which is the `newest` that it has. */
+export function nowViewing({ version, newest }) {
+  viewed = version >= FIRST_LONG ? { long: version } : { version };
+  if (newest) announced = Math.max(announced, newest);
 }
 
 export const notices = () =>
@@ -38,13 +40,9 @@ function lostTouch(status, failure) {
   return el("p.callout.bad", el("strong", spelled(failure.message)), " ", stale, remedy);
 }
 
-const FIRST_LONG = 100_000_000_001;
+export const FIRST_LONG = 100_000_000_001;
 
 function news({ newest, latest_version: latest, long }) {
-  if (viewed.version >= FIRST_LONG) {
-    const newer = link("campaigns", { version: long?.version, ...filterOf(place()[1]) }, "Show it");
-    return long?.version > viewed.version && el("p.callout", "There is a newer long result. ", newer);
-  }
   announced = Math.max(announced ?? newest?.version ?? 0, viewed.version ?? 0);
   if (!newest) return null;
   if (viewed.version && viewed.askedAt !== newest.version) askIfReissued(viewed, newest.version);
@@ -54,12 +52,14 @@ function news({ newest, latest_version: latest, long }) {
   const again = address(page, { ...Object.fromEntries(parameters), version: reissue });
   const later = version && latest !== version && latest !== reissue && latest;
   const dismiss = action("Dismiss", () => ((announced = newest.version), redrawLive()), "button.plain");
+  const deed = newest.isReissue ? "reissues an earlier result" : "has been published";
   const lines = [
+    long?.version > viewed.long && ["There is a newer long result. ", link("campaigns", { version: long.version, ...filterOf(parameters) }, "Show it")],
     reissue && [`Version ${version} was reissued as version ${reissue}. `, el("a", { href: again }, "Show it")],
     later && [`The latest result is version ${latest}. `, show(latest)],
     newest.version > announced &&
       ![reissue, later].includes(newest.version) &&
-      [`Version ${newest.version} has been published, for ${span(newest)} UTC. `, show(newest.version), " · ", dismiss],
+      [`Version ${newest.version} ${deed}, for ${span(newest)} UTC. `, show(newest.version), " · ", dismiss],
   ];
   return lines.map((line) => line && el("p.callout", line));
 }

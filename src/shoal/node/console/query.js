@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { address, el, field, form, place, unspelled } from "./dom.js";
-import { duration, iso, moment } from "./format.js";
+import { duration, iso, moment, typedTime } from "./format.js";
 
 export async function queryPage() {
   const { closed_through: closed, settings } = await get("status");
@@ -28,10 +28,8 @@ function roomsIn(text) {
 
 /** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */
 async function run({ from, to, rooms, missing }, entry) {
-  const epoch = (text) => Date.parse(`${text}Z`) / 1000;
   const room = roomsIn(rooms);
-  const source = { from: epoch(from), to: epoch(to), room, allow_missing: Boolean(missing) };
-  if ([source.from, source.to].some(Number.isNaN)) throw new Error("Give each time with a year of four digits.");
+  const source = { from: typedTime(from), to: typedTime(to), room, allow_missing: Boolean(missing) };
   await get("report", source);
   if (entry.isConnected && place()[0] === "query") location.hash = address("groups", source);
 }

@@ -3,12 +3,12 @@
 import { download, get } from "./api.js";
 import { bulkPanel } from "./bulk.js";
 import { claimControl, followedClaims } from "./claims.js";
-import { daysPlot } from "./days.js";
-import { action, address, badge, choice, clickDone, el, field, fill, link, named, problem, spelledName, table, unspelled } from "./dom.js";
+import { daysPlot, exportDays } from "./days.js";
+import { action, address, badge, choice, clickDone, el, field, fill, link, named, problem, slipIn, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, iso, moment } from "./format.js";
 import { firstFew, groupsPage, kindOf, stepThroughRows } from "./groups.js";
 import { relation, rowLink } from "./related.js";
-import { keywordLink } from "./report.js";
+import { keywordLink, offerAsNow } from "./report.js";
 import { terms } from "./terms.js";
 
 const FILTERS = ["verdict", "since", "assignee", "keyword", "room", "min_size", "sort", "rule"];
@@ -17,15 +17,18 @@ const CHANGES = { new: "new", returned: "returned", grown: "grew", new_link: "ne
 
 export async function queuePage(parameters, view) {
   const filter = { ...Object.fromEntries(FILTERS.map((name) => [name, parameters.get(name)])), offset: parameters.get("offset") };
+  view.newest = (await get("results", { limit: 1 })).versions[0]?.version;
   const first = await read(filter).catch((error) => (error.status === 409 ? null : Promise.reject(error)));
   if (!first) return [await groupsPage(new URLSearchParams(), view), el("p.note", "The queue appears once the cluster's upgrade is finished.")];
+  const shown = { page: first, drawn: Promise.resolve() };
+  const exportRows = () => download("queue", { ...asked(filter), offset: null, format: "csv", fingerprint: shown.page.fingerprint });
   const exports = el("div.exports", el("span.note", "Export"), [
-    action("Groups", () => download("queue", { ...asked(filter), offset: null, format: "csv" })),
-    action("Counts by day", () => download("queue/days", { format: "csv" })),
+    action("Groups", () => (shown.slip ? Promise.reject(shown.slip) : shown.drawn.then(exportRows).catch(offerAsNow))),
+    action("Counts by day", () => exportDays(shown.page.days)),
   ]);
   const title = el("div.title", el("h1", "Queue"), exports);
-  if (first.days.length) return [title, workbench(first, filter)];
-  if (!(await get("results", { limit: 1 })).versions.length) return groupsPage(new URLSearchParams(), view);
+  if (first.days.length) return [title, workbench(shown, filter)];
+  if (!view.newest) return groupsPage(new URLSearchParams(), view);
   const why = first.allowlisted ? "The allowlist hides every retained group." : "No retained result has a group.";
   return [title, el("div.empty", el("h2", "Nothing is waiting"), el("p", why), link("groups", {}, "See the latest result"))];
 }
@@ -38,32 +41,42 @@ function asked({ verdict, since, ...rest }) {
 
 const read = (filter) => get("queue", { ...asked(filter), limit: PAGE });
 
-/** The figures, the filter and the list. The address holds the filter, so that going back finds the same list. */
-function workbench(first, filter) {
-  const [figures, holder, chosen] = [el("div"), el("div.ranking", { onkeydown: stepThroughRows }), new Set()];
+/** The figures, the filter and the list. The address holds the filter, so that going back finds the same list.
+ * `shown` has the page to export. */
+function workbench(shown, filter) {
+  const [figures, holder] = [el("div"), el("div.ranking", { onkeydown: stepThroughRows })];
   const claims = followedClaims(holder);
-  const bulk = bulkPanel(chosen, claims, () => change({}));
+  const bulk = bulkPanel(tick, claims, () => change({}));
+  const change = (values) => (shown.drawn = reread(values));
+  const filters = controls(filter, change);
   let turn = 0;
+  function tick(chosen) {
+    const [all, ...boxes] = holder.querySelectorAll("[type=checkbox]");
+    for (const box of boxes) box.checked = chosen.has(box.value);
+    if (all && !chosen.size) all.checked = false;
+    return boxes.filter((box) => box.checked).length;
+  }
   function draw(page) {
+    shown.page = page;
     claims.learn(page.groups);
-    for (const id of chosen) if (!page.groups.some((row) => row.id === id)) chosen.delete(id);
     fill(figures, summary(page), daysPlot(page.days));
-    fill(holder, list(page, chosen, claims, bulk.redraw), pager(page, Number(filter.offset), (offset) => change({ offset })));
+    fill(holder, list(page, bulk.batch, claims), pager(page, Number(filter.offset), (offset) => change({ offset })));
     bulk.redraw();
   }
-  async function change(values) {
+  async function reread(values) {
     const mine = ++turn;
-    history.replaceState(history.state, "", address("queue", Object.assign(filter, values)));
+    shown.slip = slipIn(filters);
+    if (!shown.slip) history.replaceState(history.state, "", address("queue", Object.assign(filter, values)));
     holder.ariaBusy = "true";
-    const page = await read(filter).catch((error) => error);
+    const page = shown.slip ?? (await read(filter).catch((error) => error));
     await clickDone();
     if (mine !== turn) return;
     if (page instanceof Error) fill(holder, problem(page));
     else draw(page);
     holder.ariaBusy = "false";
   }
-  draw(first);
-  return [figures, terms(), controls(filter, change), holder, bulk.node];
+  draw(shown.page);
+  return [figures, terms(), filters, holder, bulk.node];
 }
 
 function summary({ days, open, allowlisted, unread }) {
@@ -96,22 +109,22 @@ function controls(filter, change) {
     field("Least size", input("min_size", "number", { min: 0 })),
     field("Sort by", choice("sort", ["last_seen", "first_seen", "size", "score"], filter.sort)),
   );
+  let wasHalfTyped = false; // such a time has no value, so no change tells of it
+  form.elements.since.onkeyup = ({ target }) => {
+    if (target.validity.badInput !== wasHalfTyped) apply();
+    wasHalfTyped = target.validity.badInput;
+  };
   for (const option of form.elements.sort.options) Object.assign(option, { value: option.value, text: option.text.replace("_", " ") });
   return form;
 }
 
-function list({ groups }, chosen, claims, onChoice) {
+function list({ groups }, batch, claims) {
   if (!groups.length) return el("div.empty", el("p", "Nothing matches."));
-  const boxes = new Map();
-  function choose(ids, isChosen) {
-    for (const id of ids) chosen[isChosen ? "add" : "delete"](id);
-    boxes.forEach((box, id) => (box.checked = chosen.has(id)));
-    onChoice();
-  }
-  const box = (ariaLabel, ids, checked) => el("input", { type: "checkbox", ariaLabel, checked, onchange: ({ target }) => choose(ids(target.checked), target.checked) });
+  const choose = (ids, isChosen) => (isChosen ? batch.add(ids) : batch.remove(ids));
+  const box = (ariaLabel, ids, value) => el("input", { type: "checkbox", ariaLabel, value, onchange: ({ target }) => choose(ids(target.checked), target.checked) });
   const every = (isChosen) => groups.map(({ id }) => id).filter((id) => !isChosen || !claims.isColleagues(id));
   const columns = [
-    [box("Choose all", every, false), ({ id }) => boxes.set(id, box(`Choose ${id}`, () => [id], chosen.has(id))).get(id), "tight"],
+    [box("Choose all", every, ""), ({ id }) => box(`Choose ${id}`, () => [id], id), "tight"],
     ["Group", (row) => [rowLink(row), kindOf(row), row.parts?.length > 0 && el("small", `pools ${counted(row.parts.length, "group")}`)], "id"],
     ["Members", (row) => count(row.size), "number"],
     ["Last seen", seen, "tight"],
@@ -138,7 +151,7 @@ function verdictOf({ verdict, rule, ruled_by: by, since_verdict: changes, unseen
 }
 
 function pager({ groups, total }, offset, go) {
-  return (total > groups.length) && el(
+  return total > 0 && el(
     "p.pager",
     groups.length > 0 && el("span.note", `${count(offset + 1)} to ${count(offset + groups.length)} of ${count(total)}`),
     offset > 0 && action("Previous", () => go(Math.max(Math.min(offset, total) - PAGE, 0) || null), "button.more"),

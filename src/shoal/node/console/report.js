@@ -1,6 +1,7 @@
 // What the pages of one result share: where it comes from, how fresh and whole it is, and its exports.
 
 import { download, getReport } from "./api.js";
+import { digest } from "./digests.js";
 import { action, address, el, joined, link, named, place, said, some, visit } from "./dom.js";
 import { clock, count, counted, duration, span, sum } from "./format.js";
 import { live } from "./status.js";
@@ -25,10 +26,10 @@ export async function readReport(parameters, view, more = {}) {
   }
 }
 
-/** A query's group may get another id when late records change it. This is the one that has most of these members now. */
+/** A query's group may get another id when late records change it. This is the one that has most of these digests' members now. */
 export async function successorOf(source, members) {
   const [{ groups }, known] = [await getReport(source), new Set(members)];
-  return groups.find((each) => 2 * each.members.filter((name) => known.has(name)).length > known.size)?.id;
+  return groups.find((each) => 2 * each.members.filter((name) => known.has(digest(name))).length > known.size)?.id;
 }
 
 export const titleOf = (report) => (report.version ? `${report.long ? "Long result" : "Version"} ${report.version}` : "Query");
@@ -77,14 +78,17 @@ function emptyRooms({ rooms = {}, source }) {
   return el("p.callout.warn", el("strong", "No such room in this range: "), some(empty, 9), hint, retry);
 }
 
+/** For an export that failed. */
+export function offerAsNow(error) {
+  const remedy = error.status === 412 && action("Show them as they are now", () => visit(location.hash), "button.plain");
+  throw Object.assign(error, { remedy });
+}
+
 /** An export is of what the page shows, or is refused. A case file records the filter that led to it. */
 export function exports(source, onScreen) {
   async function save(path, more) {
     const { fingerprint, filter } = await onScreen();
-    await download(path, { ...source, ...filter?.by, ...more, fingerprint }).catch((error) => {
-      const remedy = error.status === 412 && action("Show them as they are now", () => visit(location.hash), "button.plain");
-      throw Object.assign(error, { remedy });
-    });
+    await download(path, { ...source, ...filter?.by, ...more, fingerprint }).catch(offerAsNow);
   }
   const buttons = ["JSON", "CSV", "GraphML"].map((name) => action(name, () => save("report", { format: name.toLowerCase() })));
   const whole = source.group && action("Case file", () => save("case", filterOf(place()[1])));
@@ -101,6 +105,12 @@ export function hasGaps(report) {
   return isShort || inRuns(report, "down") > 0 || gaps.length > 0 || down.length > 0 || Boolean(report.failure);
 }
 
+const relaysBehind = ({ coverage }) => coverage.delivery.filter(({ state }) => state === "behind").map(({ relay }) => relay);
+
+/** Whether a group of it may lack members or messages, for any reason. */
+export const isPartial = (report) =>
+  hasGaps(report) || relaysBehind(report).length > 0 || Boolean(report.interim || report.long?.shortened || report.capped?.users);
+
 /** Whether the picture is whole. */
 export function wholeness(report, ...more) {
   const { windows, alias_gaps: gaps, outages: down, wrong_clocks: clocks } = report.coverage;
@@ -108,8 +118,8 @@ export function wholeness(report, ...more) {
   const total = windows.length + inRuns(report, "sealed") + inRuns(report, "down");
   const sealed = windows.filter((window) => window.state === "sealed").length + inRuns(report, "sealed");
   const all = counted(total, "window");
-  const behind = report.coverage.delivery.filter(({ state }) => state === "behind").map(({ relay }) => relay);
-  const kind = hasGaps(report) ? "bad" : silent.length || behind.length ? "warn" : "good";
+  const behind = relaysBehind(report);
+  const kind = hasGaps(report) ? "bad" : silent.length || isPartial(report) ? "warn" : "good";
   const whole = sealed < total ? `${count(sealed)} of ${all} sealed. ` : `All ${all} sealed. `;
   const stale = report.messages > 0 && ". This is what its last version found.";
   const offBy = ([relay, offsets]) => el("span", said(relay), ` (${offsets.map(count).join(", ")} s)`);
@@ -148,3 +158,6 @@ export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", {
 export const nicksOf = (report, member) => (Object.hasOwn(report.nicks, member) ? report.nicks[member] : []);
 
 export const userLink = (user) => link("lookup", { user }, named(user));
+
+/** For a name as the range that ends `at` that time has it, since it may have passed to somebody else. */
+export const memberLink = (user, at) => link("lookup", { user, at }, named(user));

@@ -1,9 +1,11 @@
 // Benign rules: crowds that need nobody's attention, and what each rule has hidden.
 
 import { get, send } from "./api.js";
-import { address, askingAction, el, field, form, link, said, section, some, table, unspelled, visit } from "./dom.js";
+import { address, askingAction, el, field, form, link, notesOn, said, section, some, table, unspelled, visit } from "./dom.js";
 import { count, moment } from "./format.js";
 import { ending, origin, termFields, termsOf } from "./orders.js";
+
+let added = {}; // the answer to the last rule that was added, which alone has notes on what was typed
 
 export async function rulesPage(parameters, view) {
   if (parameters.has("rule")) return onePage(await get(`rules/${encodeURIComponent(parameters.get("rule"))}`), view);
@@ -36,8 +38,8 @@ function addForm(like) {
   ];
   async function add(values) {
     const vouched = { links: lines(values.links), scripts: lines(values.scripts), like: values.like.trim() || null };
-    const { id } = await send("POST", "rules", { ...vouched, rooms: lines(values.rooms).map(unspelled), ...termsOf(values) });
-    visit(address("rules", { rule: id }));
+    added = await send("POST", "rules", { ...vouched, rooms: lines(values.rooms).map(unspelled), ...termsOf(values) });
+    visit(address("rules", { rule: added.id }));
   }
   return el("div.narrow", form("Add the rule", fields, add));
 }
@@ -55,6 +57,7 @@ function onePage(rule, view) {
   return [
     el("div.title", el("h1", `Rule ${rule.id}`), !rule.is_removed && remove),
     origin(rule),
+    added.id === rule.id && notesOn(added),
     el("dl", parts.map(([label, items, show]) => items.length > 0 && [el("dt", label), el("dd", some(items, 30, show))])),
     !(rule.script.length || rule.usual_words.length) && el("p.callout.warn", "It knows no words, so a group with three beside the link escapes it. Give a script or a group for those."),
     section("What it hid", rule.hid.length ? table(columns, rule.hid) : el("p", "It has hidden no group.")),

@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { el, fill } from "./dom.js";
 import { token } from "./identity.js";
 
+const RECENT = 8; // versions, among which a reissue finds a range that is no older than its own
 const POLL_MS = 5000;
 const PATIENCE_MS = 8000; // a node itself waits up to 3 s for the ledger, and 2 s for a hung peer
 
@@ -30,10 +31,10 @@ export const otherNodes = () => JSON.parse(localStorage.getItem("nodes")) ?? [];
 
 async function read() {
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const [answer, { versions }] = await Promise.all([get("status", {}, signal), get("results", { limit: 1 }, signal)]);
+  const [answer, { versions }] = await Promise.all([get("status", {}, signal), get("results", { limit: RECENT }, signal)]);
   const others = answer.nodes.filter((node) => node.state === "up" && node.url !== location.origin);
   if (token.get()) localStorage.setItem("nodes", JSON.stringify(others.slice(0, 5).map(({ name, url }) => ({ name, url }))));
-  return { ...answer, newest: versions[0] };
+  return { ...answer, newest: versions[0] && { ...versions[0], isReissue: versions.slice(1).some(({ to }) => to >= versions[0].to) } };
 }
 
 export function poll() {

@@ -25,7 +25,7 @@ export async function watchesPage(parameters) {
   }
   return [
     el("h1", "Watches"),
-    el("p.note", "Every message is searched for these once its window is sealed. To watch a group, give it the verdict watch."),
+    el("p.note", "Every message is searched for these once its window is sealed. It must have all of a watch's words, in any order, and quotes make no phrase here. To watch a group, give it the verdict watch."),
     unsearched + givenUp > 0 && el("p.callout.warn", `${counted(unsearched, "window")} cannot be searched yet, and ${count(givenUp)} never could be.`),
     watches.length ? table(columns, watches.reverse()) : el("p", "There is no watch."),
     section("Add a watch", el("div.narrow", form("Add the watch", fields, add))),

@@ -34,17 +34,25 @@ export async function webhooksPage() {
   async function add(values, holder) {
     const events = new FormData(holder).getAll("events");
     if (!events.length) throw new Error("Tick at least one event.");
-    draw(await send("POST", "webhooks", { ...values, events }));
-    holder.reset();
+    draw(await send("POST", "webhooks", { ...values, events, id: changed }));
+    clearForm();
   }
-  const entry = form("Save the webhook", fields, add);
+  const [entry, purpose] = [form("Save the webhook", fields, add), el("p")];
+  let changed;
+  function clearForm() {
+    changed = undefined;
+    entry.reset();
+    fill(purpose);
+  }
   function fillForm(webhook) {
+    changed = webhook.id;
+    fill(purpose, `This changes webhook ${changed}. `, action("Add another instead", clearForm, "button.plain"));
     for (const name of ["url", "format", "console"]) entry.elements[name].value = webhook[name];
     for (const box of entry.elements.events) box.checked = webhook.events.includes(box.value);
     entry.elements.format.focus();
   }
   draw(await get("webhooks"));
-  return [el("h1", "Webhooks"), list, told, section("Add or change a webhook", el("div.narrow.undrafted", entry))];
+  return [el("h1", "Webhooks"), list, told, section("Add or change a webhook", el("div.narrow.undrafted", purpose, entry))];
 }
 
 const trouble = ({ trouble: why, paused_until: until, expired }) => [

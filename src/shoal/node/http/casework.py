@@ -10,6 +10,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 import xxhash
 from aiohttp import web
+from msgspec.structs import replace
 
 from shoal.casework import exports
 from shoal.casework.basis import Basis
@@ -21,6 +22,7 @@ from shoal.casework.filters import Filter, Text
 from shoal.casework.history import AFTER_EVERY_LONG, PAGE_VERSIONS
 from shoal.casework.keeping import Found
 from shoal.casework.queue.bulk import GROUP_ID, GroupId
+from shoal.casework.readings import name_readings, refanged, was_read_as
 from shoal.casework.report import Report, fingerprint
 from shoal.casework.search import Term
 from shoal.identity.names import as_shown
@@ -34,6 +36,8 @@ from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.runtime.network import RetryLater
+from shoal.search.service import SEARCH_LEVEL
+from shoal.search.typed import Meanings
 
 T = TypeVar("T")
 
@@ -257,7 +261,8 @@ async def read_report(request: web.Request) -> web.Response:
         raise Refusal(400, "`kept` needs a `group`")
     else:
         report = await casework.report(await _result(request, asked), None)
-    report = await casework.filtered(report, asked.filter)
+    user = asked.user and (await _meant(request, Term("user", asked.user))).text
+    report = await casework.filtered(report, replace(asked.filter, user=user))
     if asked.coverage:
         report = with_short_coverage(report, parts_of(request).keeper.calendar.settings)
     ending = f"{f'-{asked.group}' if asked.group else ''}.{asked.format}"
@@ -336,7 +341,22 @@ async def list_versions(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def look_up(request: web.Request) -> web.Response:
     asked = read_parameters(request, LookUp)
-    return json(await parts_of(request).casework.look_up(asked.term, asked.before, asked.limit))
+    term = await _meant(request, typed := asked.term)
+    found = await parts_of(request).casework.look_up(term, asked.before, asked.limit)
+    notes = was_read_as(typed.text, term.text)
+    if found.is_empty and not (asked.before or found.next):
+        notes.append(f'No retained version or kept case has the {term.kind} "{term.text}".')
+    return json(replace(found, read_as=None if term == typed else term.text, notes=notes))
+
+
+async def _meant(request: web.Request, typed: Term) -> Term:
+    """A name keeps its "@" if anybody is known by just that, even somebody who is in no group."""
+    if typed.kind != "user":
+        return Term(typed.kind, refanged(typed.text))
+    parts, (_, *bare) = parts_of(request), name_readings(typed.text)
+    if not bare or parts.keeper.calendar.page.level < SEARCH_LEVEL or not await parts.casework.has_nothing_on(typed):
+        return typed
+    return typed if await Meanings(parts.search).may_have_spoken(typed.text) else Term("user", bare[0])
 
 
 @routes.get("/v1/verdicts")
@@ -411,7 +431,7 @@ async def give_verdict(request: web.Request) -> web.Response:
         verdicts = await casework.keeping.rule(
             id, verdict, found, caller(request), asked.seen, ended, call=call_key(request)
         )
-    await casework.queue.claims.release([id])
+    await casework.queue.claims.release([id], call=call_key(request))
     return json(await casework.member_lists.with_released(verdicts))
 
 

@@ -18,7 +18,7 @@ from shoal.casework.queue.claims import Claimed
 from shoal.casework.queue.rows import DayCount, QueuePage
 from shoal.casework.report import Report
 from shoal.casework.rules.rule import BenignRule
-from shoal.casework.rules.service import NewRule, RuleRecord
+from shoal.casework.rules.service import AddedRule, NewRule, RuleRecord
 from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRecord
 from shoal.erasure.service import ErasedPerson
 from shoal.node.addresses import Addresses
@@ -155,7 +155,7 @@ OPERATIONS = [
     Operation("listRules", "GET /v1/rules", "List the benign rules, also those that have ended",
               READERS, list[BenignRule]),
     Operation("addRule", "POST /v1/rules", "Add a benign rule, or renew the same one",
-              READERS, BenignRule, body=NewRule, errors=(409,)),
+              READERS, AddedRule, body=NewRule, errors=(409,)),
     Operation("readRule", "GET /v1/rules/{rule}", "Read a benign rule, with the groups that it has hidden",
               READERS, RuleRecord, errors=(404,)),
     Operation("removeRule", "DELETE /v1/rules/{rule}", "End a benign rule, and show its groups again",

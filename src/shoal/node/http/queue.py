@@ -10,8 +10,8 @@ from shoal.casework.queue.bulk import BulkVerdict, GroupId
 from shoal.casework.queue.exports import days_as_csv, rows_as_csv
 from shoal.casework.queue.rows import QueueFilter
 from shoal.node.http.auditing import BODY
-from shoal.node.http.casework import MOST_VERDICT_BYTES, refusing
-from shoal.node.http.web import allow, caller, json, read_json, read_parameters
+from shoal.node.http.casework import MOST_VERDICT_BYTES, call_key, refusing
+from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
 
 MOST_GROUPS = 200
@@ -24,6 +24,7 @@ class QueueAsked(QueueFilter, kw_only=True):
     __doc__ = QueueFilter.__doc__
 
     format: Literal["json", "csv"] = "json"
+    fingerprint: str | None = None
 
 
 class DaysAsked(msgspec.Struct, forbid_unknown_fields=True):
@@ -52,6 +53,8 @@ async def read_queue(request: web.Request) -> web.Response:
     asked = read_parameters(request, QueueAsked, repeated="group")
     with refusing():
         page = await parts_of(request).casework.queue.page(asked)
+    if asked.fingerprint not in (None, page.fingerprint):
+        raise Refusal(412, "nothing was exported: the groups or their verdicts have changed since")
     if asked.format == "csv":
         return _csv(await asyncio.to_thread(rows_as_csv, page.groups), "shoal-queue.csv")
     return json(page)
@@ -71,7 +74,7 @@ async def read_days(request: web.Request) -> web.Response:
 async def claim_groups(request: web.Request) -> web.Response:
     queue, asked = parts_of(request).casework.queue, await read_json(request, NewClaims)
     with refusing():
-        return json(await queue.claim(asked.groups, caller(request), take_over=asked.take_over))
+        return json(await queue.claim(asked.groups, caller(request), take_over=asked.take_over, call=call_key(request)))
 
 
 @routes.get("/v1/claims")

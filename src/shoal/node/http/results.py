@@ -15,6 +15,7 @@ from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_p
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
+from shoal.refresh.archive.head import is_long
 from shoal.refresh.listing_memory import ListingMemory
 from shoal.refresh.long.schedule import why_none
 from shoal.refresh.result import Result
@@ -73,11 +74,17 @@ class Export(Range):
 async def published(request: web.Request, name: str) -> Published:
     """A version, by its number. `latest` and `long` are read from the ledger every time, so they never go back."""
     archive = parts_of(request).refresher.archive
-    if found := await (archive.read(int(name)) if name.isdigit() else archive.latest(long=name == "long")):
+    if found := await (archive.read_if_kept(int(name)) if name.isdigit() else archive.latest(long=name == "long")):
         return found
     if name == "long":
         raise Refusal(404, why_none(archive.long.head, parts_of(request).keeper.calendar.page))
-    raise Refusal(404, "no result has been published yet" if name == "latest" else f"there is no version {name}")
+    if name == "latest":
+        raise Refusal(404, "no result has been published yet")
+    head = await archive.series_of(version := int(name)).fresh_head()
+    why = f"; those from before version {head.oldest} have expired" if 0 < version < head.oldest else ""
+    if not is_long(version) and version < head.latest and any(version in run for run in head.runs):
+        why = "; it was an interim version, and those are dropped after an hour"
+    raise Refusal(404, f"there is no version {name}{why}")
 
 
 @routes.get("/v1/results/{version:latest|long|[0-9]{1,12}}")

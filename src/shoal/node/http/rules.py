@@ -1,13 +1,16 @@
 """The calls that add, list, read and remove benign rules."""
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from shoal.casework.events.log import EVENTS_LEVEL
+from shoal.casework.readings import refanged
 from shoal.casework.rules.rule import BenignRule
-from shoal.casework.rules.service import NewRule
+from shoal.casework.rules.service import AddedRule, NewRule
 from shoal.node.http.casework import call_key, refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
+from shoal.search.typed import Meanings
 
 ONE = "/v1/rules/{rule:r-[0-9a-f]{1,32}}"
 
@@ -25,8 +28,11 @@ async def list_rules(request: web.Request) -> web.Response:
 async def add_rule(request: web.Request) -> web.Response:
     asked = await read_json(request, NewRule)
     await require_level(request, EVENTS_LEVEL, "a rule")
+    meanings = Meanings(parts_of(request).search)
+    asked = replace(asked, links=tuple(map(refanged, asked.links)), rooms=await meanings.rooms(asked.rooms))
     with refusing():
-        return json(await parts_of(request).casework.rules.add(asked, caller(request), call_key(request)))
+        rule = await parts_of(request).casework.rules.add(asked, caller(request), call_key(request))
+    return json(AddedRule.of(rule, asked.links, meanings.notes))
 
 
 @routes.get(ONE)

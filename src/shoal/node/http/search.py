@@ -7,7 +7,9 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
+from shoal.casework.readings import refanged
 from shoal.node.http.auditing import note_speakers
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range
@@ -19,6 +21,7 @@ from shoal.search.account import account
 from shoal.search.conversation import MOST_AROUND, USUAL_AROUND, conversation
 from shoal.search.service import LONGEST_PAGE, SEARCH_LEVEL, USUAL_PAGE, SearchAsked
 from shoal.search.tally import PagePlace
+from shoal.search.typed import Meanings
 
 MOST_KEYWORDS = 64
 
@@ -42,7 +45,7 @@ class SearchParameters(msgspec.Struct, forbid_unknown_fields=True):
     def asked(self) -> SearchAsked:
         if self.start is not None and self.end is not None:
             Range(self.start, self.end)
-        phrases = tuple(phrases_in(self.q))
+        phrases = tuple(phrases_in(refanged(self.q)))
         if self.q.strip() and not 0 < sum(map(len, phrases)) <= MOST_KEYWORDS:
             raise Refusal(400, f"give from 1 to {MOST_KEYWORDS} words, links or sites; punctuation is not searched")
         wanted = self.start, self.end, self.allow_missing, self.limit, self._place()
@@ -66,7 +69,10 @@ class ConversationParameters(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class AccountParameters(msgspec.Struct, forbid_unknown_fields=True):
+    """With `at`, it is the person whom a range that ends then calls so."""
+
     name: Name
+    at: Epoch | None = None
     allow_missing: bool = False
 
 
@@ -83,7 +89,7 @@ async def _admitted(request: web.Request) -> AsyncIterator[Parts]:
 async def search_messages(request: web.Request) -> web.Response:
     given = read_parameters(request, SearchParameters)
     async with _admitted(request) as parts:
-        found = await parts.search.result(given.asked(), given.user)
+        found = await Meanings(parts.search).result(given.asked(), given.user, tuple(phrases_in(given.q)))
     note_speakers(request, (each.user for each in (*found.messages, found.first) if each))
     return json(found)
 
@@ -93,9 +99,12 @@ async def search_messages(request: web.Request) -> web.Response:
 async def read_conversation(request: web.Request) -> web.Response:
     given = read_parameters(request, ConversationParameters)
     async with _admitted(request) as parts:
-        found = await conversation(parts.search, given.room, given.ts, given.id, given.around, given.allow_missing)
+        meanings, place = Meanings(parts.search), (given.ts, given.id, given.around, given.allow_missing)
+        found = await conversation(parts.search, given.room, *place)
+        if not found.messages and (room := await meanings.room(given.room)) != given.room:
+            found = await conversation(parts.search, room, *place)
     note_speakers(request, (each.user for each in found.messages))
-    return json(found)
+    return json(replace(found, notes=meanings.notes))
 
 
 @routes.get("/v1/account")
@@ -103,4 +112,4 @@ async def read_conversation(request: web.Request) -> web.Response:
 async def read_account(request: web.Request) -> web.Response:
     given = read_parameters(request, AccountParameters)
     async with _admitted(request) as parts:
-        return json(await account(parts.search, parts.casework, given.name, given.allow_missing))
+        return json(await account(parts.search, parts.casework, given.name, given.allow_missing, given.at))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.events.webhooks import NewWebhook
+from shoal.node.http.casework import call_key
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
 from shoal.node.parts import parts_of
 
@@ -24,7 +25,9 @@ async def add_webhook(request: web.Request) -> web.Response:
     if not asked.is_plain:
         await require_level(request, EVENTS_LEVEL, "a webhook's format, events, console or secret")
     try:
-        added = await webhooks.add(asked, caller(request), await parts_of(request).casework.logs_events())
+        added = await webhooks.add(
+            asked, caller(request), await parts_of(request).casework.logs_events(), call_key(request)
+        )
     except ValueError as error:
         raise Refusal(400, str(error)) from error
     return json([replace(it, secret=added.secret) if it.id == added.id else it for it in await webhooks.listed()])
@@ -34,5 +37,5 @@ async def add_webhook(request: web.Request) -> web.Response:
 @allow("admin")
 async def remove_webhook(request: web.Request) -> web.Response:
     webhooks = parts_of(request).casework.webhooks
-    await webhooks.remove(request.match_info["webhook"])
+    await webhooks.remove(request.match_info["webhook"], call_key(request))
     return json(await webhooks.listed())

@@ -55,6 +55,7 @@ class Archive(Series[Head]):
         self.ruled = RuledGroups(self._ledger, calendar, self.restored)
         self.groups = GroupStore(network, GroupStorage(name, calendar, ledger, network, objects), self.long)
         self._cache = OrderedDict[tuple[int, int], Published]()  # by version, and the erasure's step
+        self._interim = set[int]()  # of those versions
         self._reading = Once[tuple[int, int], Published]()
 
     @property
@@ -120,6 +121,12 @@ class Archive(Series[Head]):
         pointer = await self.pointer(version)  # outside the shared run, which may have begun before it was published
         return await self._reading.run(key, lambda: self._fetch(key, pointer)) if pointer else None
 
+    async def read_if_kept(self, version: int) -> Published | None:
+        """For a client, who must get the same answer from every node. Another may have dropped an interim version."""
+        if version in self._interim and not await self.pointer(version):
+            self._cache.pop(self._cache_key(version), None)
+        return await self.read(version)
+
     async def drop(self, pointer: Pointer) -> None:
         """Forgets a range's only version. Repair then finds that nothing points at its object."""
         for key in (range_key(pointer.end), pointer.key):
@@ -161,6 +168,8 @@ class Archive(Series[Head]):
         self._cache[key] = published
         if len(self._cache) > MOST_CACHED:
             self._cache.popitem(last=False)
+        if pointer.interim:
+            self._interim = {pointer.version} | self._interim.intersection(version for version, _ in self._cache)
         return published
 
     async def freeings(self, names: Iterable[str] = ()) -> Freeings:

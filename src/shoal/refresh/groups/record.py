@@ -106,13 +106,12 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.was_ruled_on or self.newest_version >= oldest_version
 
     def showing(self, group: Group, result: Result) -> "GroupSummary":
-        common = {each.keyword for each in group.rates if each.background >= COMMON_RATE}
         shown = replace(self, start=result.start, score=group.score, pattern=group.pattern, rooms=tuple(group.rooms))
         if result.long:
             track = result.tracking.get(group.id)
             parts, outside = (track.parts, track.outside_parts or 0) if track and track.parts else ([], 0)
             shown = replace(shown, as_of=result.long.as_of, parts=tuple(parts), outside_parts=outside)
-        return shown.with_keywords(group.keywords).with_links(sorted(keys_of(group.keywords).links - common))
+        return shown.with_keywords(group.keywords).with_links(sorted(_rare_links(group, result)))
 
     def with_keywords(self, keywords: Iterable[str]) -> "GroupSummary":
         return replace(self, keywords=(said := tuple(keywords)), script=tuple(sorted(keys_of(said).script)))
@@ -120,6 +119,18 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def with_links(self, newer: Iterable[str]) -> "GroupSummary":
         links = tuple(dict.fromkeys((*newer, *self.links)))[:MOST_LINKS]
         return replace(self, links=links, sites=tuple(sorted(keys_of(links).sites)))
+
+
+def _rare_links(group: Group, result: Result) -> set[str]:
+    """A link that is common only because other groups post it too is just what those have in common."""
+    rates = {each.keyword: each.background for each in group.rates}
+
+    def is_rare(link: str) -> bool:
+        others = (each.timeline for each in result.groups if each.id != group.id and link in each.keywords)
+        rate = rates.get(link, 0)
+        return rate < COMMON_RATE or 2 * sum(sum(each.counts) for each in others if each) > rate * result.messages
+
+    return set(filter(is_rare, keys_of(group.keywords).links))
 
 
 class GroupRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,36 @@
+// The groups that are chosen in the queue. They are part of the form's draft, so its words stay with them.
+
+import { el } from "./dom.js";
+import { retype } from "./drafts.js";
+
+const WORDS = ["verdict", "reason"];
+const MOST_SHELVED = 10;
+
+/** Words whose groups have all been unticked are shelved, and come back only when one of those is chosen first. */
+export function batchOf(entry) {
+  const [groups, shelved] = ["groups", "shelved"].map((name) => el("input", { name, type: "hidden", value: "[]" }));
+  const [ids, shelf] = [groups, shelved].map((field) => () => JSON.parse(field.value));
+  const store = (field, value) => retype(field, JSON.stringify(value));
+  const write = (words) => WORDS.forEach((name, place) => retype(entry.elements[name], words?.[place] ?? ""));
+  entry.dataset.about = "queue";
+  entry.append(groups, shelved);
+
+  function add(more) {
+    const place = ids().length ? -1 : shelf().findLastIndex((each) => each.ids.some((id) => more.includes(id)));
+    if (place >= 0) {
+      write(shelf()[place].words);
+      store(shelved, shelf().toSpliced(place, 1));
+    }
+    store(groups, [...new Set([...ids(), ...more])]);
+  }
+  function finish(done) {
+    store(groups, ids().filter((id) => !done.includes(id)));
+    if (!ids().length) write();
+  }
+  function remove(unticked) {
+    const before = { ids: ids(), words: WORDS.map((name) => entry.elements[name].value) };
+    finish(unticked);
+    if (!ids().length && before.words.some(Boolean)) store(shelved, [...shelf(), before].slice(-MOST_SHELVED));
+  }
+  return { ids, add, remove, finish };
+}
