@@ -157,3 +157,23 @@ def test_crews_that_release_0_5_took_for_one_are_parted_with_their_verdicts(tmp_
             assert desk.open_ids() == {idle}
             desk.quarter(5, turns(5, CREW, SCAM), turns(5, OTHERS, SCAM, 50))
             assert {id: each.ruled for id, each in desk.result().covers.items()} == {crew: CREW, others: OTHERS}
+
+
+def test_the_newest_decision_on_a_bystander_holds_across_a_pool_and_an_undoing(cluster):
+    def left_out(**more):
+        desk.verdict(crew, "coordinated", "a scam", **more)
+        return desk.result(1).covers[crew].excepted
+
+    desk = Desk(cluster.directory)
+    crew = desk.quarter(0, turns(0, CREW, SCAM))[CREW[0]]
+    for period in 1, 2, 3:
+        desk.quarter(period, turns(period, OTHERS, SCAM))
+    pool = desk.result(long=True).groups[0].id
+    assert left_out() == []
+    desk.verdict(pool, "coordinated", "one scam", excepting=CREW[0])
+    wait_for(lambda: desk.reach(crew).groups[0].excepted == CREW[:1], "the pool to be filed")
+    assert left_out() == CREW[:1]
+    desk.request("PUT", f"/v1/verdicts/{crew}", json={"verdict": "watch", "reason": "him too", "include": CREW[:1]})
+    assert left_out(excepting=CREW[1]) == CREW[1:2]
+    desk.request("DELETE", f"/v1/verdicts/{crew}?revert=true&seen={desk.get(f'verdicts/{crew}')['revision']}")
+    assert desk.reach(crew).groups[0].excepted == left_out() == CREW[1:2]

@@ -73,6 +73,18 @@ def test_a_ban_tool_is_told_when_two_ids_become_one(after_a_long_absence, tmp_pa
     wait_for(lambda: ban_list(tool.taken) == {id: (verdict, {*covered} - {CREW[5]})}, "one verdict")
 
 
+def test_a_pools_exception_holds_for_its_part_while_the_records_are_away(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(OUTAGES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(START)) as cluster:
+        desk, crews = Desk(cluster.directory), (CREW, *[crew_of("other", 18)] * 3)
+        id, *_ = [desk.quarter(at, turns(at, members, SCAM))[members[0]] for at, members in enumerate(crews)]
+        desk.verdict(desk.result(long=True).groups[0].id, "coordinated", "one scam", excepting=CREW[0])
+        (tmp_path / "records").touch()
+        desk.verdict(id, "coordinated", "a scam", seen_in=desk.result(1))
+        assert desk.result(1).covers[id].excepted == CREW[:1]
+
+
 def test_a_case_from_a_long_result_is_completed_from_a_later_one():
     with rig(1, **SETTINGS) as cluster:
 
@@ -113,7 +125,7 @@ def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
             tool.distinct(6)
             assert "The old cluster still answers" in restore("beside it")
             cluster.kill("n0")
-            shutil.copytree(cluster.directory, old := tmp_path / "old", ignore=shutil.ignore_patterns("objects"))
+            shutil.copytree(cluster.directory, old := tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
         assert "Webhooks" not in restore("trial", "--trial", "--since", old)
         assert "later verdicts on 3 groups" in restore("copy", "--since", old)
         with up(tmp_path / "copy"):

@@ -45,16 +45,15 @@ def test_an_interim_version_says_so_and_is_then_gone_even_where_it_was_cached():
         def only_tiles():
             cluster.call("GET", f"/v1/results/{version}")  # which keeps it in the cache
             versions = read(cluster, "/v1/results")["versions"]
-            return (
-                versions[0]["to"] == start_of(7)
-                and [it["to"] <= start_of(1) for it in versions].count(True) == 1
-                and versions
-            )
+            return versions[0]["to"] == start_of(7) and [it["to"] <= start_of(1) for it in versions].count(True) == 1
 
-        kept = wait_for(only_tiles, "the dropping")
+        wait_for(only_tiles, "the dropping")
         ruling = cluster.call("PUT", f"/v1/verdicts/{id}?version={version}", {"verdict": "watch", "reason": "odd"})
         assert ruling.status == 404
-        wait_for(lambda: read(cluster, "/v1/lookup", group=id)["searched"] == len(kept), "a look-up to count the rest")
+        wait_for(
+            lambda: read(cluster, "/v1/lookup", group=id)["searched"] == len(read(cluster, "/v1/results")["versions"]),
+            "a look-up to count the rest",
+        )
         page.reload()
         expect(page.get_by_role("alert")).to_contain_text("it was an interim version")
         page.get_by_role("link", name="Look this group up").click()

@@ -113,6 +113,10 @@ class Ruling(msgspec.Struct):
             else xxhash.xxh3_128_hexdigest(msgspec.json.encode([self.at, self.basis or 0]))
         )
 
+    @property
+    def has_exceptions(self) -> bool:
+        return bool(self.member_list and self.member_list.excepted)
+
     def without(self, erased: Erased) -> "Ruling":
         return replace(self, reason=erased.from_text(self.reason))
 
@@ -142,6 +146,12 @@ class Verdicts(msgspec.Struct):
     def last_given(self) -> Ruling | None:
         """The standing verdict, or else the one that was withdrawn last. Its exceptions still hold."""
         return next((each for each in reversed(self.rulings) if each.verdict), None)
+
+    @property
+    def taken_back(self) -> Ruling | None:
+        """The newest verdict, if an earlier one has been restored in its place. Its exceptions hold for later ones."""
+        newest = next((each for each in reversed(self.rulings) if each.verdict and not each.restored), None)
+        return None if newest is self.last_given else newest
 
     @property
     def overruled(self) -> Ruling | None:

@@ -18,11 +18,11 @@ from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVer
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
-from shoal.casework.member_list import Lineup, MemberList, ShownPerson
+from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
 from shoal.casework.rules.hiding import conduct_of
-from shoal.casework.scope import carried_over, members_shown, people_meant
+from shoal.casework.scope import carried_over, leaving_out, members_shown, people_meant
 from shoal.detector.findings import Group
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
@@ -140,9 +140,10 @@ class Keeping:
             raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
         is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
         carried = carried_over(earlier, is_same_verdict=is_same)
-        if nearby := await self.bystanders.among(result, group, earlier.people if earlier else ()):
-            labels = Lineup.in_result(result, replace(group, members=sorted(nearby))).labels
-            carried += [ShownPerson((label,), is_excepted=True) for label in labels.values()]
+        nearby, undone = await self.bystanders.among(result, group, before), await self.bystanders.taken_back(before)
+        if nearby or undone:
+            lineup = Lineup.in_result(result, replace(group, members=sorted(nearby)))
+            carried = await asyncio.to_thread(leaving_out, carried, lineup, undone)
         people = await asyncio.to_thread(people_meant, verdict, shown, result, group, carried)
         excepted, others = sum(each.is_excepted for each in people), max(len(people) - len(shown), 0)
         needs_member_list = bool(excepted or others) or set(shown) != set(in_case)

@@ -24,6 +24,14 @@ def carried_over(earlier: MemberList | None, *, is_same_verdict: bool) -> list[S
     return [each for each in earlier.people if is_same_verdict or each.is_excepted] if earlier else []
 
 
+def leaving_out(carried: Iterable[ShownPerson], members: Lineup, others: Iterable[ShownPerson]) -> list[ShownPerson]:
+    """With exceptions for these `members` and `others`, each of whom it then has once."""
+    people = {each.identity: each for each in (*carried, *others)}.values()
+    new = sorted(set(members.labels).difference(*map(members.names_of, people)))
+    known = (replace(each, is_excepted=True) if members.names_of(each) else each for each in people)
+    return [*known, *(ShownPerson((members.labels[name],), is_excepted=True) for name in new)]
+
+
 def people_meant(
     verdict: NewVerdict, shown: Sequence[str], result: Result, group: Group, carried: Sequence[ShownPerson]
 ) -> list[ShownPerson]:

@@ -143,11 +143,11 @@ class BulkRuling:
             (result, group), own = found, verdicts[id]
             ruling, claim = own.standing, claims.get(own.current_id)
             last, member_list = own.last_given, None
-            if last and last.member_list and last.member_list.excepted:
+            if last and last.has_exceptions:
                 member_list = await find(own.current_id, last)
             elif ruling:
                 member_list = await or_none(find(own.current_id, ruling))
-            nearby = await self._keeping.bystanders.among(result, group, member_list.people if member_list else ())
+            nearby = await self._keeping.bystanders.among(result, group, own)
 
             def described() -> GroupReached:
                 shown = set(members_shown(result, group, allowlist))

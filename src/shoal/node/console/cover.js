@@ -35,9 +35,9 @@ export function covering(group, first) {
     if (now?.is_known) stillOut = now.excepted;
     redraw();
   }
-  /** For a verdict that has lapsed or was withdrawn, and so has no cover. */
+  /** For those whom the cover lacks: the exceptions of a pool, a part, or a verdict that no longer stands. */
   function keepOut(names) {
-    stillOut = names.filter((name) => group.members.includes(name));
+    stillOut = [...excepted, ...names.filter((name) => group.members.includes(name))];
     redraw();
   }
   function leaveOut(name, isOut) {

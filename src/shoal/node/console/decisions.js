@@ -133,6 +133,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       earlier.length > 0 && el("details", el("summary", "Earlier"), earlier.map((each) => el("p", line(each)))),
     ];
   }
+  const learnExceptions = () => get("reach", { group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
     const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED).map(digest)) });
@@ -146,7 +147,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       if (outcome === "refused") hold(); // that does not outlast the page, so her draft keeps the revision that she had seen
       if (outcome !== "refused" && draftOn(id)) retype(seen, revision);
       else seen.value = revision;
-      return onChange();
+      return onChange().then(() => void learnExceptions());
     }
     async function warnOfClaim() {
       const claimant = (await get("claims"))[verdicts.current_id]?.by;
@@ -173,9 +174,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
     entry.append(cover.intent(), el("p.note.intent", "It will be recorded under the name ", el("strong", said(tokenName.get())), "."));
     entry.dataset.about = id;
     const hold = holdsEnter(entry);
-    if (!last?.verdict && verdicts.rulings.findLast((each) => each.verdict)?.member_list?.excepted) {
-      get("reach", { group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
-    }
+    learnExceptions();
     return el("div.verdict", holder, entry);
   }
   return later(get(`verdicts/${id}`).then(panel));
