@@ -86,7 +86,7 @@ def test_an_answer_says_if_there_is_no_such_thing(cluster, page):
         return done.stdout + done.stderr
 
     assert 'Nobody called "@nobody"' in printed("search", "--user", "@nobody")
-    assert 'has the user "nobody"' in printed("lookup", "--user", "nobody")
+    assert "No retained version or kept case has that user." in printed("lookup", "--user", "nobody")
     said = printed("rule", "add", "--link", "fair[.]example", "--rooms", "docks, #nowhere", "--reason", "ours")
     for words in "Rooms: #docks #nowhere", 'is in a room "#nowhere"', '"fair.example" vouches only for that very link':
         assert words in said

@@ -345,7 +345,7 @@ async def look_up(request: web.Request) -> web.Response:
     found = await parts_of(request).casework.look_up(term, asked.before, asked.limit)
     notes = was_read_as(typed.text, term.text)
     if found.is_empty and not (asked.before or found.next):
-        notes.append(f'No retained version or kept case has the {term.kind} "{term.text}".')
+        notes.append(f"No retained version or kept case has that {term.kind}.")
     return json(replace(found, read_as=None if term == typed else term.text, notes=notes))
 
 
