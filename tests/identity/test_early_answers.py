@@ -10,6 +10,7 @@ from shoal.refresh.queries import lead_measured_to
 from shoal.windows.settings import Settings
 from tests.identity.test_far_clocks import NOON, newest
 from tests.identity.test_people import LONG
+from tests.search.test_equals_scan import wait_for_review
 from tests.support.campaigns import long_result
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, sighting
@@ -50,15 +51,15 @@ def test_nothing_is_measured_after_an_upgrade_or_while_a_range_in_the_stretch_wa
     assert lead_measured_to(head, 1800, 3600, Settings(lanes=3)) == measured_to
 
 
-def close_beside_a_slow_clock(cluster, end):
-    """It dates 43 messages before the end. Only 20 were said by then, and nobody else saw 3 of the others."""
+def close_beside_a_slow_clock(cluster, end, relays=("a", "b", "c", "slow")):
+    """20 messages are said before the end, and 20 just after it. So are 3 more, which only the slow relay sees."""
 
     def seen(name, ts, relays):
         talk = [sighting(f"{name}{ts + n}", ts + n, f"user{n}", LONG) for n in range(20)]
         return [each | {"relay": r, "ts": each["ts"] - 60 * (r == "slow")} for each in talk for r in relays]
 
-    cluster.save(seen("before", end - 400, everybody := ["a", "b", "c", "slow"]))
-    cluster.save([*seen("after", end + 1, everybody), *seen("alone", end + 1, ["slow"])[:3]])
+    cluster.save(seen("before", end - 400, relays))
+    cluster.save([*seen("after", end + 1, relays), *seen("alone", end + 1, ["slow"])[:3]])
     cluster.close_through(end)
 
 
@@ -73,20 +74,30 @@ def test_a_long_result_leaves_out_a_slow_clocks_copies_of_later_messages_and_the
         shoal("verify", "--long", "--cluster", cluster.directory)
 
 
-def test_a_range_takes_in_what_it_awaited_though_the_next_one_fails(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(f"""
+NEXT_FAILS = f"""
 import shoal.refresh.lead.ranges as r
 async def examine(self, job, usual=r.Ranges._examine):
-    if job.question.end == {NOON + 2700}:
+    if job.question.end == {NOON + 3600}:
         raise r.CannotAnalyse("it crashed")
     return await usual(self, job)
 r.Ranges._examine = examine
-""")
+"""
+MEASUREMENT_EXPIRES = f"""
+import shoal.refresh.lead.review as r
+r.with_room = lambda clocks, done, usual=r.with_room: usual(clocks * (done < {NOON + 2700}), done)
+"""
+
+
+@pytest.mark.parametrize("code", [NEXT_FAILS, MEASUREMENT_EXPIRES], ids=["next fails", "measurement expires"])
+def test_a_range_takes_in_what_it_awaited_whatever_comes_between(code, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(code)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with rig(1, clock=float(NOON)) as cluster:
         close_beside_a_slow_clock(cluster, NOON + 900)
-        cluster.latest()
-        close_beside_a_slow_clock(cluster, end := NOON + 1800)
-        assert cluster.latest(lambda result: result["to"] == end)["messages"] == 40
+        cluster.close_through(NOON + 1800)
+        wait_for_review(cluster, NOON + 1800)
+        close_beside_a_slow_clock(cluster, end := NOON + 2700, relays="abc")
+        assert cluster.latest(lambda result: result["to"] == end)["messages"] == 20
+        wait_for_review(cluster, end)
         cluster.close_through(end + 900)
-        wait_for(lambda: newest(cluster)[end - 900]["messages"] == 43, "the slow relay's own messages to count")
+        wait_for(lambda: newest(cluster)[end - 900]["messages"] == 23, "the slow relay's own messages to count")

@@ -91,6 +91,7 @@ class ReissueQueue(VersionNumbers, frozen=True, kw_only=True):
     """Which ranges are to be made again: the `stale` ones now, in order, and the `deferred` after the next refresh.
 
     The `gapped` ones have missing windows. Of those that do not fit in a list, `overflow` has the first and the last.
+    Those that are `awaiting` have left messages out, each until a refresh has reached the time beside it.
     """
 
     stale: tuple[int, ...] = ()
@@ -98,6 +99,7 @@ class ReissueQueue(VersionNumbers, frozen=True, kw_only=True):
     gapped: tuple[int, ...] = ()
     failed: tuple[Failure, ...] = ()
     overflow: tuple[int, int] | None = None
+    awaiting: tuple[tuple[int, int], ...] = ()
 
     def failure_of(self, end: int) -> Failure | None:
         return next((failure for failure in self.failed if failure.end == end), None)
@@ -114,6 +116,12 @@ class ReissueQueue(VersionNumbers, frozen=True, kw_only=True):
     def with_stale(self, ends: Sequence[int]) -> Self:
         stale = list(dict.fromkeys([*ends, *self.stale]))
         return replace(self, stale=tuple(stale[:MOST_QUEUED])).with_overflow(stale[MOST_QUEUED:])
+
+    def with_awaiting(self, end: int, until: int) -> Self:
+        """Those whose time has come join the end of the queue."""
+        awaiting = sorted({*self.awaiting, *[(end, until)] * bool(until)})
+        due = [other for other, time in awaiting if time <= self.done]
+        return replace(self.with_stale([*self.stale, *due]), awaiting=tuple(e for e in awaiting if e[1] > self.done))
 
     def with_deferred(self, end: int) -> Self:
         return replace(self, deferred=tuple(sorted({*self.deferred, end})))

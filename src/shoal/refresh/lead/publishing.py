@@ -64,6 +64,7 @@ class Publisher:
             done=max(head.done, end),
         )
         after = replace(after, has_clocks=head.has_clocks or not head.version)
+        after = after.with_awaiting(end, 0 if result.interim else result.coverage.awaits_until or 0)
         also = {pointer.key: msgspec.json.encode(pointer), range_key(end): b"%d" % version}
         head = await self._archive.advance(head, after, also)
         self._recall.join_ids_soon(head, past)
