@@ -244,12 +244,15 @@ class SeatRows:
     def _applying(self) -> tuple[list[NameLink], Rows, Rows, dict[int, list[tuple[bytes, float]]]]:
         """Some aliases, the places of the aliased rows that any applies to, and for each the number of that one.
 
-        Last, by such a number, are the records to which that alias would apply if they were 2 s earlier or later.
+        Last, by such a number, are the records to which that alias would apply if they were 2 s earlier or later,
+        or at the late time that their relays gave them.
         """
         now, around, user, said = self.aliased
         times = said + np.array([[0], [-AGREE_S], [AGREE_S]])
-        known, applying = self.aliases.applying(list(self.stack.numbers), np.tile(user, 3), times.ravel())
-        applying = applying.reshape(3, -1)
+        if len(user) and ((stamped := np.append(self.stack.at("ts", now), self.outside.ts(around))) > times[2]).any():
+            times = np.vstack([times, np.maximum(stamped, times[2])])
+        known, applying = self.aliases.applying(list(self.stack.numbers), np.tile(user, len(times)), times.ravel())
+        applying = applying.reshape(times.shape)
         places = np.flatnonzero(applying[0] >= 0)
         used, which = np.unique(applying[0, places], return_inverse=True)
         numbers = {known[place]: number for number, place in enumerate(used.tolist())}
