@@ -9,6 +9,7 @@ import pytest
 from shoal.erasure.keyring import LEVEL, Keyring
 from shoal.ledger.encrypted import EncryptedLedger
 from shoal.ledger.key_file import KeyFile
+from shoal.ledger.sqlite.database import entries_at_rest
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from tests.support.etcd import closing
 
@@ -64,3 +65,16 @@ async def test_encrypting_again_undoes_no_write_and_fails_no_swap(nodes):
     assert min(counts) > 0
     now = await nodes[1].ledger.scan("verdict/", "verdict0")
     assert {key: now[key] for key in quiet} == {key: (value, revisions[key]) for key, value in quiet.items()}
+
+
+async def test_a_node_that_has_not_heard_of_the_upgrade_encrypts_a_key_that_no_list_names(nodes, monkeypatch, tmp_path):
+    def at_rest():
+        return b"".join(entries_at_rest(tmp_path / "ledger.db", ["novel/"]).values())
+
+    revision = await nodes[1].ledger.swap("novel/early", 0, b"zqvictim")
+    assert b"zqvictim" in at_rest()
+    monkeypatch.setattr(nodes[0].keyring, "may_cover_all", lambda: True)
+    await nodes[0].ledger.drop_history()
+    assert await nodes[1].ledger.swap("novel/late", 0, b"zqvictim")
+    assert b"zqvictim" not in at_rest()
+    assert await nodes[2].ledger.get("novel/early") == (b"zqvictim", revision)

@@ -23,6 +23,7 @@ from shoal.casework.case_json import case_from, case_in_pieces
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
 from shoal.ledger.calls import ENTRIES_FOR_A_CALL
+from shoal.ledger.encrypted import KeyLacked
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none, together
@@ -267,10 +268,15 @@ class CaseCatalog:
         return [range(1, self._last + 1)]
 
     async def entries(self, lanes: Sequence[int], serials: range, afresh: bool) -> FoundEntries:
-        scans = await together(self._ledger.scan(_key(lane, serials.start), _key(lane, serials.stop)) for lane in lanes)
+        """A number that has been used has a pointer, unless an admin has given that up with a lost key."""
+        last, (start, stop) = self._last, (serials.start, serials.stop)
+        try:
+            scans = await together(self._ledger.scan(_key(lane, start), _key(lane, stop)) for lane in lanes)
+        except KeyLacked:  # the other objects are still to be repaired
+            return FoundEntries([], serials)
         found = [_decode_pointer(entry.value) for scan in scans for entry in scan.values()]
         unfinished = {each.number for each in found if each.case and not each.holders}
-        return FoundEntries([each for each in found if each.number not in unfinished], unfinished)
+        return FoundEntries([each for each in found if each.number not in unfinished], unfinished, last + 1)
 
     async def scan(self, lane: int) -> Sequence[Stored]:
         return [each for each in await _pointers(self._ledger, _lane_key(lane)) if each.case]

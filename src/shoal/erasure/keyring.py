@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.ledger.cipher import LedgerKey
-from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, lost_among
+from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -22,7 +22,7 @@ from shoal.windows.calendar import Calendar
 
 T = TypeVar("T")
 
-LEVEL = 5
+LEVEL, COVERS_ALL_LEVEL = 5, 6
 CHECK_EVERY_S, ASK_FOR_LOST_S = 60.0, 5.0
 PEER_PATIENCE_S = 0.5
 
@@ -57,6 +57,14 @@ class Keyring:
     def join(self, name: str, calendar: Calendar, network: Messenger) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._joined.set()
+
+    def may_cover_all(self) -> bool:
+        return self._calendar.page.level >= COVERS_ALL_LEVEL
+
+    async def covers_too_little(self) -> bool:
+        """Whether values are still written plain that the format level no longer allows."""
+        in_use = await self._read()
+        return in_use is not None and self.may_cover_all() and not in_use.covers_all
 
     def usable(self) -> Mapping[bytes, LedgerKey]:
         ids = (self.in_use.id, *self.in_use.lost) if self.in_use else ()
@@ -147,7 +155,8 @@ class Keyring:
         await self.file.add(key)
         if len(self._calendar.urls) > 1:
             await self._ask_peers(KeepKey(key))
-        await self._ledger.swap(KEY_IN_USE, revision, msgspec.json.encode(KeyInUse(key.id, lost=lost)))
+        new = KeyInUse(key.id, lost=lost, covers_all=self.in_use.covers_all if self.in_use else self.may_cover_all())
+        await self._ledger.swap(KEY_IN_USE, revision, msgspec.json.encode(new))
         await self._read()
 
     async def _obtain(self, in_use: KeyInUse, revision: int) -> None:
@@ -159,7 +168,7 @@ class Keyring:
                 log.error("No node has the ledger's key. Verdicts and the allowlist are gone unless a disk returns.")
                 return await self._publish(LedgerKey.random(), revision, (*in_use.lost, in_use.id))
         if not key:
-            raise RetryLater("no node that answers has the key to the ledger's verdicts and allowlist")
+            raise KeyLacked("no node that answers has the key to the ledger's verdicts and allowlist")
         return await or_none(self.file.add(key.at(in_use.oldest)))
 
     async def _ask_peers(self, call: Call[T]) -> T:

@@ -81,7 +81,9 @@ class Eraser:
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
         self._beginning = Once[Request, Subject | CannotErase]()
-        self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger, self._find_again)
+        self._steps = Steps(
+            name, calendar, ledger, network, refresher.archive, keyring, self._rewrite_ledger, self._find_again
+        )
         self.follower = ErasureFollower(
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
@@ -222,6 +224,7 @@ class Eraser:
         # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
         await self._drop_unpublished(erased)
+        await self.keyring.refresh()  # without the key, the cases would be passed over
         self._casework.catalog.expect(await self._casework.cases.last_number())  # or the newest would be passed over
         await self._keeper.storage.drop_replaced()
         await self._keeper.derived.drop_stale()

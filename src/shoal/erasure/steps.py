@@ -51,12 +51,13 @@ class Steps:
         ledger: Ledger,
         network: Messenger,
         archive: Archive,
+        keys: keyring.Keyring,
         rewrite_ledger: Callable[[Erased], Awaitable[object]],
         find_again: Callable[[Erasure], Awaitable[Erasure]],
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._find_again, self._settled_step, self._purged_level = find_again, 0, 0
+        self._keys, self._find_again, self._settled_step, self._purged_level = keys, find_again, 0, 0
 
     @property
     def is_ours(self) -> bool:
@@ -119,7 +120,7 @@ class Steps:
         if self._purged_level == (page := self._calendar.page).level:
             return False
         if page.level >= keyring.LEVEL:
-            is_unpurged = await self._ledger.get(PLAIN_HISTORY) is not None
+            is_unpurged = await self._keys.covers_too_little() or await self._ledger.get(PLAIN_HISTORY) is not None
         else:
             is_unpurged = page.erasure_step > 0 and await self._ledger.get(PURGED) is None
         self._purged_level = 0 if is_unpurged else page.level

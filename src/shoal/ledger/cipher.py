@@ -10,12 +10,27 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from shoal.ledger.interface import Entry
 
-PRIVATE = (
+PLAIN_KEYS = frozenset(
+    (
+        *("calendar", "heartbeat", "roll", "room", "head", "long", "groups", "due", "restores"),
+        *("key", "history", "plain-history", "purged", "freed", "leftovers"),
+        *("cases", "claims", "hid", "hid-long", "ruled", "watching", "webhooks"),
+    )
+)
+PLAIN_PREFIXES = (
+    *("roster/", "past/", "life/", "roll/", "mark/", "wrote/", "access/", "audit/part/"),
+    *("seal/", "manifests/", "folded/", "result/", "range/", "casualties/", "restored/", "unfiled/", "hid/", "calls/"),
+    *("freed/", "erasure/", "late-names/", "late-freeings/"),
+)
+"""These hold only numbers, hashes, ids and the operator's own names. Every other value is encrypted."""
+
+PRIVATE_AT_LEVEL_5 = (
     *("allowlist", "audit/loose/", "basis/", "ruled/", "verdict/"),
     *("rules", "unsent/", "watches", "webhook/"),
 )
-"""How the keys start whose values may have a name, or text that somebody typed."""
+"""Release 0.5.0 decrypts only the values whose keys start so."""
 
+_LAST = "\U0010ffff"
 _MARK = b"\0\1"  # no JSON starts so; the second byte is the format
 _HEADER = struct.Struct("<2s8sIQ12s")  # the mark, the key's id and generation, a revision, and the nonce
 
@@ -51,8 +66,18 @@ class LedgerKey(msgspec.Struct, frozen=True, array_like=True):
         return Entry(_cipher(self, generation).decrypt(nonce, stored[_HEADER.size :], header), revision)
 
 
+def is_private(key: str) -> bool:
+    return not (key in PLAIN_KEYS or key.startswith(PLAIN_PREFIXES))
+
+
+def private_ranges() -> list[tuple[str, str]]:
+    """Each from its first key to before its second. They have every private key, and only a few others."""
+    prefixes = sorted(PLAIN_PREFIXES)
+    return list(zip(["", *(each + _LAST for each in prefixes)], [*prefixes, _LAST], strict=True))
+
+
 def is_encrypted(key: str, stored: bytes) -> bool:
-    return stored.startswith(_MARK) and key.startswith(PRIVATE)
+    return stored.startswith(_MARK) and is_private(key)
 
 
 def key_id_of(stored: bytes) -> bytes:

@@ -12,21 +12,26 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.calls import batches_of
-from shoal.ledger.cipher import PRIVATE, LedgerKey, is_encrypted, key_id_of
+from shoal.ledger.cipher import PRIVATE_AT_LEVEL_5, LedgerKey, is_encrypted, is_private, key_id_of, private_ranges
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
 
 KEY_IN_USE = "key"
 PLAIN_HISTORY = "plain-history"  # is there from the end of an upgrade until the ledger's files have no plain value
-IRREPLACEABLE = "allowlist", "basis/", "verdict/", "rules", "watches", "webhook/"
+IRREPLACEABLE = "allowlist", "basis/", "case/", "verdict/", "rules", "watches", "webhook/"
 """These never read as absent for want of their key, unless an admin has given it up."""
+
+
+class KeyLacked(RetryLater):
+    """The ledger answers, but this node cannot decrypt what was asked for."""
 
 
 class KeyInUse(msgspec.Struct, frozen=True):
     """Writers use `generation`, and no present value is of one before `oldest`.
 
     Nobody writes until the key `is_shared`, which means on two disks. `lost` has the keys that no node had any more.
+    Until it `covers_all` private keys, writers encrypt only those of format level 5.
     """
 
     id: bytes
@@ -34,7 +39,11 @@ class KeyInUse(msgspec.Struct, frozen=True):
     oldest: int = 0
     is_shared: bool = True
     lost: tuple[bytes, ...] = ()
+    covers_all: bool = False
     format: Literal[1] = 1
+
+    def covers(self, key: str) -> bool:
+        return is_private(key) if self.covers_all else key.startswith(PRIVATE_AT_LEVEL_5)
 
 
 class KeySource(Protocol):
@@ -42,6 +51,9 @@ class KeySource(Protocol):
 
     in_use: KeyInUse | None
     revision: int
+
+    def may_cover_all(self) -> bool:
+        """Whether the cluster's format level allows it."""
 
     def usable(self) -> Mapping[bytes, LedgerKey]:
         """By their ids."""
@@ -62,7 +74,7 @@ class EncryptedLedger:
         self._ledger, self._keys = ledger, keys
 
     async def get(self, key: str) -> Entry | None:
-        if not key.startswith(PRIVATE):
+        if not is_private(key):
             return await self._ledger.get(key)
         return (await self.scan(key, key + "\0")).get(key)
 
@@ -87,18 +99,18 @@ class EncryptedLedger:
     ) -> int | None:
         """A private write lands only while its generation is in use, however long it has been on its way."""
         writes, wanted = {**(also or {}), key: value}, {**(given or {}), key: expected}
-        if not any(name.startswith(PRIVATE) for name in (*writes, *wanted)):
+        if not any(map(is_private, (*writes, *wanted))):
             return await self._ledger.swap(key, expected, value, also, given)
         cipher, revision = await self._keys.for_writing()
         tried, revisions = None, wanted | {KEY_IN_USE: revision}
         while revisions != tried:
-            stored = encrypted(writes, cipher) if cipher else writes
+            stored = encrypted(writes, cipher, self._keys.in_use) if cipher and self._keys.in_use else writes
             if written := await self._ledger.swap(key, revisions[key], stored[key], stored, revisions):
                 return written
             await self._keys.refresh()
             cipher, revision = await self._keys.for_writing()
             tried, revisions = revisions, wanted | {KEY_IN_USE: revision}
-            for name in (name for name in wanted if name.startswith(PRIVATE)):
+            for name in filter(is_private, wanted):
                 raw, plain = await self._read(partial(self._ledger.scan, name, name + "\0"))
                 if (plain[name].revision if plain else 0) != wanted[name]:
                     return None
@@ -119,26 +131,31 @@ class EncryptedLedger:
         await self._keys.refresh()
         if (await self._keys.for_writing())[0] is None:
             return await self._ledger.drop_history()
-        new = await self._keys.change(lambda old: replace(old, generation=old.generation + 1))
-        for prefix in PRIVATE:
-            await self._encrypt_again(prefix, prefix + "\U0010ffff")
+        if widens := self._keys.may_cover_all() and not (self._keys.in_use and self._keys.in_use.covers_all):
+            await self._ledger.swap(PLAIN_HISTORY, 0, b"1")
+        new = await self._keys.change(
+            lambda old: replace(old, generation=old.generation + 1, covers_all=old.covers_all or widens)
+        )
+        for start, stop in private_ranges():
+            await self._encrypt_again(start, stop, new)
         await self._keys.change(lambda old: replace(old, oldest=max(old.oldest, new.generation), lost=()))
-        if await self._ledger.get(PLAIN_HISTORY):
+        if widens or await self._ledger.get(PLAIN_HISTORY):
             await self._ledger.drop_history()
             await self._ledger.delete(PLAIN_HISTORY, PLAIN_HISTORY + "\0")
         return None
 
-    async def _encrypt_again(self, start: str, stop: str) -> None:
+    async def _encrypt_again(self, start: str, stop: str, in_use: KeyInUse) -> None:
         """Whatever has been written since the generation changed is of the new one already."""
         await self._keys.refresh()
         cipher, revision = await self._keys.for_writing()
         raw, plain = await self._read(partial(self._ledger.scan, start, stop))
         assert cipher
-        for batch in batches_of((key, each.value) for key, each in plain.items() if raw[key].revision < revision):
+        due = (key for key in plain if in_use.covers(key) and raw[key].revision < revision)
+        for batch in batches_of((key, plain[key].value) for key in due):
             stored = {key: cipher.encrypt(*plain[key]) for key in batch}
             given, first = {key: raw[key].revision for key in batch} | {KEY_IN_USE: revision}, min(batch)
             if not await self._ledger.swap(first, given[first], stored[first], stored, given):
-                await self._encrypt_again(first, max(batch) + "\0")
+                await self._encrypt_again(first, max(batch) + "\0", in_use)
 
     async def _read(self, read: Callable[[], Awaitable[dict[str, Entry]]]) -> tuple[dict[str, Entry], dict[str, Entry]]:
         """The entries as they are stored, and as they were given. The second may lack some whose key is lost."""
@@ -155,7 +172,7 @@ class EncryptedLedger:
                 unread = {key_id_of(each.value) for key, each in raw.items() if key not in plain}
                 assert self._keys.in_use and self._keys.in_use.id not in unread
                 if lost_among({key: each for key, each in raw.items() if key not in plain}, self._keys.in_use.lost):
-                    raise RetryLater("the key to the verdicts, rules and allowlist is lost; see `shoal status`")
+                    raise KeyLacked("the key to the verdicts, rules and allowlist is lost; see `shoal status`")
                 return raw, plain
         return raw, raw
 
@@ -166,9 +183,9 @@ def lost_among(raw: Mapping[str, Entry], lost: Container[bytes]) -> list[str]:
     return [key for key in private if key_id_of(raw[key].value) in lost]
 
 
-def encrypted(values: Mapping[str, bytes], cipher: LedgerKey) -> dict[str, bytes]:
+def encrypted(values: Mapping[str, bytes], cipher: LedgerKey, in_use: KeyInUse) -> dict[str, bytes]:
     """As they are stored."""
-    return {key: cipher.encrypt(value, 0) if key.startswith(PRIVATE) else value for key, value in values.items()}
+    return {key: cipher.encrypt(value, 0) if in_use.covers(key) else value for key, value in values.items()}
 
 
 def _decrypted(raw: Mapping[str, Entry], keys: Mapping[bytes, LedgerKey]) -> dict[str, Entry]:

@@ -49,8 +49,8 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None
             continue
         entries = _read_entries(file) | (_read_entries(newest) if newest.exists() else {})
         calendar = entries.pop(KEY)
-        if StoredPage.read(calendar).level >= keyring.LEVEL:
-            entries = await keep_trying(partial(_under_a_new_key, entries, keys), "store the ledger's key")
+        if (level := StoredPage.read(calendar).level) >= keyring.LEVEL:
+            entries = await keep_trying(partial(_under_a_new_key, entries, keys, level), "store the ledger's key")
         await keep_trying(partial(_write_ledger, entries, calendar, ledger), "restore the ledger")
     file.unlink(missing_ok=True)
     newest.unlink(missing_ok=True)
@@ -66,9 +66,10 @@ async def _write_ledger(entries: dict[str, bytes], calendar: bytes, ledger: Ledg
             await ledger.swap(first, found[first].revision if first in found else 0, batch[first], batch, {KEY: 0})
 
 
-async def _under_a_new_key(entries: dict[str, bytes], keys: KeyFile) -> dict[str, bytes]:
+async def _under_a_new_key(entries: dict[str, bytes], keys: KeyFile, level: int) -> dict[str, bytes]:
     """A backup has plain values. A second try uses the first one's key."""
     await keys.load()
     await keys.add(key := next(iter(keys.keys.values()), None) or LedgerKey.random())
-    stored = encrypted({name: value for name, value in entries.items() if name != PLAIN_HISTORY}, key)
-    return stored | {KEY_IN_USE: msgspec.json.encode(KeyInUse(key.id, is_shared=False))}
+    in_use = KeyInUse(key.id, is_shared=False, covers_all=level >= keyring.COVERS_ALL_LEVEL)
+    stored = encrypted({name: value for name, value in entries.items() if name != PLAIN_HISTORY}, key, in_use)
+    return stored | {KEY_IN_USE: msgspec.json.encode(in_use)}
