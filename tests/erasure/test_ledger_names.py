@@ -171,6 +171,7 @@ def test_only_an_admin_gives_up_the_entries_whose_key_is_lost():
         cluster.request("PATCH", "/v1/allowlist", json=ALLOW)
         verdict = f"/v1/verdicts/{publish(cluster, START)[0]['groups'][0]['id']}"
         cluster.request("PUT", verdict, json={"verdict": "benign", "reason": "a game"})
+        wait_for(lambda: cluster.call("GET", "/v1/cases").json(), "the case")
         assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 0}
         cluster.kill("n0")
         KeyFile(cluster.directory / "n0").path.unlink()
@@ -178,6 +179,6 @@ def test_only_an_admin_gives_up_the_entries_whose_key_is_lost():
         wait_for(lambda: "without the key" in cluster.status()["summary"], "the loss to be told")
         assert cluster.call("GET", verdict).status == 503 and publish(cluster, START + 900)[0]["groups"]
         assert cluster.call("DELETE", "/v1/lost-entries", role="analyst").status == 403
-        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 2}
+        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 4}  # with the case and member list
         assert allowed(cluster, "n0") == []
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")

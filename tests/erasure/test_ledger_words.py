@@ -48,7 +48,7 @@ def test_the_upgrade_takes_a_cases_keywords_out_of_the_ledgers_files(tmp_path, f
     require_release(RELEASE_0_5)
     site, copy, old = tmp_path / "site", tmp_path / "copy", release_environment(tmp_path / "old", RELEASE_0_5)
     with up(site, "--nodes", 1, "--clock", START, *flags, env=old) as (_, manifest):
-        assert ask("POST", "/v1/records", json_lines(raid())).status == 200
+        assert ask("POST", "/v1/records", json_lines(raid()).encode()).status == 200
         assert ask("POST", "/v1/clock", {"now": END + 300}).status == 200
         wait_for(lambda: ask("GET", "/v1/results/latest").status == 200, "a result")
     with up(site) as (_, manifest):

@@ -20,5 +20,7 @@ async def test_a_member_list_that_was_finished_after_the_scan_is_not_given_up(tm
     async with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger:
         await ledger.swap(scanned.key, 0, finished)
         with pytest.raises(RetryLater):
-            await Rewriter(None, ledger, None, None, None, (), None, None, None)._rewrite_item(scanned, Erased(), {})
+            await Rewriter(None, ledger, None, None, None, (), None, None, None, None)._rewrite_item(
+                scanned, Erased(), {}
+            )
         assert (await ledger.get(scanned.key)).value == finished

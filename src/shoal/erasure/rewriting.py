@@ -5,7 +5,7 @@ nothing, so it may be cut short, or be done by two nodes at once.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shoal.access.audit_parts import Part
 from shoal.casework.case_store import CasePointer
 from shoal.erasure import contents
+from shoal.erasure.room import ErasureRoom
 from shoal.erasure.suspects import Suspects
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import Pointer
@@ -87,11 +88,12 @@ class Rewriter:
         sealer: Sealer,
         catalogs: Sequence[Catalog],
         suspects: Suspects,
+        room: ErasureRoom,
         pool: Pool,
         is_refreshing: Callable[[], bool],
     ) -> None:
         self.handlers: Handlers = {RewriteWindows: self._rewrite_windows, RewriteRest: self._rewrite_rest}
-        self._calendar, self._ledger, self._objects = calendar, ledger, objects
+        self._calendar, self._ledger, self._objects, self._room = calendar, ledger, objects, room
         self._seals, self._sealer, self._catalogs, self._suspects = seals, sealer, catalogs, suspects
         self._pool, self._is_refreshing, self._one_at_a_time = pool, is_refreshing, asyncio.Lock()
 
@@ -128,39 +130,63 @@ class Rewriter:
 
     async def _rewrite_seal(self, seal: Seal, erased: Erased, may_have_them: Callable[[Copy], bool]) -> None:
         changed = dict[Copy, contents.Thinned]()
-        async for some in self._thinned([seal], erased, may_have_them):
+        async for some, _ in self._thinned([seal], erased, may_have_them):
             changed |= some
         if changed:
             new = _resealed(seal, {copy.digest: _Left.of(each) for copy, each in changed.items()}, erased)
             await self._replace(seal, new, [each.blob for each in changed.values()])
 
     async def _rewrite_manifest(self, old: Manifest, erased: Erased, may_have_them: Callable[[Copy], bool]) -> None:
-        """The objects that do not change stay where they are, so their holders remain the manifest's."""
-        seals, left = await self._seals.unfold(old), dict[str, _Left]()
+        """Whenever room is short, the windows that are done get a manifest, so that their old objects can go."""
+        listed = seals = await self._seals.unfold(old)
         crews = self._calendar.placement().crews[old.lane], writable_layout(self._calendar).crews[old.lane]
-        nodes = tuple(dict.fromkeys(name for crew in crews for name in crew))
-        async for changed in self._thinned(seals, erased, may_have_them):
-            left |= {copy.digest: _Left.of(each) for copy, each in changed.items()}
-            made = [(copy._replace(digest=left[copy.digest].digest), each.blob) for copy, each in changed.items()]
-            nodes = await self._objects.store(made, nodes) if made else nodes
-        while left and (now := (listed := await self._seals.follow(old.lane)).covering(old.first)):
-            if now.digest != old.digest:  # another node has done it
-                return
-            new, blob = fold([_resealed(seal, left, erased) for seal in seals], old.slots, listed.generation + 1)
+        nodes, left = tuple(dict.fromkeys(name for crew in crews for name in crew)), dict[str, _Left]()
+
+        async def list_all_but(undone: Container[int]) -> None:
+            nonlocal old, listed
+            if (new := [seal if seal.slot in undone else _resealed(seal, left, erased) for seal in seals]) != listed:
+                old, listed = await self._replace_manifest(old, new, nodes), new
+
+        undone = set[int]()
+        async for changed, unread_slots in self._thinned(seals, erased, may_have_them):
+            if size := sum(len(each.blob) for each in changed.values()):
+                if await self._room.is_short(old.lane, size):
+                    await list_all_but(undone)
+                    await self._room.make(old.lane)
+                left |= {copy.digest: _Left.of(each) for copy, each in changed.items()}
+                made = [(copy._replace(digest=left[copy.digest].digest), each.blob) for copy, each in changed.items()]
+                nodes = await self._objects.store(made, nodes)
+                self._room.spend(old.lane, size)
+            undone = unread_slots
+        await list_all_but(())
+
+    async def _replace_manifest(self, old: Manifest, seals: list[Seal], nodes: Sequence[str]) -> Manifest:
+        """The objects that do not change stay where they are, so their holders remain the manifest's."""
+        new = old
+        while (now := (listed := await self._seals.follow(old.lane)).covering(old.first)) and now.digest == old.digest:
+            new, blob = fold(seals, old.slots, listed.generation + 1)
             stored = await self._objects.store([(new.copy, blob)], nodes)
             whole = tuple(name for name in stored if name in now.holders)
             new = replace(new, holders=whole if len(whole) >= quorum(stored) else changing(add=stored)(now.holders))
             await self._seals.change_list(
                 old.lane, partial(ManifestList.with_manifests, new=[new], generation=new.generation)
             )
+        if now and now.digest != new.digest:  # it may have done only some of the windows
+            raise RetryLater("another node is rewriting the same windows")
+        return new
 
     async def _thinned(
         self, seals: list[Seal], erased: Erased, may_have_them: Callable[[Copy], bool]
-    ) -> AsyncIterator[dict[Copy, contents.Thinned]]:
-        """What is left of those objects of these windows that had their records, a few megabytes at a time."""
-        unread = {copy.digest: copy for copy in retained_objects(seals, self._calendar.page) if may_have_them(copy)}
+    ) -> AsyncIterator[tuple[dict[Copy, contents.Thinned], set[int]]]:
+        """What is left of those objects of these windows that had their records, a few megabytes at a time.
+
+        With each lot come the slots that still have objects to be read.
+        """
+        in_order = sorted(retained_objects(seals, self._calendar.page), key=lambda copy: -copy.serial)
+        unread = {copy.digest: copy for copy in in_order if may_have_them(copy)}
         async for blobs in self._objects.fetch_many(list(unread), seals[0].holders, seals[0].lane):
-            yield await self._in_child(partial(_of_windows, {unread.pop(each): blobs[each] for each in blobs}, erased))
+            some = await self._in_child(partial(_of_windows, {unread.pop(each): blobs[each] for each in blobs}, erased))
+            yield some, {copy.serial for copy in unread.values()}
         if unread and (lacked := set(unread.values()) & set(retained_objects(seals, await self._calendar.refresh()))):
             copy = min(lacked)  # it may be on a disk that comes back
             raise RetryLater(f"no node can give object {copy.digest}, of lane {copy.lane} and slot {copy.serial}")
@@ -221,6 +247,10 @@ class Rewriter:
     async def _replace(self, old: Stored, new: Stored, made: list[bytes]) -> None:
         """A holder has all of an entry's objects, so the unchanged ones are stored with those that were `made`."""
         blobs, holders = {digest_of(blob): blob for blob in made}, new.holders
+        if size := sum(map(len, made)):
+            if await self._room.is_short(new.lane, size):
+                await self._room.make(new.lane)
+            self._room.spend(new.lane, size)
         if made:
             holders = tuple(self._calendar.placement().crews[new.lane])
             for copy in new.retained(self._calendar.page):
@@ -233,6 +263,8 @@ class Rewriter:
             if replace(now, holders=old.holders) != old:
                 return
             if await self._ledger.swap(old.key, entry.revision, msgspec.json.encode(replace(new, holders=holders))):
+                if made and not isinstance(old, Seal):
+                    self._room.note_replaced(old.lane, set(old.copies) - set(new.copies))
                 return
 
 

@@ -16,6 +16,7 @@ from shoal.erasure.keyring import Keyring
 from shoal.erasure.late_names import LateNames
 from shoal.erasure.leftovers import LeftoverSearch
 from shoal.erasure.rewriting import Rewriter
+from shoal.erasure.room import ErasureRoom
 from shoal.erasure.steps import POLL_S, Steps
 from shoal.erasure.suspects import Suspects
 from shoal.ledger.calls import MOST_BYTES
@@ -88,10 +89,10 @@ class Eraser:
             name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
         )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.storage.catalogs
-        rewriter = Rewriter(
-            calendar, ledger, *stored, Suspects(calendar, refresher), refresher.pool, lambda: keeper.load.is_refreshing
-        )
-        self.handlers: Handlers = rewriter.handlers | self.follower.handlers | keyring.handlers
+        room = ErasureRoom(keeper, store, self._clear_memory, self._steps.outlast_lead)
+        work = Suspects(calendar, refresher), room, refresher.pool, lambda: keeper.load.is_refreshing
+        rewriter = Rewriter(calendar, ledger, *stored, *work)
+        self.handlers: Handlers = rewriter.handlers | room.handlers | self.follower.handlers | keyring.handlers
 
     def duties(self) -> Duties:
         return {

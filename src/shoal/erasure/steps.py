@@ -105,7 +105,7 @@ class Steps:
         step, erased = self._calendar.page.erasure_step, Erased(self._calendar.erased.each[-1:])
         if step > self._settled_step:  # only once, or a step that keeps failing would keep replacing the lead
             await self.until_followed(step)
-            await self._outlast_lead()
+            await self.outlast_lead()
             self._settled_step = step
         resealed = await self._on_every_lane(partial(RewriteWindows, step=step))
         if step % STEPS == 2:
@@ -152,7 +152,7 @@ class Steps:
 
         return [each for some in await together(map(on, range(self._calendar.settings.lanes))) for each in some]
 
-    async def _outlast_lead(self) -> None:
+    async def outlast_lead(self) -> None:
         """The lead's seats may have begun before this step. It is replaced, but not while it makes a first result."""
         term = (head := await self._archive.fresh_head()).term
         while head.term == term and head.claimed_for > head.done:

@@ -282,13 +282,16 @@ class Appends:
         return future
 
     def _has_room(self, size: int) -> bool:
+        return self.spare_bytes() >= 2 * size
+
+    def spare_bytes(self) -> int:
         """Only sealing frees the appends, and it needs as much room again as they take. So do each sharer's."""
         try:
             taken = self._path.stat().st_size
         except FileNotFoundError:
             taken = 0
         taken += self._logs.nbytes
-        return shutil.disk_usage(self._path.parent).free >= self.sharers * taken + 2 * size + self._reserve_bytes
+        return shutil.disk_usage(self._path.parent).free - self.sharers * taken - self._reserve_bytes
 
     def _scrub_soon(self) -> None:
         def scrub() -> None:

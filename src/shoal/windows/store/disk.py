@@ -72,6 +72,9 @@ class Store(ObjectFiles):
     def is_full(self) -> bool:
         return self._appends.is_full()
 
+    def spare_bytes(self) -> int:
+        return self._appends.spare_bytes()
+
     def can_write(self) -> bool:
         return self._appends.can_write()
 

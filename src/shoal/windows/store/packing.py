@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+import sys
+from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import filterfalse
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
@@ -86,11 +88,18 @@ class Packer:
             damaged = set[Copy]()
             if moving or spoilt or len(small) > 1:
                 moving.update(*small.values())
-                made = await self._move([copy for copy in kept if copy.digest in moving], damaged)
-                await self._remove([pack.digest for pack in (*spoilt, *small) if pack not in made], damaged)
+                made = await self._move([copy for copy in kept if copy.digest in moving], spoilt | small, damaged)
             await self._remove([digest for digest in loose if digest in moving or digest not in unplaced], damaged)
             if not unplaced.difference(*made.values()):
                 await self._remove([pack.digest for pack in unread if pack not in made], damaged)
+
+    async def take_out(self, lane: int, is_unwanted: Callable[[Copy], bool]) -> None:
+        """Rewrites those of the lane's packs that have such a member, one at a time."""
+        async with self._one_at_a_time:
+            for pack in self._disk.copies().between(PACK, lane, range(sys.maxsize)):
+                copies = [each.copy for each in await self._disk.members(pack)]
+                if len(kept := list(filterfalse(is_unwanted, copies))) < len(copies):
+                    await self._move(kept, {pack: {copy.digest for copy in kept}}, set())
 
     async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
         """Cuts off the members after the last that is wanted, and returns the rest."""
@@ -103,10 +112,18 @@ class Packer:
             await self._disk.truncate(pack, members[count - 1].stop)
         return members[:count]
 
-    async def _move(self, copies: list[Copy], damaged: set[Copy]) -> dict[Copy, set[str]]:
-        """Writes them into new packs, and says what each has. One that is `damaged` is left out, and its file noted."""
+    async def _move(self, copies: list[Copy], old: dict[Copy, set[str]], damaged: set[Copy]) -> dict[Copy, set[str]]:
+        """Writes them into new packs, and says what each has. One that is `damaged` is left out, and its file noted.
+
+        Each `old` pack goes as soon as none of its digests is still to be moved, so that little room is needed.
+        """
         made = dict[Copy, set[str]]()
-        while digests := [copy.digest for copy in copies]:
+        while True:
+            unmoved = set(digests := [copy.digest for copy in copies])
+            emptied = [pack.digest for pack in old if pack not in made and unmoved.isdisjoint(old[pack])]
+            await self._remove(emptied, damaged)
+            if not digests:
+                return made
             if None in (blobs := await self._disk.get_many(digests)):
                 raise RetryLater("an object could not be read")
             sound = await sound_among(digests, blobs)
@@ -114,8 +131,8 @@ class Packer:
             if sound:
                 pack = await self.add([(copy, sound[copy.digest]) for copy in copies if copy.digest in sound])
                 made[pack] = set(sound)
+                await self._remove(list(sound), damaged)  # those that had files of their own
             copies = copies[len(blobs) :]
-        return made
 
     async def _remove(self, digests: Sequence[str], damaged: set[Copy]) -> None:
         for digest in digests:

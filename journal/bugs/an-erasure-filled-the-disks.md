@@ -1,0 +1,18 @@
+# One erasure filled every disk, and the cluster then refused all records
+
+**Found by** a model that tested disks.
+
+**How it showed.** Three disks were 85% full. Erasing somebody who had spoken in every window left them full, the erasure half done, and new records refused.
+
+**Cause.** Every old object stayed until the erasure's end, so it needed as much room again as the person's lane. Rewriting packs afterwards also
+wrote all of a day's new packs before it removed any old one.
+
+**Fix.** Before it stores anything, the rewriter asks the crew what they can spare. Once it would have used half, it has every node read its seals again,
+replaces the lead, and has the crew delete what the rewritten seals no longer name. Those are the precautions that the erasure's end takes. A manifest can span a day, so the windows that are
+done get a manifest at that point. A node that finds another's manifest therefore starts again, where it used to take the work for done. Each old pack now goes as soon as its members have moved.
+
+Deleting each old object at once was rejected, since a refresh with an old seal would publish the window as missing. Refusing the erasure would have left the person in.
+
+**Cost.** One small call to each of the crew for every window that is rewritten. The rest happens only when room is short.
+
+**Test.** `tests/erasure/test_room.py`.
