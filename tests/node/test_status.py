@@ -10,6 +10,7 @@ from shoal.node.gauges import MOST_REASONS, Gauges
 from shoal.node.health import Signs, silent_since, summary, troubles, unclosed_since
 from shoal.node.status import NodeStatus
 from shoal.records.receipt import Receipt, RejectedLine
+from shoal.records.times import epoch_seconds
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.support.cluster import rig, shoal, wait_for
@@ -70,6 +71,15 @@ def test_a_calendar_that_stands_still_is_unhealthy(closed, opened, now, sentence
     page, nodes = page.closing_at((closed + 1) * 150 + 2), [NodeStatus(name="n0", url="", state="up")]
     signs = Signs(unclosed_since=unclosed_since(page, now), silent_since=silent_since(page, now))
     assert summary(nodes, troubles(nodes, [], signs)) == sentence
+
+
+@pytest.mark.parametrize("value", ["zebulon said this", 'zebulon is not a time\'s "fool"' * 9, "01/02/2026 zebulon"])
+def test_a_reason_in_status_does_not_quote_what_stood_for_a_time(value):
+    with pytest.raises(ValueError, match="zebulon") as refusal:
+        epoch_seconds(value)
+    (gauges := Gauges()).note_receipt(Receipt(0, 0, [RejectedLine(1, str(refusal.value))]), 0.1)
+    (reason,) = gauges.rejections
+    assert reason.startswith(('"ts" is not a time;', '"ts" does not say')) and "zebulon" not in reason
 
 
 def test_reasons_are_counted_by_kind_in_bounded_space():

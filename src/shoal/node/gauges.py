@@ -18,6 +18,7 @@ RELAY_CHARACTERS = 100
 UNTIMELY_FOR_S = 300  # a few polls of any monitor
 
 _PARTICULARS = re.compile(r"(?<=^ts is )\d+|(?<=byte )\d+")
+_QUOTED_TS = re.compile(r'(?<=^"ts" ).* (?=is before |has two |does not say |is not a time)')  # it may be a user's text
 
 
 class Gauges:
@@ -40,7 +41,7 @@ class Gauges:
         self.saved += receipt.saved
         self.late += receipt.late
         for reason, count in Counter(rejection.reason for rejection in receipt.rejected).items():
-            kind = _PARTICULARS.sub("N", reason)
+            kind = _PARTICULARS.sub("N", _QUOTED_TS.sub("", reason))
             has_room = kind in self.rejections or len(self.rejections) < MOST_REASONS
             self.rejections[kind if has_room else OTHER_REASONS] += count
         self.acknowledgements.observe(seconds)
