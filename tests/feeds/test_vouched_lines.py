@@ -80,3 +80,29 @@ def test_a_truncation_while_the_feed_is_stopped_leaves_a_gap(feed):
     feed.log.write(3)
     feed.reader.restart()
     feed.deliver()
+
+
+@pytest.mark.parametrize("fate", ["moved away", "deleted", "deleted before a restart", "made readable"])
+def test_a_log_that_could_not_be_opened_leaves_a_gap_unless_it_is_read_in_the_end(feed, tmp_path, monkeypatch, fate):
+    def opening(path, real=follow.LogFile):
+        if path == feed.log.path:
+            raise PermissionError(13, "Permission denied")
+        return real(path)
+
+    feed.deliver()
+    with monkeypatch.context() as closed:
+        closed.setattr(follow, "LogFile", opening)
+        feed.log.rename()
+        feed.log.write(20)
+        feed.deliver()
+    if fate == "moved away":
+        feed.log.path.rename(tmp_path / "old")
+    elif fate != "made readable":
+        feed.log.path.unlink()
+    if fate.endswith("restart"):
+        feed.deliver()
+        feed.reader.stop()
+        feed.reader.restart()
+    feed.log.write(3)
+    feed.deliver()
+    assert feed.vouched >= set(feed.log.written[0 if fate == "made readable" else -2 : -1])

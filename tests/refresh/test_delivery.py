@@ -48,3 +48,15 @@ def test_a_stopped_source_counts_until_it_is_ended_or_another_takes_its_place(si
     old = VouchingSource(((0, 500),), 0, 500, started=10, heard_at=20, ended_at=ended_at)
     new = VouchingSource(((since, 900),), since, 900, started, heard_at=40)
     assert Vouched(sources={"old": old, "new": new}).delivery("r", 0, 900, 0).state == state
+
+
+@pytest.mark.parametrize(
+    ("logs", "state"),
+    [("docks pier market", "behind"), ("room1 room2 room3", "behind"), ("docks.0131 pier.0131 docks.0201", "complete")],
+)
+def test_beside_other_feeds_a_new_one_takes_only_the_place_of_a_log_that_is_named_like_its_own(logs, state):
+    stopped = VouchingSource(((0, 100),), 0, 100, started=10, heard_at=20)
+    running = VouchingSource(((0, 900),), 0, 900, started=10, heard_at=40)
+    new = VouchingSource(((800, 900),), 800, 900, started=30, heard_at=40)
+    sources = {f"{log}-0a1b2c3d": each for log, each in zip(logs.split(), (stopped, running, new), strict=True)}
+    assert Vouched(sources=sources).delivery("r", 0, 900, 0).state == state

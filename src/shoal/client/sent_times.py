@@ -12,7 +12,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.client.extents import LogExtent
 from shoal.client.watermarks import sources_of_file
-from shoal.records.watermark import MOST_RELAYS, NEVER, DeliveryGap, Watermark
+from shoal.records.watermark import MOST_RELAYS, NEVER, DeliveryGap, Watermark, label_of
 
 STRAY_LINES = 15  # no more than these in a gap are no log of it
 LONG_LOG_LINES = 256  # unless they are part of so long a log, since the gap may be short
@@ -21,14 +21,16 @@ LONG_LOG_LINES = 256  # unless they are part of so long a log, since the gap may
 class SentTimes:
     def __init__(self, gaps: Iterable[DeliveryGap]) -> None:
         self._gaps = defaultdict[str, list[DeliveryGap]](list)
-        self._own_sources = set[str]()  # the files are named as the logs of these
+        self._sources = defaultdict[str, set[str]](set)  # by relay
+        self._named_for = dict[str, set[str]]()  # by file, the sources whose log it is named as
         for gap in gaps:
             self._gaps[gap.relay].append(gap)
-        self._inside = Counter[DeliveryGap]()
+            self._sources[gap.relay].update(filter(None, [gap.source]))
+        self._inside = Counter[tuple[DeliveryGap, str]]()  # by gap and file
         self._extents: dict[str, dict[str, LogExtent]] = {}  # by relay and file
 
     def note(self, file: str, times: Iterable[tuple[str, Array]]) -> None:
-        self._own_sources |= sources_of_file(file)
+        self._named_for[file] = sources_of_file(file)
         for relay, own in times:
             self._note(file, relay, own)
 
@@ -39,32 +41,39 @@ class SentTimes:
         extents[file] = extent.joined(extents[file]) if file in extents else extent
         for gap in self._gaps[relay]:
             if gap.since < extent.last and extent.first < gap.before:
-                self._inside[gap] += int(np.count_nonzero((gap.since < times) & (times < gap.before)))
+                self._inside[gap, file] += int(np.count_nonzero((gap.since < times) & (times < gap.before)))
 
     def watermarks(self, complete_to: float) -> list[Watermark]:
         """Unless `complete_to` is 0, the user says that the files hold all that their relays saw before that time."""
         return [each for relay in self._extents for each in self._of_relay(relay, complete_to)]
 
     def _of_relay(self, relay: str, complete_to: float) -> Iterator[Watermark]:
-        for extent in _unbroken(self._extents[relay].values()):
-            for gap in self._gaps[relay] or [DeliveryGap(relay, "", 0.0, NEVER)]:
-                if self._gaps[relay] and not self._is_log_of(gap, extent, bool(complete_to)):
+        for gap in self._gaps[relay] or [DeliveryGap(relay, "", 0.0, NEVER)]:
+            files = [file for file in self._extents[relay] if complete_to or self._may_be_of(gap, file)]
+            inside = sum(self._inside[gap, file] for file in files)
+            for extent in _unbroken(self._extents[relay][file] for file in files):
+                if self._gaps[relay] and not _is_log_of(gap, extent, inside, bool(complete_to)):
                     continue
                 since = gap.since if complete_to or extent.first - gap.since <= extent.silence_s else extent.opened_at
                 before = gap.before if gap.before - extent.last <= extent.silence_s else max(extent.last, complete_to)
                 if (since := max(since, gap.since)) < (before := min(before, gap.before)):
                     yield Watermark(relay, before, since, gap.source)
 
-    def _is_log_of(self, gap: DeliveryGap, extent: LogExtent, is_declared: bool) -> bool:
-        if is_declared:
-            return self._inside[gap] > 0 or (gap.before == NEVER and extent.last >= gap.since)
-        if self._inside[gap] <= (0 if extent.lines >= LONG_LOG_LINES else STRAY_LINES):
-            return False
-        if not gap.source or gap.source in self._own_sources:
+    def _may_be_of(self, gap: DeliveryGap, file: str) -> bool:
+        """Any file can be a relay's only log, once the feed has gone past it. Of several, its name must tell."""
+        sources, named = self._sources[gap.relay], self._named_for[file]
+        if not gap.source or gap.source in named:
             return True
-        # These may be another log's lines if the source can still send its own, or if another lacks that time too.
-        others = (each for each in self._gaps[gap.relay] if each.source not in ("", gap.source))
-        return gap.before < NEVER and not any(each.since < gap.before and gap.since < each.before for each in others)
+        if gap.before == NEVER or not sources.isdisjoint(named):
+            return False
+        labels = set(map(label_of, named))
+        return {gap.source} in (sources, {each for each in sources if label_of(each) in labels})
+
+
+def _is_log_of(gap: DeliveryGap, extent: LogExtent, lines_inside: int, is_declared: bool) -> bool:
+    if is_declared:
+        return lines_inside > 0 or (gap.before == NEVER and extent.last >= gap.since)
+    return lines_inside > (0 if extent.lines >= LONG_LOG_LINES else STRAY_LINES)
 
 
 def _unbroken(extents: Iterable[LogExtent]) -> list[LogExtent]:

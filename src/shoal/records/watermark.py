@@ -9,6 +9,11 @@ LONGEST_RELAY = 256
 NEVER = 1e18  # later than any time, and still a number in JSON
 
 
+def label_of(source: str) -> str:
+    """A feed's source is its log's name, and then a hash of the machine and the path."""
+    return source.rpartition("-")[0] or source
+
+
 class Watermark(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     """Every record of the `relay` with `since <= ts < before` has been acknowledged. Times are as in records.
 

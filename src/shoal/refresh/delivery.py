@@ -1,11 +1,13 @@
 """Whether a result has all of each relay's records, going by what senders have vouched for. No I/O."""
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
 
-from shoal.records.watermark import NEVER
+from shoal.records.watermark import NEVER, label_of
 
 MOST_SPANS = 32  # of each relay; the oldest go, which can only make a relay seem behind
 MOST_LATE = 256
@@ -55,6 +57,9 @@ class VouchingSource(msgspec.Struct, array_like=True, frozen=True):
             max(self.heard_at, other.heard_at),
             max(self.ended_at, other.ended_at),
         )
+
+    def ran_beside(self, other: "VouchingSource") -> bool:
+        return self.started <= other.heard_at and other.started <= self.heard_at
 
     def follows(self, other: "VouchingSource") -> bool:
         """Whether it has taken the other's place: neither their feeds nor their lines were there at once."""
@@ -115,14 +120,18 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True):
             yield from ((name, gap) for gap in _outside([*source.spans, *sent_before], source.first, end))
 
     def _ended(self) -> set[str]:
-        every = self.sources.values()
-        newest = max((each.started for each in every), default=0.0)
+        newest = max((each.started for each in self.sources.values()), default=0.0)
         return {
             name
             for name, one in self.sources.items()
-            if one.ended_at >= one.last
-            or (newest > one.heard_at and any(each.last > one.last and each.follows(one) for each in every))
+            if one.ended_at >= one.last or (newest > one.heard_at and self._has_successor(name, one))
         }
+
+    def _has_successor(self, name: str, one: VouchingSource) -> bool:
+        """Where feeds run side by side, a new one may be one more. It must be named like this and no other."""
+        later = {_kind_of(its) for its, each in self.sources.items() if each.last > one.last and each.follows(one)}
+        beside = {_kind_of(its) for its, each in self.sources.items() if later and its != name and each.ran_beside(one)}
+        return _kind_of(name) in later - beside if beside else bool(later)
 
     def _all_spans(self) -> list[Stretch]:
         return _merged([*self.spans, *(span for each in self.sources.values() for span in each.spans)])
@@ -154,6 +163,12 @@ def with_unknown(listed: Iterable[RelayDelivery], relays: Iterable[str]) -> list
     """With a row for each of these relays too, in order of name."""
     rows = {relay: RelayDelivery(relay, "unknown") for relay in relays} | {each.relay: each for each in listed}
     return [rows[relay] for relay in sorted(rows)]
+
+
+@lru_cache(MOST_SOURCES)
+def _kind_of(source: str) -> str:
+    """Logs whose names differ only by a date or a number are of one kind."""
+    return re.sub(r"\d+", "0", label_of(source))
 
 
 def _outside(spans: Iterable[Stretch], start: float, end: float) -> list[Stretch]:

@@ -112,6 +112,7 @@ class LogFollower:
                 spool.begin_run(awaits=[cursor_key(last)])
 
     def close(self) -> None:
+        self._unread.close()
         for file in self._files.values():
             file.close()
 
@@ -153,7 +154,7 @@ class LogFollower:
         for file in old:
             with contextlib.suppress(OSError, *UNFINISHED):
                 self._cursors.append(file.old_cursor())
-        if any(file.stat().st_size for file in old) or self._unread.unopened:
+        if any(file.stat().st_size for file in old) or self._unread.has_unopened:
             self._spool.progress.state.skipped = True
             self._spool.begin_run()
         self._spool.add([], msgspec.json.encode(self._cursors), notes=self._unread.pass_by())
@@ -171,14 +172,14 @@ class LogFollower:
         if self._live:
             self._live.live_at = time.time()
         self._scanned_at, self._live, present = time.monotonic(), None, set[int]()
-        self._unread.unopened.clear()
-        inodes = {cursor.inode for cursor in self._cursors}
+        inodes, unopened = {cursor.inode for cursor in self._cursors}, list[Path]()
         paths = [(path, named) for path, named in self._neighbours() if named or any_name]
         for path, named in sorted(paths, key=lambda each: not (each[1] or _inode(each[0]) in inodes)):
-            if file := self._opened(path, named):
+            if file := self._opened(path, named, unopened):
                 present.add(file.stat().st_ino)
                 if path == self._path:
                     self._live = file
+        self._unread.note_scan(unopened, self._files)
         self._close_gone([inode for inode, file in self._files.items() if inode not in present and file.read_at])
         self._note_adrift()
         if self._live and self._live_inode != (inode := self._live.stat().st_ino):
@@ -216,14 +217,18 @@ class LogFollower:
 
     def _note_adrift(self) -> None:
         away = (file for inode, file in self._files.items() if file.live_at > -math.inf and _inode(file.path) != inode)
-        is_adrift = self._was_truncated or any(
-            file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
+        is_adrift = (
+            self._was_truncated
+            or self._unread.has_lost
+            or any(
+                file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
+            )
         )
         if is_adrift != self._is_adrift:
             self._is_adrift = is_adrift
             self._spool.add([], notes={_ADRIFT: b"1" if is_adrift else None})
 
-    def _opened(self, path: Path, named: bool) -> LogFile | None:
+    def _opened(self, path: Path, named: bool, unopened: list[Path]) -> LogFile | None:
         if file := self._files.get(_inode(path)):
             file.path = path
             return file
@@ -234,8 +239,7 @@ class LogFollower:
         except OSError as error:
             if named and not isinstance(error, FileNotFoundError):
                 self._cannot_read(path, error.strerror)
-                with contextlib.suppress(OSError):
-                    self._unread.unopened[path] = file_key(path.stat())
+                unopened.append(path)
             return None
         self._failing_since.pop(path, None)
         with contextlib.suppress(OSError, *UNFINISHED):

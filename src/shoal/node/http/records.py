@@ -20,6 +20,7 @@ from shoal.access.table import Role
 from shoal.native.lines import count_line_feeds
 from shoal.node.http.rooms import MOST_REJECTED, ROOMS
 from shoal.node.http.web import (
+    ROLE,
     Refusal,
     allow,
     caller,
@@ -258,6 +259,8 @@ def _slices(body: bytes) -> Iterator[tuple[int, int, bytes]]:
 async def take_watermarks(request: web.Request) -> web.Response:
     """Nobody can vouch for the future, so on the wall clock a watermark reaches only to the present."""
     parts, said = parts_of(request), await read_json(request, Watermarks)
+    if request[ROLE] != "admin" and any(each.ended for each in said.watermarks):
+        raise Refusal(403, "ending a source needs a token of the admin role, since its lines may still be waiting")
     settings, board = parts.keeper.calendar.settings, parts.refresher.watermarks
     now = parts.keeper.liveness.now() if settings.clock is None else math.inf
     restored_at = await parts.refresher.last_restore.at()
