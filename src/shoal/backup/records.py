@@ -8,9 +8,9 @@ import contextlib
 import os
 import sqlite3
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 from urllib.parse import unquote_to_bytes, urlsplit
 
 import msgspec
@@ -26,9 +26,10 @@ from shoal.client.erasing import erase
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.revoking import issued_in
 from shoal.erasure.service import ErasedPerson
+from shoal.erasure.withdrawn import WITHDRAWN_FILE, WITHDRAWN_KEYS, WithdrawnEntries
 from shoal.ledger.sqlite.database import entries_at_rest
 from shoal.node.seed import OBJECTS
-from shoal.node.snapshot import WITHDRAWN_KEYS, Snapshot
+from shoal.node.snapshot import Snapshot
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
@@ -36,6 +37,7 @@ from shoal.runtime.terminal import note
 
 WITHDRAWN = "withdrawn"  # in a backup, it is among the objects
 BACKUPS = "backups"
+LOOK_EVERY_S = 0.25
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
 
@@ -80,6 +82,33 @@ def keep(withdrawals: Withdrawals, directory: Path) -> None:
         for backup in set(_backups_of(directory)):
             keep_in(backup / OBJECTS, withdrawals)
     keep_in(directory, withdrawals)
+
+
+def follow_nodes(directory: Path) -> NoReturn:
+    """Keeps whatever the nodes in a cluster's folder note, so that it reaches the backups however it was asked for."""
+    seen = dict[Path, tuple[int, int]]()
+    while True:
+        time.sleep(LOOK_EVERY_S)
+        for file in _nodes_files(directory) if os.path.isdir(directory / WITHDRAWN / BACKUPS) else ():
+            with contextlib.suppress(OSError):
+                if seen.get(file) != (now := ((status := file.stat()).st_ino, status.st_mtime_ns)):
+                    seen[file] = now
+                    for each in _noted_in([file]):
+                        keep(each, directory)
+
+
+def _nodes_files(folder: Path) -> list[Path]:
+    """The folder may be a node's own, or have some."""
+    with contextlib.suppress(OSError):
+        return [*folder.glob(WITHDRAWN_FILE), *folder.glob(f"*/{WITHDRAWN_FILE}")]
+    return []
+
+
+def _noted_in(files: Iterable[Path]) -> Iterator[Withdrawals]:
+    for file in files:
+        with contextlib.suppress(CommandError, OSError, msgspec.DecodeError, KeyError):  # two mates have the same
+            noted = read_config(file, WithdrawnEntries, "a node's list of withdrawals")
+            yield Withdrawals.in_ledger(noted.entries, noted.read_at)
 
 
 def keep_in(folder: Path, withdrawals: Withdrawals) -> None:
@@ -147,7 +176,7 @@ def _found_in(folder: Path) -> list[Surviving]:
         async with asyncio.timeout(PATIENCE_S), Cluster.open(folder) as cluster:
             return await _of_cluster(cluster)
 
-    found, ledgers = list[Withdrawals](), list[Withdrawals]()
+    found, ledgers = list(_noted_in(_nodes_files(folder))), list[Withdrawals]()
     try:
         found += _kept_in(folder) + _kept_in(folder / OBJECTS)
         if (folder / FILE_NAME).exists():

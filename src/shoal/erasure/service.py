@@ -19,6 +19,7 @@ from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.room import ErasureRoom
 from shoal.erasure.steps import POLL_S, Steps
 from shoal.erasure.suspects import Suspects
+from shoal.erasure.withdrawn import keep_withdrawn_file
 from shoal.ledger.calls import MOST_BYTES
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
@@ -78,6 +79,7 @@ class Eraser:
         name, calendar, ledger, network = keeper.name, keeper.calendar, keeper.ledger, keeper.network
         self._keeper, self._calendar, self._store, self._audit = keeper, calendar, store, audit
         self._refresher, self._casework, self.keyring = refresher, casework, keyring
+        self._keep_withdrawn_file = partial(keep_withdrawn_file, name, calendar, ledger, folder)
         self._finder = Finder(calendar, casework, refresher.archive, ledger)
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
@@ -100,6 +102,7 @@ class Eraser:
             "follow erasures": self.follower.keep_memory_clear,
             "erase its disk": self.follower.keep_disk_clear,
             "look for what an erasure has missed": self._look_for_leftovers,
+            "note what has been withdrawn": self._keep_withdrawn_file,
             "keep the ledger's key": self.keyring.run,
         }
 

@@ -5,17 +5,15 @@ import contextlib
 
 import msgspec
 
-from shoal.access import leavers
 from shoal.access.audit_parts import PARTS, Part
-from shoal.access.table import TABLE
 from shoal.casework.case_store import CASES, CasePointer
+from shoal.erasure.withdrawn import WithdrawnEntries
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead, Pointer, pointer_key
 from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import paced, together
 from shoal.windows.calendar import Calendar, Page, page_in
-from shoal.windows.erasures import ERASURES
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import FOLDED, MANIFESTS, Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
@@ -25,7 +23,6 @@ from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import lost_seal
 
 SEAL_PATIENCE_S = 20.0
-WITHDRAWN_KEYS = TABLE, leavers.PREFIX, ERASURES
 _AFTER_SEALS, _LAST_KEY = SEALS.removesuffix("/") + "0", "\U0010ffff"
 
 
@@ -84,8 +81,7 @@ async def stored_in(entries: dict[str, bytes]) -> list[Stored]:
 
 async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:
     """Only the entries on tokens, certificates and erasures."""
-    scans = await together(ledger.scan(prefix, prefix + "~") for prefix in WITHDRAWN_KEYS)
-    return Snapshot({key: entry.value for scan in scans for key, entry in scan.items()}, [], 0, now)
+    return Snapshot((await WithdrawnEntries.read(ledger)).entries, [], 0, now)
 
 
 async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, closed: int, now: float) -> Snapshot:

@@ -53,6 +53,7 @@ FILES = (
     Stock("spares/manifest-*", "dropped", "names nobody", "with its manifest"),
     Stock("derived/* sightings/*", "dropped", "deleted", "at the floors"),
     Stock("unfinished/* *.draft", "dropped", "deleted", "at the next start or write"),
+    Stock("withdrawn.json", "dropped", "hashes stay", "with the ledger's entries"),
     Stock("ledger-key", "dropped", "rewritten", "never"),
     Stock("ledger-mark ledger-write ledger-revision lock lock-place erased", "dropped", "names nobody", "bounded"),
     Stock("watermarks.json relays.json revoked-certificates", "dropped", "names nobody", "bounded"),

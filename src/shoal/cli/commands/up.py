@@ -2,10 +2,12 @@
 
 import argparse
 import contextlib
+import threading
 import time
 from pathlib import Path
 from typing import NoReturn
 
+from shoal.backup import records
 from shoal.cli import options
 from shoal.deploy.local import cluster as local
 from shoal.deploy.settings import DEFAULT_NODES
@@ -37,7 +39,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def watch(cluster: local.LocalCluster) -> NoReturn:
-    """Reports nodes that die, until a signal ends the command."""
+    """Reports nodes that die, until a signal ends the command. A backup's disk that hangs holds up neither."""
+    threading.Thread(target=records.follow_nodes, args=[cluster.directory], daemon=True).start()
     while True:
         for name, status in cluster.newly_dead().items():
             with contextlib.suppress(OSError):  # a closed terminal is no reason to stop the other nodes
