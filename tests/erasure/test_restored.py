@@ -1,5 +1,8 @@
 """An erasure that a restore brings along takes the person as the backup knows them."""
 
+import os
+import time
+
 from tests.cluster.test_backup import restored
 from tests.erasure.test_finding import BOT, acting, much_later, publish, rename
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -49,3 +52,41 @@ def test_a_time_from_before_a_restore_without_messages_still_means_the_person(tm
         new.close_through(END + 900)
         new.save([sighting("since", END + 1000, BOT)])
         assert shoal_json("erase", BOT, "--at", START + 450, "--cluster", new.directory)["messages"] == 1
+
+
+LATE_ERASURES = """
+import asyncio, sys
+
+if "node" in sys.orig_argv:
+    from shoal.erasure.finding import Finder
+
+    async def find_again(self, erasure, real=Finder.find_again):
+        closed = self._calendar.page.closed
+        for _ in range(5):
+            while self._calendar.page.closed == closed:
+                await asyncio.sleep(0.1)
+            closed = self._calendar.page.closed
+        return await real(self, erasure)
+
+    Finder.find_again = find_again
+"""
+
+
+def test_a_stranger_is_spared_although_slots_close_before_the_erasure_has_its_turn(tmp_path, monkeypatch):
+    def has_expired(ts):
+        old.save([sighting(time.time(), time.time())])
+        return old.call("GET", f"/v1/messages?from={int(ts)}&to={int(ts) + 1}").status == 410
+
+    with rig(1, window_s=1, every_s=2, horizon_s=2, retain_s=3600) as old:
+        old.save([sighting("hers", (began := int(time.time()) - 5), "alice"), *rename(began + 3, "alice", "guest")])
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        old.save(rename(freed := time.time(), "guest", "alice"))
+        shoal("settings", "--retain", 4, "--cluster", old.directory)
+        wait_for(lambda: has_expired(freed + 10), "her aliases to expire")
+        shoal("settings", "--retain", 3600, "--cluster", old.directory)
+        old.save([sighting("the stranger's", time.time(), "guest")])
+        assert shoal_json("erase", "guest", "--cluster", old.directory)["names"] == 1
+    (tmp_path / "sitecustomize.py").write_text(LATE_ERASURES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1) as new:
+        assert [each["id"] for each in new.messages(began, began + 1)] == ["hers"]

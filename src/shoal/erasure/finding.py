@@ -24,6 +24,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.tables import TooLarge
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
+from shoal.windows.restores import LastRestore
 
 MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 50
@@ -140,20 +141,14 @@ class Finder:
         """
         survey, reader = self.new_survey(), MentionReader(self._archive, self._casework.cases)
         names = await survey.spelt(hashes := set(erasure.names)) | await reader.spelt(hashes)
-        people, backup_end = await _Search(survey, reader, self._ledger).about(names), self._backup_end
+        people = await _Search(survey, reader, self._ledger).about(names)
+        backup_end = (await LastRestore(self._ledger).read()).closed_through
         for asked in (Request(name, ts) for name in sorted(names) for ts in people.last_held(name, erasure)):
             with contextlib.suppress(InDoubt, TooLarge):
                 more = (await self.find(asked, erasure.number, erasure.until)).erasure
                 if erasure.since <= backup_end or erasure.found_nobody or len(hashes.intersection(more.names)) > 1:
                     return joined(erasure, more, backup_end)
         return erasure
-
-    @property
-    def _backup_end(self) -> int:
-        """A restored cluster takes no record before its erasures are made, and lists the time since as an outage."""
-        page = self._calendar.page
-        last = max(page.downtime.outages.overlapping(page.closed_through - page.settings.window_s), default=None)
-        return last[0] if last else page.closed_through
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
         """A name with no record may be a nick. If an erasure has taken its records, this is a repeat of that."""

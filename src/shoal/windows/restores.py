@@ -12,12 +12,14 @@ class Restore(msgspec.Struct, frozen=True):
 
     `lacked_slots` are the first and the last of which that backup lacked a window. `decisions` is the digest of
     its verdicts and rules, for a backup of 0.5.0 or earlier does not say when it was taken.
+    Its windows were `closed_through` a time of the chat's clock, which a restore by 0.5.0 did not note.
     """
 
     at: float
     taken_at: float
     lacked_slots: tuple[int, int] | None = None
     decisions: str = ""
+    closed_through: int = 0
 
 
 def restores_in(value: bytes | None) -> list[Restore]:
@@ -29,12 +31,15 @@ class LastRestore:
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self._at: float | None = None
+        self._last: Restore | None = None
 
     async def at(self) -> float:
         """Or 0 if there has been none."""
-        if self._at is None:
+        return (await self.read()).at
+
+    async def read(self) -> Restore:
+        if self._last is None:
             entry = await self._ledger.get(RESTORES)
             restores = restores_in(entry.value if entry else None)
-            self._at = restores[-1].at if restores else 0.0
-        return self._at
+            self._last = restores[-1] if restores else Restore(0.0, 0.0)
+        return self._last
