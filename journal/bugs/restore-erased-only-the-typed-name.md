@@ -12,3 +12,9 @@ So across such a gap the two are joined only if they share two names, or if the 
 are erased, and status tells of messages under any name that the backup's holder went on to.
 
 **Test.** `tests/erasure/test_restored.py`.
+
+## Status was silent about earlier names
+
+A model that tested the operator's tools restored a backup with an erasure that 0.5.0 had made. It gave 15 of the person's 20 messages, under her earlier name, and status was healthy.
+Such an entry is the same whether it found nobody or found a later holder in results alone, so following the backup's aliases could destroy a stranger's messages.
+The erasure now notes every name that it leaves in doubt, and status gives the time of a message under it. The second test of `tests/erasure/test_restored.py` shows that.

@@ -42,6 +42,9 @@ def test_one_name_in_common_destroys_nothing_more_but_two_are_the_same_person(tm
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         assert sorted(each["id"] for each in new.messages(START, END)) == ["alice", "bob"]
         wait_for(lambda: "(erased 2)" in str(new.status()["troubles"]), "status to ask about the one in doubt")
+        assert f"{START + 50.0!r}" in str(new.status()["troubles"])
+        shoal("erase", "alice", "--cluster", new.directory)
+        assert f"{START + 50.0!r}" not in str(new.status()["troubles"])
 
 
 def test_a_time_from_before_a_restore_without_messages_still_means_the_person(tmp_path):

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
+from shoal.casework.speakers import Utterance
 from shoal.casework.survey import Survey
 from shoal.erasure.counting import VersionCounter
 from shoal.erasure.extent import joined
@@ -148,6 +150,8 @@ class Finder:
                 more = (await self.find(asked, erasure.number, erasure.until)).erasure
                 if erasure.since <= backup_end or erasure.found_nobody or len(hashes.intersection(more.names)) > 1:
                     return joined(erasure, more, backup_end)
+                who = people.holders.at(asked.name, asked.at or 0.0)
+                erasure = _doubting(erasure, (await survey.all_of(who)).said_by(who))
         return erasure
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:
@@ -233,6 +237,15 @@ class Finder:
             if place.end <= erasure.until and erasure.is_member(member.label, place.end):
                 return f"their name in version {place.version} or a kept case"
         return None
+
+
+def _doubting(erasure: Erasure, said: Iterable[Utterance]) -> Erasure:
+    """With a note of those of the messages that are under other names than its own."""
+    times, names = defaultdict[int, dict[str, float]](dict), set(erasure.names)
+    for each in said:
+        times[stable_hash(each.name)][each.id] = each.ts
+    left = {name: (len(own), max(own.values())) for name, own in times.items() if name not in names}
+    return replace(erasure, in_doubt=erasure.in_doubt | left)
 
 
 def _listing(

@@ -19,17 +19,26 @@ LEFTOVERS = "leftovers"
 
 
 class Leftover(msgspec.Struct):
-    """So many `messages` from before an erasure now count as its `stand_in`'s. The newest has the time `through`."""
+    """So many `messages` from before an erasure now count as its `stand_in`'s. The newest has the time `through`.
+
+    If it `is_in_doubt`, they still count as somebody else's, who shares a name with the person in a restored backup.
+    """
 
     stand_in: str
     messages: int
     through: float
+    is_in_doubt: bool = False
 
 
 async def read_leftovers(ledger: Ledger, calendar: Calendar) -> list[Leftover]:
     """Those that have not expired."""
     entry = await ledger.get(LEFTOVERS) if calendar.erased else None
     found = msgspec.json.decode(entry.value, type=list[Leftover]) if entry else []
+    told, erasures = {each.stand_in for each in found}, calendar.erased.each
+    for erasure in (each for each in erasures if each.stand_in not in told):
+        for name, (messages, ts) in erasure.in_doubt.items():
+            if not any(each.held(name, ts) for each in erasures):
+                found.append(Leftover(erasure.stand_in, messages, ts, is_in_doubt=True))
     return [each for each in found if calendar.settings.slot(each.through) >= calendar.page.floor]
 
 

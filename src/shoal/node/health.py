@@ -155,7 +155,11 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
     if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
-    if left := signs.leftovers:
+    if doubted := [each for each in signs.leftovers if each.is_in_doubt]:
+        messages = _count(sum(each.messages for each in doubted), "restored message", "restored messages")
+        times = _some([repr(each.through) for each in doubted])
+        yield Trouble("erasure_incomplete", f"{messages} may be an erased person's (see who spoke at {times})")
+    if left := [each for each in signs.leftovers if not each.is_in_doubt]:
         messages = _count(sum(each.messages for each in left), "message", "messages")
         remedy = _some([f'`shoal erase "{each.stand_in}"`' for each in left])
         yield Trouble("erasure_incomplete", f"{messages} left of erased people, as late renames show (run {remedy})")

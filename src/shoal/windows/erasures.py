@@ -65,7 +65,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
     `also` are theirs, and those in `but` are not. An own name was anybody's in its `gaps`, before they took it
     or took it back. `counted` has what versions had counted of them. Release 0.3.0 neither writes nor reads these ten.
-    One that `found_nobody` was of a name that no message, alias, result or case had.
+    One that `found_nobody` was of a name that no message, alias, result or case had. For each name that a restore
+    has left `in_doubt` of being theirs, it has the count of messages and the time of the newest.
     """
 
     format: int = 1
@@ -92,6 +93,7 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     but: frozenset[Sighting] = frozenset()
     counted: dict[int, Counts] = {}
     found_nobody: bool = False
+    in_doubt: dict[int, tuple[int, float]] = {}
 
     @property
     def key(self) -> str:
