@@ -117,6 +117,16 @@ def test_listeners_leave_a_deserted_room_together(session):
     assert requests(session) == ["PART #dead"]
 
 
+def test_a_room_that_it_left_to_another_listener_is_in_doubt_until_it_closes_and_is_then_new(session, monkeypatch):
+    monkeypatch.setattr(rooms, "DESERTED_S", 0)
+    hear(session, ":me!shoal@h JOIN #main", ":me!shoal@h JOIN #dead", ":two!shoal@h JOIN #dead")
+    assert listing(session, "#main 9", "#dead 2") == ["PART #dead"]
+    sure_at = session.rooms.listed_at
+    assert listing(session, "#main 9", "#dead 1") == [] and session.rooms.listed_at == sure_at
+    assert listing(session, "#main 9") == [] and session.rooms.listed_at > sure_at
+    assert listing(session, "#main 9", "#dead 1") == ["JOIN #dead"]
+
+
 def test_at_the_servers_limit_deserted_rooms_make_way_at_once(session):
     hear(session, ":me!shoal@h JOIN #live", ":me!shoal@h JOIN #other")
     assert listing(session, "#live 2", "#other 2", "#new 1") == ["JOIN #new"]

@@ -45,6 +45,7 @@ class JoinedRooms:
         self.listed_at = 0.0  # by the wall clock, when it asked for the last list that it has had whole
         self._listing: set[str] | None = None  # what the list that is under way has shown
         self._list_notice = ""
+        self._is_list_in_doubt = False  # those in a room that it has left may be listeners, or people who came since
         self._list_trouble: str | None = None
         self._most_rooms: dict[str, int] = {}  # that each command may name
         self.joined: dict[str, str] = {}  # each folded name, and the server's spelling
@@ -103,6 +104,8 @@ class JoinedRooms:
                 self.found(room)
         elif users > self._left.get(folded, (0.0, 0))[1]:
             self.found(room)
+        else:
+            self._is_list_in_doubt = True
 
     def server_said(self, text: str) -> None:
         """A server that withholds its list may send an empty one, and explain only in a notice."""
@@ -119,7 +122,9 @@ class JoinedRooms:
         self._permanent &= self._listing
         wanted = self._listing | set(map(self._fold, self._owed))
         self._refusals = {room: reason for room, reason in self._refusals.items() if room in wanted}
-        self.listed_at = self._list_asked_at
+        self._left = {room: left for room, left in self._left.items() if room in self._listing}
+        if not self._is_list_in_doubt:
+            self.listed_at = self._list_asked_at
         self._end_list(None)
 
     def list_refused(self, reason: str) -> None:
@@ -188,7 +193,7 @@ class JoinedRooms:
         if self._listing is not None:
             self._list_trouble = "the server does not answer LIST, so it finds no new rooms"
         self._list_at, self._listing, self._list_notice = now + UNANSWERED_S, set(), ""
-        self._list_asked_at = time.time()
+        self._list_asked_at, self._is_list_in_doubt = time.time(), False
         return build("LIST")
 
     def _end_list(self, trouble: str | None) -> None:
