@@ -158,7 +158,7 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
     if doubted := [each for each in signs.leftovers if each.is_in_doubt]:
         messages = _count(sum(each.messages for each in doubted), "restored message", "restored messages")
         times = _some([repr(each.through) for each in doubted])
-        yield Trouble("erasure_incomplete", f"{messages} may be an erased person's (see who spoke at {times})")
+        yield Trouble("erasure_incomplete", f"{messages} perhaps an erased person's (see who spoke at {times})")
     if left := [each for each in signs.leftovers if not each.is_in_doubt]:
         messages = _count(sum(each.messages for each in left), "message", "messages")
         remedy = _some([f'`shoal erase "{each.stand_in}"`' for each in left])
