@@ -77,7 +77,7 @@ if "node" in sys.orig_argv:
 
 def test_a_stranger_is_spared_although_slots_close_before_the_erasure_has_its_turn(tmp_path, monkeypatch):
     def has_expired(ts):
-        old.save([sighting(time.time(), time.time())])
+        old.save([sighting(str(time.time()), time.time())])
         return old.call("GET", f"/v1/messages?from={int(ts)}&to={int(ts) + 1}").status == 410
 
     with rig(1, window_s=1, every_s=2, horizon_s=2, retain_s=3600) as old:
