@@ -8,7 +8,8 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from tests.support.cluster import rig, wait_for
+from tests.cluster.test_backup import restored
+from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import START, bot_names, bots, chatter
 from tests.support.traces import files_with
 
@@ -128,3 +129,22 @@ def test_an_erasure_takes_all_of_one_person_and_nothing_of_anybody_else(seed, li
                     now = seen(cluster)
             assert now == wanted
             assert files_with(cluster.directory, person.mark + "id", person.mark + "n") == []
+
+
+def test_a_restore_from_before_the_erasures_takes_the_same_people_and_nobody_else(tmp_path):
+    (people, periods), rng = history(5, like_irc=True), random.Random(5)
+    with rig(1, clock=START, lanes=3, retain_s=RETAIN_S) as old:
+        play(old, people, periods, rng)
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        wanted, chosen = seen(old), rng.sample(people, 2)
+        for person in chosen:
+            wanted = without(person, *wanted)
+            while left := seen(old)[0] - wanted[0]:
+                period = max(left)[0] - 1
+                assert erase(old, person.names[period], START + period * PERIOD_S + 450)
+                assert max(left) not in seen(old)[0]
+        assert seen(old) == wanted
+        shoal("backup", "--out", tmp_path / "later", "--cluster", old.directory)  # which records them in the first
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1) as new:
+        assert [(now - kept, kept - now) for now, kept in zip(seen(new), wanted, strict=True)] == [(set(), set())] * 2
+        assert files_with(new.directory / "n0", *(each.mark + end for each in chosen for end in ("id", "n"))) == []

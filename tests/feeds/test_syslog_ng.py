@@ -7,10 +7,11 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.cluster import json_lines
+from tests.support.cluster import json_lines, wait_for
 from tests.support.programs import running
 from tests.support.scripted import sighting
 from tests.support.site import START, Site, all_up, eventually, shoal
+from tests.test_known_issues import known
 
 EXAMPLE = Path(__file__).parents[2] / "docs" / "syslog-ng.conf"
 
@@ -95,3 +96,26 @@ async def test_every_record_arrives_through_bad_lines_a_dead_host_an_outage_and_
 def test_the_buffer_keeps_room_for_a_whole_window_of_the_longest_lines():
     sizes = {name: int(size) for name, size in re.findall(r"([\w-]+)-size\((\d+)\)", EXAMPLE.read_text())}
     assert 2 * sizes["log-iw"] * sizes["log-msg"] <= sizes["mem-buf"] < sizes["disk-buf"]
+
+
+@known("syslog-ng knows a log by its name, so a source for the rotated name would send every line twice.")
+def test_the_recipes_source_reads_a_log_that_was_rotated_while_it_was_stopped(tmp_path):
+    log, out, config = tmp_path / "relay.jsonl", tmp_path / "out", EXAMPLE.read_text()
+    config = re.sub(r"(?m)^@define log .*$", f'@define log "{log}"', config)
+    to_file = f'destination d_shoal {{ file("{out}" template("$MESSAGE ")); }};'
+    (tmp_path / "cfgfile").write_text(re.sub(r"(?ms)^destination .*?^};", to_file, config))
+    flags = [f"--{flag}={tmp_path / flag}" for flag in ("cfgfile", "persist-file", "pidfile", "control")]
+
+    def ship(line):
+        log.write_text(line + "\n")
+        with running("syslog-ng", "--foreground", "--stderr", "--no-caps", *flags, log=tmp_path / "said") as shipper:
+            wait_for(lambda: out.exists() and line in out.read_text(), "the line to be read")
+            shipper.terminate()
+            shipper.wait()
+
+    ship("first")
+    with log.open("a") as file:
+        file.write("second\n")
+    log.rename(f"{log}.1")
+    ship("third")
+    assert sorted(out.read_text().split()) == ["first", "second", "third"]
