@@ -1,5 +1,6 @@
 """What an erasure or a revocation over HTTP leaves for a restore to find."""
 
+import json
 import shutil
 
 import pytest
@@ -16,8 +17,8 @@ def test_shoal_up_records_both_in_a_backup_before_its_machine_is_lost(tmp_path):
     def ask(method, path, body=None):
         assert call(manifest["nodes"][0]["url"], method, path, token=manifest["token"], body=body).status == 200
 
-    def recorded():
-        return "".join(path.read_text() for path in backup.glob("objects/withdrawn/*.json"))
+    def has_recorded(kind):
+        return any(json.loads(path.read_text()).get(kind) for path in backup.glob("objects/withdrawn/*.json"))
 
     site, backup = tmp_path / "site", tmp_path / "backup"
     with up(site, "--nodes", 1, "--clock", START) as (_, manifest):
@@ -26,7 +27,7 @@ def test_shoal_up_records_both_in_a_backup_before_its_machine_is_lost(tmp_path):
         shoal("backup", "--messages", "--out", backup, "--cluster", site)
         ask("POST", "/v1/erasures", {"name": BOT})
         ask("DELETE", "/v1/tokens/analyst")
-        wait_for(lambda: '"erasures"' in recorded() and '"revoked"' in recorded(), "the backup to have both")
+        wait_for(lambda: has_recorded("erasures") and has_recorded("revoked"), "the backup to have both")
     shutil.rmtree(site)
     with restored(backup, tmp_path / "new", "--nodes", 1) as new:
         assert (users := {each["user"] for each in new.messages(START, END)}) and BOT not in users
