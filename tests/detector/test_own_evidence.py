@@ -103,7 +103,7 @@ def test_the_author_of_a_copied_line_who_says_nothing_else_is_no_member():
     assert members(chat) == [crew]
 
 
-@pytest.mark.parametrize(("lines", "span_s"), [(1, 30), (8, 30), (1, 580)])
+@pytest.mark.parametrize(("lines", "span_s"), [(1, 30), (8, 30), (1, 580), (8, 580)])
 def test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_are_members(lines, span_s, seed):
     chat = Chat(users=600, seed=seed)
     crew, text = chat.newcomers(45), ADVERT.format("in", "https://signals.example/go")
@@ -114,9 +114,29 @@ def test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_are_members(l
     assert members(chat) == [sorted(crew)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do just what regulars who report a slow raid do.")
-def test_raiders_who_chat_much_and_pad_what_a_few_send_bare_over_minutes_are_members():
-    test_raiders_who_chat_in_the_room_and_pad_what_a_few_send_bare_are_members(lines=8, span_s=580, seed=0)
+@pytest.mark.parametrize(
+    ("size", "span_s", "padding"), [(12, 20, "random"), (12, 20, "ordinary"), (12, 400, "random"), (3, 400, "random")]
+)
+def test_a_later_wave_that_pads_the_text_is_in_the_raid_and_its_reporters_are_not(size, span_s, padding, seed):
+    chat = Chat(users=600, seed=seed)
+    text, room = ADVERT.format("in", "https://signals.example/go"), chat.any_room()
+    first, later = post(chat, text, 20, rooms=[room]), chat.newcomers(size, room)
+    for person in later:
+        added = chat.rare(4) if padding == "random" else chat.filler(4) + chat.rare(1)
+        chat.say(person, chat.random.uniform(400, 400 + span_s), [text, *added])
+    for person in chat.newcomers(8, room, messages=12):
+        chat.say(person, chat.random.uniform(405, 460), ["mods, who keeps posting this?", text])
+    assert members(chat) == [sorted(first + later)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They have every sign of people who report it.")
+def test_regulars_accounts_that_pad_the_text_after_the_raid_are_members():
+    chat = Chat(users=600, seed=0)
+    text, room = ADVERT.format("in", "https://signals.example/go"), chat.any_room()
+    first, later = post(chat, text, 20, rooms=[room]), chat.newcomers(8, room, messages=12)
+    for person in later:
+        chat.say(person, chat.random.uniform(130, 300), [text, *chat.rare(4)])
+    assert members(chat) == [sorted(first + later)]
 
 
 @pytest.mark.parametrize("span_s", [20, 600])
@@ -249,4 +269,15 @@ def test_somebody_who_talks_with_the_target_of_a_crew_is_no_member(seed):
     crew, [friend] = chat.newcomers(40, room := chat.any_room()), chat.newcomers(1, room, messages=30)
     for person in crew * 2 + [friend] * 6:
         chat.say(person, chat.random.uniform(300, 480), ["marlowe77", *chat.filler(8), *chat.filler(4)])
+    assert members(chat) == [sorted(crew)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each did just what a raider did.")
+def test_those_who_report_a_slow_padded_raid_from_regulars_accounts_are_left_out():
+    chat = Chat(users=600, seed=0)
+    text, crew = ADVERT.format("in", "https://signals.example/go"), chat.newcomers(30, messages=8)
+    for person in crew:
+        chat.say(person, chat.random.uniform(100, 700), [text, *chat.rare(4)])
+    for person in chat.newcomers(3, messages=8):
+        chat.say(person, chat.random.uniform(200, 700), ["please ban them", text])
     assert members(chat) == [sorted(crew)]

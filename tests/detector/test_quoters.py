@@ -52,14 +52,14 @@ def test_the_same_people_are_left_out_on_any_number_of_seats(kind):
     assert reported(kind, raid, 0, seats=7) == reported(kind, raid, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raiders who chat and pad one post leave no core.")
-def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out():
-    assert_only_the_raid_is_reported("period", Raid("short", 40, 1, 8, reporters=20, dress="padded"))
+AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Some do not chat in that room in that quarter.")
 
 
-TOO_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each did just what a silent quoter does.")
+@pytest.mark.parametrize("kind", ["period", pytest.param("query", marks=AWAY), "long"])
+def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out(kind):
+    assert_only_the_raid_is_reported(kind, Raid("short", 40, 1, 8, reporters=20, dress="padded"))
 
 
-@pytest.mark.parametrize("posts", [pytest.param(1, marks=TOO_FEW), 2])
+@pytest.mark.parametrize("posts", [1, 2])
 def test_four_raiders_who_pad_what_the_rest_send_bare_are_members(posts):
     assert_only_the_raid_is_reported("period", Raid("short", 9, posts, 0, reporters=0, dress="half padded"))

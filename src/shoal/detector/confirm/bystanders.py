@@ -16,7 +16,8 @@ from shoal.detector.confirm.signature import Signatures
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import PASSING, Index, is_address, message_of, word_of
 from shoal.detector.judge.features import NAMES
-from shoal.detector.quoters import FAIR_SHARE, ActorPosts, quoters
+from shoal.detector.quoters import FAIR_SHARE, quoters
+from shoal.detector.raid_core import ActorPosts
 
 _LENGTH = NAMES.index("length")
 
@@ -61,6 +62,7 @@ def _posts(index: Index, count: int, candidate: Array, message: Array) -> ActorP
         posts=posts,
         other_talk=index.activity[index.user[message[starts]]] - posts,
         second=np.minimum.reduceat(index.table.ts[index.row[message]], starts).astype(np.int64),
+        last_second=np.maximum.reduceat(index.table.ts[index.row[message]], starts).astype(np.int64),
         at_home=np.bincount(actor[visits], index.in_room[message[visits]] > in_visit, len(starts)) > 0,
         actor=actor,
         room=id_of(index.room[message]),

@@ -21,7 +21,8 @@ from shoal.detector.long.describe import Reader
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.own_keys import OwnKeys
 from shoal.detector.long.survey import LongSurvey
-from shoal.detector.quoters import ActorPosts, quoters
+from shoal.detector.quoters import quoters
+from shoal.detector.raid_core import ActorPosts
 from shoal.records.record import Message, encode, mixed, stable_hash, stable_hashes
 from shoal.records.table import Table
 
@@ -48,6 +49,7 @@ def without_quoters(survey: LongSurvey, is_likely: Array, grower: Grower, read: 
             posts=posts[first],
             other_talk=np.maximum(acts.history.lives.said[acts.user] - posts, 0)[first],
             second=np.minimum.reduceat(acts.ts, np.flatnonzero(first)),
+            last_second=np.maximum.reduceat(acts.ts, np.flatnonzero(first)),
             at_home=acts.of_actor(~acts.is_strange)[first] > 0,
             actor=poster,
             room=acts.room[some[found]].astype(np.uint64),
