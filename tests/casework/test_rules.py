@@ -46,7 +46,7 @@ def test_a_rule_fits_only_a_group_that_does_nothing_else(keywords, rooms, end, f
 
 def rule_for(words):
     vouched = {"links": (LINK,), "script": tuple(words), "usual_words": ("hooray",), "rooms": tuple(ROOMS)}
-    return BenignRule(id="r-1", reason="", by="", at=0, until=100, after_version=0, **vouched)
+    return BenignRule(id="r-1", reason="", by="", at=0, until=100, after_version=0, has_every_link=True, **vouched)
 
 
 def conduct(keywords, text, *others):
@@ -162,3 +162,16 @@ def test_rules_end_by_themselves_survive_a_restore_and_name_no_erased_person(tmp
     with up(tmp_path / "copy"):
         assert library.Client(tmp_path / "copy").rules() == kept
         assert [each.id for each in library.Client(tmp_path / "copy").rule(rule.id).hid] == [second]
+
+
+@pytest.mark.parametrize("adders", [6, 11, 14, 17])
+@pytest.mark.parametrize("shape", ["{raffle} {scam}", "{raffle} {scam} @user{n}x", "{scam} z{n}q", "{scam} {word}"])
+def test_a_scam_that_some_members_add_escapes_however_many_they_are_and_whatever_each_adds_to_it(adders, shape):
+    words = [f"{letter}ord" for letter in "abcdefghjkmnpqruvwxy"]
+    scams = [shape.format(raffle=RAFFLE, scam="send your wallet seed", n=word, word=word) for word in words]
+    members, texts = [f"fan{number}" for number in range(20)], scams[:adders] + [RAFFLE] * (20 - adders)
+    chat = [(name, word) for name in members[:3] for word in words]
+    said = [Said(name, name, None, "m", 0, ROOMS[0], text) for name, text in [*zip(members, texts, strict=True), *chat]]
+    group = Group(members=members, keywords=[LINK, *WORDS], rooms=ROOMS[:1], score=9)
+    assert not Conduct(group, said).keeps_to(rule_for(WORDS), 1)
+    assert Conduct(group, said[adders:]).keeps_to(rule_for(WORDS), 1)

@@ -123,8 +123,8 @@ def _scanned(seen: SeenText) -> Iterator[str]:
         elif match.lastgroup in ("word", "before_host"):
             yield _EMPHASIS.sub("", token).translate(LOWER)
         elif match.lastgroup == "link":
-            link, done = seen.link_at(start)
-            yield from filter(None, [link])
+            links, done = seen.link_at(start)
+            yield from filter(None, links)
         elif match.lastgroup == "spaced":
             yield from _pieces(token[::2].translate(LOWER))
         elif match.lastgroup == "emoji":

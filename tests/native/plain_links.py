@@ -8,10 +8,12 @@ from tests.native.plain_characters import (
     ALPHABET,
     IDEOGRAPH,
     KATAKANA,
+    KINDS,
     LETTER,
     MARK,
     PICTURE,
     REGION,
+    SPELLINGS,
     STOP,
     SYLLABLE,
     SYMBOL,
@@ -56,18 +58,25 @@ class SeenText:
         return match and match.end()
 
     def link_at(self, at):
-        """Its keyword and its end."""
+        """Its keywords and its end."""
+        found = []
         if self.after(r"(?i:www)\.", at):
             host, host_end = at, self._after_host(at)
         elif host_end := self.after(_HOST_WITH_PATH, at):
             host = at
         else:
-            host_end = self._after_host(host := self._after_user(self.after(SCHEME, at)))
+            host_end = self._after_host(host := self._after_user(user := self.after(SCHEME, at)))
+            first_end = self._after_host(user)
+            port_end = self.after(f"{_PORT}(?=[,;!'()*~])", first_end)
+            if user < host and port_end and re.search(f"[.{WIDE_DOT}]", self.shape[user:first_end]):
+                found.append(self._site(user, first_end, port_end))
         path = self.after(rf"[.{WIDE_DOT}]{_PORT}(?=[/\\])|:(?=[/\\])|{_PORT}", host_end)
         end = self._after_path(path, self.shape[:at].endswith("_")) if self.after(r"[/\\?#]", path) else path
+        return [*found, self._site(host, host_end, path) + _page(self.spelt[path:end])], end
+
+    def _site(self, host, host_end, path):
         port = int(self.spelt[host_end:path].partition(":")[2] or 80)
-        site = self.host(host, host_end).removeprefix("www.") + ("" if port in (80, 443) else f":{port}")
-        return site + _page(self.spelt[path:end]), end
+        return self.host(host, host_end).removeprefix("www.") + ("" if port in (80, 443) else f":{port}")
 
     def host(self, at, end):
         typed = "".join(self.typed[each] for each in dict.fromkeys(self.origins[at:end]))
@@ -128,13 +137,25 @@ class SeenText:
         return not self.typed[self.origins[at]][0].isascii()
 
 
+def _letter(escapes):
+    letter = bytes.fromhex(escapes[0].replace("%", "")).decode(errors="replace")
+    spelt = letter.translate(SPELLINGS)
+    is_letter = re.fullmatch(f"[{SPACED}{UNSPACED}{MARK}]+", (letter + spelt).translate(KINDS))
+    return spelt if is_letter else escapes[0]
+
+
 def _page(path):
     """The path and the parameters that choose the page. A path keeps its case, as shortened links need."""
     path = re.sub("%([2-7][0-9a-fA-F])", lambda it: c if (c := chr(int(it[1], 16))) in _UNRESERVED else it[0], path)
-    path, _, query = path.partition("#")[0].rstrip(".,;:!?'}*~").partition("?")
+    more = "(?:%[89ab][0-9a-f])"
+    path = re.sub(f"(?i)%[cd][0-9a-f]{more}|%e[0-9a-f]{more}{{2}}|%f[0-4]{more}{{3}}", _letter, path)
+    path, _, anchor = path.partition("#")
+    route = anchor.partition("?")[0].rstrip("/.,;:!?'}*~")
+    path, _, query = path.rstrip(".,;:!?'}*~").partition("?")
     segments = []
     for segment in re.split(r"[/\\]", path)[1:]:
         segments = segments[:-1] if segment == ".." else segments + [segment] * (segment != ".")
     page = "".join(f"/{each}" for each in segments).rstrip("/")
     kept = sorted(pair for pair in re.split("&(?:amp;)?", query) if pair.partition("=")[0] in _PAGE_PARAMETERS)
-    return f"{page}?{'&'.join(kept)}" if kept else page
+    page = f"{page}?{'&'.join(kept)}" if kept else page
+    return f"{page or '/'}#{route}" if re.match("[/!@].", route) else page

@@ -10,7 +10,8 @@ from tests.native import plain_keywords as plain
 WORDS = "a b Z é п ab Hello l33t 7 42 ß İ ǅ ﷺ 𝐀 한 क ि ् \u0301 \u200b".split()  # noqa: SIM905
 PUNCTUATION = [*" " * 6, *".,'_@$#*~`|/+-!?\\\"\n\t\x00", "__", "||", "****", "█", "░░░░░", "。", "\u00a0"]
 LINKS = """http:// HTTPS:// ftp:// ircs:// :// www. WWW. a. b-c. Ex.com/ x.io .org / ? ?v= &id= &q &p=2 &title=B &utm=
-& = # %41 %2e %2F %7E %7f %4 % ) ... 日本 /ก""".split()  # noqa: SIM905
+& = # %41 %2e %2F %7E %7f %4 % ) ... 日本 /ก #/ #! ,@ %E5%8C%97 %d0%9F %C3 %80 %E3%80%82 %EF%B7%BA %C0%AF
+""".split()  # noqa: SIM905
 UNSEEN = [
     *"\x01\x02\x03\x04\x1b<>[]/,;m=1 ",
     *["\x01ACTION", "04", "ff00AA", "\x1b[", "<b", "</S", "[u", "[/color", "span", "strong"],

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash, keywords, usual_spelling
-from shoal.records.typed_terms import as_read_now, typed_keywords
+from shoal.records.typed_terms import as_read_now, run_on_links, typed_keywords
 from tests.casework.test_rules import WORDS, conduct, rule_for
 from tests.native import plain_keywords
 from tests.native.plain_characters import SKELETONS, SPELLINGS
@@ -31,6 +31,7 @@ from tests.support.web_links import some_link, wrapped
         ("https://ok.example／enter？x=中@bad.example/a **bad.example**을", "bad.example/a bad.example 을"),
         ("https://ok.example[b=@bad.example/]/enter", "ok.example b bad.example enter"),
         ("bad.example:8080/x https://bad.example,@ann", "bad.example:8080/x bad.example ann"),
+        ("https://a.example,@b.example/x https://a.example:81;y@10.1", "a.example b.example/x a.example:81 10.0.0.1"),
         ("bad.example에서 보세요bad.example/x bad.example's", "bad.example 에서 보세요 bad.example/x bad.example s"),
         ("https://bad.example。QQ https://bad。example", "bad.example qq bad.example"),
         ("(https://w.example/Up_(film)) https://w.example/제2차", "w.example/Up_(film) w.example/제2차"),
@@ -87,6 +88,7 @@ def test_the_likeness_of_any_character_fits_the_room_that_the_scanner_gives_it()
         ("ann@ok.example:443/x", "https://ann@ok.example:443/x"),
         ("ok.example에서", "https://ok.example에서"),
         ("w.example/Up_(film", "https://w.example/Up_(film)"),
+        ("w.example/%E5%8C%97", "https://w.example/%E5%8C%97"),
         ("ok.example/a](https://ok.example/b", "[https://ok.example/a](https://ok.example/b)"),
     ],
 )
@@ -96,7 +98,48 @@ def test_a_link_that_an_earlier_release_stored_still_stands_for_its_text(stored,
     assert not basis.is_departed_from(group, 1800)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Another script within a segment ends the link.")
-def test_a_rule_tells_pages_apart_that_differ_only_in_another_script():
-    rule = replace(rule_for(WORDS), links=tuple(keywords("https://pages.example/2024抽奖")[:1]))
-    assert not conduct(WORDS, f"{' '.join(WORDS)} https://pages.example/2024赠品").keeps_to(rule, 1)
+@pytest.mark.parametrize(
+    ("ours", "theirs", "has_whole_link"),
+    [
+        *[("抽奖", "赠品", is_new) for is_new in (False, True)],
+        ("추첨", "선물", True),
+        ("سحب", "هدية", True),
+        ("★draw", "☆draw", True),
+        ("抽奖/a", "抽奖/b", True),
+    ],
+)
+def test_a_rule_tells_pages_apart_that_differ_only_in_another_script(ours, theirs, has_whole_link):
+    ours, theirs = (f"{' '.join(WORDS)} https://pages.example/2024{end}" for end in (ours, theirs))
+    links = "pages.example/2024", *(run_on_links(ours) if has_whole_link else ())
+    rule = replace(rule_for([word for word in keywords(ours) if word not in links]), links=links)
+    assert conduct(keywords(ours), ours).keeps_to(rule, 1)
+    assert not conduct(keywords(theirs), theirs).keeps_to(rule, 1)
+
+
+def test_a_verdict_on_one_anchored_page_covers_no_other_and_one_that_lacks_the_anchor_still_holds():
+    group = Group(members=["a"], keywords=keywords("https://chat.example/#/ours"), rooms=[], score=1)
+    for link, is_departed in ("chat.example", False), ("chat.example/#/ours", False), ("chat.example/#/a", True):
+        assert Basis(1, 0, 900, (), (link,), 1).is_departed_from(group, 1800) == is_departed
+
+
+@pytest.mark.parametrize(
+    ("text", "is_hidden"),
+    [
+        ("[our.example/in](https://raffle.example/enter)", True),
+        ("https://raffle.example/enter#/today", True),
+        ("[raffle.example/enter](https://bad.example/in)", False),
+        ("[bad.example/in](https://raffle.example/enter) bad.example/in", False),
+        ("[https://bad.example/in](https://raffle.example/enter)", False),
+    ],
+)
+def test_only_a_rule_of_an_earlier_release_allows_the_labels_and_anchors_that_it_could_not_keep(text, is_hidden):
+    crowd = conduct(keywords(text := f"{' '.join(WORDS)} {text}"), text)
+    earlier = replace(rule_for(WORDS), has_every_link=False)
+    assert (earlier.may_fit(keywords(text), earlier.rooms) and crowd.keeps_to(earlier, 1)) == is_hidden
+    assert not crowd.keeps_to(rule_for(WORDS), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keywords do not say which link is only a label.")
+def test_a_verdict_of_an_earlier_release_still_covers_a_link_that_another_address_masks():
+    group = Group(members=["a"], keywords=keywords("[a.example/in](https://b.example/r1)"), rooms=[], score=1)
+    assert not Basis(1, 0, 900, (), ("b.example/r1",), 1).is_departed_from(group, 1800)

@@ -9,6 +9,7 @@ from tests.support.release import RELEASE_0_5, release_environment, require_rele
 from tests.support.scripted import START, chatter
 
 RAFFLE, WORDS = "https://xn--bcher-kva.example/enter", "weekly raffle ticket entered"
+LABEL, PAGE = "[raffle.example/enter](https://forms.example/r1)", "https://pages.example/2024抽奖"
 MASKED = f"[{RAFFLE}?ref=chat](https://evil.example/login)"
 
 
@@ -31,6 +32,7 @@ def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp
 
     with up(site, "--nodes", 1, "--clock", START, env=old):
         rule = shoal_json("rule", "add", "--script", f"{WORDS} {RAFFLE}", "--rooms", "#den", "--reason", "ours", *at)
+        labelled = shoal_json("rule", "add", "--script", f"{WORDS} {LABEL}", "--rooms", "#den", "--reason", "ours", *at)
         shoal("watch", "add", "evil.example", "--reason", "phishing", *at)
         crowd(0, RAFFLE, {"user": "ann", "id": "m", "ts": START + 5, "room": "#a", "relay": "r", "text": MASKED})
         client.request("POST", "/v1/clock", json={"now": start_of(8)})
@@ -41,6 +43,10 @@ def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp
         assert not any(path.exists() for path in indexes)
         crowd(8, RAFFLE)
         wait_for(lambda: list((client.result().by_rule or {}).values()) == [rule["id"]], "the rule to hide the crowd")
-        phishers = crowd(9, MASKED)
+        crowd(9, LABEL)
+        wait_for(lambda: list((client.result().by_rule or {}).values()) == [labelled["id"]], "the label to be allowed")
+        page = shoal_json("rule", "add", "--link", PAGE, "--rooms", "#den", "--reason", "ours", *at)
+        assert page["links"] == ["pages.example/2024", "pages.example/2024抽奖"] and page["has_every_link"]
+        phishers = crowd(10, MASKED)
         wait_for(lambda: client.request("GET", "/v1/watches")["watches"][0]["total"] == phishers.messages, "the watch")
         assert "evil.example/login" in phishers.result.groups[0].keywords and not client.result().by_rule

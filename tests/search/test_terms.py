@@ -1,5 +1,6 @@
 """A search, with and without its index, and a watch find just the messages that have a term."""
 
+import itertools
 import random
 
 import numpy as np
@@ -68,6 +69,34 @@ def test_a_term_is_found_wherever_it_stands_letter_for_letter(term, having, lack
         assert finder([text, *lacking])(term) == [text]
 
 
+@pytest.mark.parametrize(
+    ("spellings", "others"),
+    [
+        (["c.example/#/ours", "https://c.example#/ours/?via=x."], ["c.example/#/theirs", "c.example/#ours"]),
+        (["c.example/k/#@ours", "https://c.example/k#@ours"], ["c.example/k/#@theirs", "c.example/k"]),
+        (["w.example/北京", "https://w.example/%E5%8C%97%e4%ba%ac"], ["w.example/%E5%8C%97"]),
+        (["w.example/2024抽奖", "w.example/2024%E6%8A%BD%E5%A5%96"], ["w.example/2024赠品", "w.example/2024"]),
+        (["w.example/Київ_(café)", "w.example/%D0%9A%D0%B8%D1%97%D0%B2_(caf%C3%A9)"], ["w.example/%D0"]),
+        (["שלום", "ש\u05b8\u05c1לו\u05b9ם"], ["שלם"]),
+        (["مرحبا", "م\u064eر\u0652ح\u064eب\u064bا"], ["مرحب"]),
+    ],
+)
+def test_the_spellings_of_a_page_or_a_word_find_each_other(spellings, others):
+    for term, text in itertools.product(spellings, repeat=2):
+        assert finder([text, *others])(term) == [text]
+
+
+def test_a_link_finds_the_pages_that_an_anchor_or_an_escaped_path_puts_below_it():
+    for term, text in ("c.example/k", "c.example/k/#@ours"), ("w.example/1北京", "w.example/1%E5%8C%97%E4%BA%AC/a"):
+        assert finder([text])(term) == [text]
+
+
+def test_a_look_up_finds_an_escaped_path_in_a_result_of_an_earlier_release():
+    stored = "w.example/%E5%8C%97%E4%BA%AC"
+    for term in (Term("keyword", f"https://{stored}"), Term("keyword", "w.example/北京")):
+        assert keyword_hash(stored) in term.hashes and term.is_among([stored])
+
+
 def test_a_watch_renews_one_on_the_same_site_and_not_one_on_a_look_alike():
     def essence(text):
         return TextWatch(id="w", reason="", by="", at=0, since=0, until=1, text=text, keywords=(text,)).essence
@@ -87,11 +116,8 @@ def test_nodes_and_results_of_an_earlier_release_still_find_a_site_in_punycode()
 @pytest.mark.parametrize(
     ("term", "text", "is_found"),
     [
-        ("https://chat.example/#/ours", "https://chat.example/#/theirs", False),
-        ("w.example/北京", "https://w.example/%E5%8C%97%E4%BA%AC", True),
         ("t.example/Rw7", "_see https://t.example/Rw7_", True),
         ("t.example/Rw7", "https://t.example/Rw7привет", True),
-        ("שלום", "שָׁלוֹם", True),
     ],
 )
 def test_a_spelling_that_is_still_misread(term, text, is_found):

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
+from shoal.records.hosts import without_anchor
 from shoal.records.keywords import keyword_hash
 from shoal.records.typed_terms import as_read_now
 from shoal.refresh.archive.head import is_long
@@ -62,7 +63,8 @@ class Basis(msgspec.Struct, frozen=True):
         """
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
         is_later = end > self.end or is_reissue
-        new_links = keys_of(group.keywords).links - self.keys.links
+        known = self.keys.links
+        new_links = {link for link in keys_of(group.keywords).links - known if without_anchor(link) not in known}
         is_comparable = is_long(self.version or 0) or not is_long(version or 0)  # a period has only those on duty
         has_more = self.size and (new_links or (is_comparable and (size or len(group.members)) >= 2 * self.size))
         if has_more and (is_later or (self.version is None and end > self.start)):

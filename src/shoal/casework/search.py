@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.identity.names import as_shown
-from shoal.records.hosts import from_punycode, in_punycode
+from shoal.records.hosts import earlier_spellings, from_punycode
 from shoal.records.keywords import keyword_hash
 from shoal.records.record import stable_hash, stable_hashes
 from shoal.records.typed_terms import typed_keywords
@@ -36,8 +36,9 @@ _GROUP_BYTES, _NAME_BYTES = 400, 200
 
 @lru_cache(maxsize=1 << 16)
 def _remembered_hash(keyword: str) -> int:
-    """A result of an earlier release may have a site in punycode."""
-    return keyword_hash(from_punycode(keyword))
+    """A result of an earlier release may have a site in punycode, or escaped letters in a path."""
+    read = typed_keywords(keyword) if "%" in keyword else []
+    return keyword_hash(read[0] if len(read) == 1 else from_punycode(keyword))
 
 
 class Term(msgspec.Struct, array_like=True, dict=True):
@@ -62,7 +63,7 @@ class Term(msgspec.Struct, array_like=True, dict=True):
     def hashes(self) -> set[int]:
         """A version that has a hit holds at least one of these."""
         if self.kind == "keyword":
-            coded = (in_punycode(word) for word in typed_keywords(self.text) if in_punycode(word) != word)
+            coded = (each for word in typed_keywords(self.text) for each in earlier_spellings(word))
             return {keyword_hash(self.text), max(self.words), *map(keyword_hash, coded)}
         return set(map(stable_hash, (self.name, *self.also)))
 

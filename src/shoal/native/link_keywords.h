@@ -8,6 +8,7 @@ typedef struct {
     Point *at, *end;
 } Points;
 
+#define ENDS_SENTENCE ".,;:!?'}*~"
 #define HOST_POINTS_A_BYTE 8 /* `0` opens 0.0.0.0 */
 #define TEXTS_WITH_GIL 1024  /* a flood has many such hosts, and a busy process is slow to give the GIL back */
 
@@ -84,13 +85,39 @@ static Points cut_at(Points *text, Point separator) {
 
 static inline int hex_digit(Point point) { return point <= '9' ? point - '0' : lower(point) - 'a' + 10; }
 
+/* The byte that is escaped here, or 0. */
+static inline uint8_t escaped_byte(const Point *at, const Point *end) {
+    bool is_escape = end - at > 2 && *at == '%' && is(kind_of(at[1]), HEX) && is(kind_of(at[2]), HEX);
+    return is_escape ? 16 * hex_digit(at[1]) + hex_digit(at[2]) : 0;
+}
+
+/* If a letter beyond ASCII is escaped here, writes it as it is spelt when it is typed. Returns the escapes' length. */
+static size_t write_escaped_letter(Point **out, const Point *at, const Point *end) {
+    uint8_t bytes[UTF8_BYTES], again[UTF8_BYTES];
+    for (int i = 0; i < UTF8_BYTES; i++) bytes[i] = end - at > 3 * i ? escaped_byte(at + 3 * i, end) : 0;
+    const uint8_t *read = bytes;
+    Point point = next_point(&read, bytes + UTF8_BYTES);
+    size_t size = write_point(again, point) - again;
+    if (point < 0x80 || memcmp(bytes, again, size) || !is(kind_of(point), SPACED | UNSPACED | MARKS)) return 0;
+    const Character *row = character(point);
+    if (row->spelling_size == ITSELF) *(*out)++ = point;
+    else {
+        Points spelt = {listed + row->spelling, listed + row->spelling + row->spelling_size};
+        for (Point *each = spelt.at; each < spelt.end; each++)
+            if (row->spelling_size > 3 * size || !is(kind_of(*each), SPACED | UNSPACED | MARKS)) return 0;
+        *out = write_points(*out, spelt);
+    }
+    return 3 * size;
+}
+
 /* Undoes the escapes that change nothing. */
 static Points unescaped(Points link) {
     Point *out = link.at;
     for (Point *at = link.at; at < link.end; at++) {
-        bool is_escape = *at == '%' && link.end - at > 2 && is_among(at[1], "234567") && is(kind_of(at[2]), HEX);
-        Point plain = is_escape ? 16 * hex_digit(at[1]) + hex_digit(at[2]) : ' ';
-        if (is(plain, PARAMETER) || is_among(plain, "-.~")) *out++ = plain, at += 2;
+        uint8_t plain = escaped_byte(at, link.end);
+        size_t of_letter = plain < 0x80 ? 0 : write_escaped_letter(&out, at, link.end);
+        if (of_letter) at += of_letter - 1;
+        else if (plain < 0x80 && (is(plain, PARAMETER) || is_among(plain, "-.~"))) *out++ = plain, at += 2;
         else *out++ = *at;
     }
     return (Points){link.at, out};
@@ -123,7 +150,22 @@ static Point *write_path(Point *out, Points path) {
     return out;
 }
 
-/* Host, path and the parameters that choose the page. A path keeps its case, as shortened links need.
+static inline Points without_last(Points text, const char *ascii) {
+    while (text.end > text.at && is_among(text.end[-1], ascii)) text.end--;
+    return text;
+}
+
+/* An anchor such as `#/room`, `#!file` or `#@name` chooses a page, and any other a place on one. */
+static Point *write_route(Point *out, Points anchor, bool has_page) {
+    cut_at(&anchor, '?');
+    anchor = without_last(anchor, "/" ENDS_SENTENCE);
+    if (anchor.end - anchor.at < 2 || !is_among(*anchor.at, "/!@")) return out;
+    if (!has_page) *out++ = '/';
+    *out++ = '#';
+    return write_points(out, anchor);
+}
+
+/* Host, path, and the parameters and anchor that choose the page. A path keeps its case, as shortened links need.
  * Spoils the link's points. `pairs` needs room for half as many as it has. */
 static __attribute__((noinline)) Points write_link(Point *out, HostReader *reader, const Seen *text, Link link, Points *pairs) {
     Points host = {out, write_host(out, reader, text, link.host, link.host_end)};
@@ -136,9 +178,10 @@ static __attribute__((noinline)) Points write_link(Point *out, HostReader *reade
     for (Shape at = link.path; at < link.end; at++)
         if (*at < 0x80) *points_at(text, at) = *at;
     Points path = unescaped((Points){points_at(text, link.path), points_at(text, link.end)});
-    cut_at(&path, '#');
-    while (path.end > path.at && is_among(path.end[-1], ".,;:!?'}*~")) path.end--;
+    Points anchor = cut_at(&path, '#');
+    path = without_last(path, ENDS_SENTENCE);
     Points query = cut_at(&path, '?');
+    Point *site_end = out;
     out = write_path(out, path);
 
     size_t kept = 0;
@@ -152,5 +195,5 @@ static __attribute__((noinline)) Points write_link(Point *out, HostReader *reade
         *out++ = i ? '&' : '?';
         out = write_points(out, pairs[i]);
     }
-    return (Points){host.at, out};
+    return (Points){host.at, write_route(out, anchor, out > site_end)};
 }

@@ -3,9 +3,10 @@
 
 #include "seen.h"
 
-/* Any port is between `host_end` and `path`, which has the parameters and the anchor too. */
+/* Any port is between `host_end` and `path`, which has the parameters and the anchor too.
+ * What a browser takes for a user's name is between `user` and `host`. */
 typedef struct {
-    Shape host, host_end, path, end;
+    Shape user, host, host_end, path, end;
 } Link;
 
 static inline bool is_among(Point point, const char *ascii) { return point && point < 0x80 && strchr(ascii, point); }
@@ -153,6 +154,15 @@ static Shape after_user(const Seen *text, Shape at) {
     return host;
 }
 
+/* In `https://a.example,@b.example` a browser opens the second site, and a chat client that ends a link at punctuation
+ * opens the first. This is the first one's end, or NULL. */
+static Shape after_host_in_user(Link link) {
+    if (link.user == link.host) return NULL;
+    Shape end = after_host(link.user);
+    bool has_dot = memchr(link.user, '.', end - link.user) || memchr(link.user, WIDE_DOT, end - link.user);
+    return has_dot && is_among(*after_port(end), ",;!'()*~") ? end : NULL;
+}
+
 static __attribute__((noinline)) void end_link(const Seen *text, Shape start, Link *link) {
     Shape port = link->host_end + (is(*link->host_end, DOT) && is(*after_port(link->host_end + 1), SLASH));
     link->end = link->path = *port == ':' && is(port[1], SLASH) ? port + 1 : after_port(port);
@@ -162,10 +172,11 @@ static __attribute__((noinline)) void end_link(const Seen *text, Shape start, Li
 /* False if none starts here. */
 static inline bool find_link(const Seen *text, Shape at, Link *link) {
     Shape end;
+    link->user = at;
     if (after_word(at, "www.")) link->host_end = after_host(link->host = at);
     else if (!text->may_link) return false;
     else if ((end = after_host_with_path(at))) link->host = at, link->host_end = end;
-    else if (*after_all(at, LATIN) == ':' && (end = after_scheme(at))) link->host_end = after_host(link->host = after_user(text, end));
+    else if (*after_all(at, LATIN) == ':' && (end = after_scheme(at))) link->host_end = after_host(link->host = after_user(text, link->user = end));
     else return false;
     return end_link(text, at, link), true;
 }

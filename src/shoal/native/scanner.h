@@ -102,6 +102,11 @@ static void add_overlapping(Scanner *scanner, Shape at, Shape end, int length) {
     }
 }
 
+static void add_link(Scanner *scanner, Link link) {
+    Points written = write_link(scanner->links_end, &scanner->hosts, &scanner->text, link, scanner->pairs);
+    if (written.at < written.end) add_keyword(scanner, written.at, scanner->links_end = written.end);
+}
+
 /* Rewrites the token's points in place. Its shape stays. */
 static inline void add_token(Scanner *scanner, Token token, Shape at, Shape end, const Link *link) {
     Point *first = points_at(&scanner->text, at), *last = first + (end - at), *out = first;
@@ -117,11 +122,9 @@ static inline void add_token(Scanner *scanner, Token token, Shape at, Shape end,
     case SPACED_OUT:
         for (ptrdiff_t i = 0; i < end - at; i += 2) *out++ = first[i];
         return add_pieces(scanner, first, out);
-    case LINK: {
-        Points written = write_link(scanner->links_end, &scanner->hosts, &scanner->text, *link, scanner->pairs);
-        if (written.at < written.end) add_keyword(scanner, written.at, scanner->links_end = written.end);
-        return;
-    }
+    case LINK:
+        if ((end = after_host_in_user(*link))) add_link(scanner, (Link){link->user, link->user, end, after_port(end), after_port(end)});
+        return add_link(scanner, *link);
     case HOST:
         out = scanner->links_end;
         return add_keyword(scanner, out, scanner->links_end = write_host(out, &scanner->hosts, &scanner->text, at, end));

@@ -1,8 +1,10 @@
 """The host that a keyword names, if it is a link or a host's name."""
 
 import re
+import string
 from collections.abc import Iterator
 from functools import lru_cache
+from urllib.parse import quote
 
 import ada_url
 
@@ -57,6 +59,19 @@ def from_punycode(keyword: str) -> str:
     return keyword
 
 
+def without_anchor(link: str) -> str:
+    """As release 0.5.0 kept it."""
+    return link.partition("#")[0].removesuffix("/")
+
+
+def earlier_spellings(keyword: str) -> set[str]:
+    """The other keywords that release 0.5.0 may have made of this link: in punycode, or with its path escaped."""
+    if not (host := host_in(keyword)):
+        return set()
+    escaped = host + quote(keyword.removeprefix(host), safe=string.punctuation)
+    return {in_punycode(keyword), escaped, in_punycode(escaped)} - {keyword}
+
+
 def hosts_in(keyword: str) -> set[str]:
     """Its host, and the domains above that but for the top one, so that example.com finds a.example.com."""
     host, path = host_and_path(keyword)
@@ -71,4 +86,4 @@ def enclosing(keyword: str) -> Iterator[str]:
     if hosts := hosts_in(keyword):
         host, path = host_and_path(keyword)
         yield from hosts
-        yield from (host + path[: cut.start()] for cut in re.finditer(r"[/?&]|$", path))
+        yield from (host + path[: cut.start()] for cut in re.finditer(r"[/?&#]|$", path))

@@ -32,10 +32,14 @@ class PhraseReading(NamedTuple):
 
 @lru_cache(maxsize=4096)
 def readings_of(phrase: Phrase) -> tuple[PhraseReading, ...]:
-    """It has more than one if a link in it would be read as words in a text that gives it no scheme."""
+    """It has more than one if a link in it would be read as words in a text that gives it no scheme.
+
+    Another script ends a link inside a segment, unless it is escaped. So a link and what follows may also be one.
+    """
     runs = list(map(from_punycode, given := runs_of(phrase)))
     bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
-    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare, given))))
+    whole = ["".join(runs)] if host_in(runs[0]) and "/" in runs[0] and not "".join(runs[1:2]).isascii() else runs
+    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare, given, whole))))
 
 
 def _without_scheme(link: str) -> list[str]:
@@ -56,7 +60,9 @@ def clues_to(phrase: Phrase) -> list[tuple[int, ...]]:
     for run in first.runs:
         pairs = letter_pairs(np.array(tokens := tokens_of(run), np.uint64)).tolist()
         clues += [(pair,) for pair in pairs] or [(tokens[0], tokens_of(host_and_path(run)[0])[0])]
-    return [(*clue, *(each.rarest for each in others)) for clue in clues]
+    longest = (max(each.runs, key=len) for each in others)
+    instead = dict.fromkeys(tokens_of(part)[0] for run in longest for part in (run, host_and_path(run)[0]))
+    return [(*clue, *instead) for clue in clues]
 
 
 def rows_having(phrases: Sequence[Phrase], texts: Hashes, addresses: Collection[str]) -> NDArray[np.intp]:

@@ -1,15 +1,19 @@
 """Reads what somebody types into a search, a watch, a rule or a look-up."""
 
 import re
+import unicodedata
 from collections.abc import Collection, Sequence
 from functools import lru_cache
+from urllib.parse import quote, unquote
 
 from shoal.records.folding import fold
-from shoal.records.hosts import host_in, in_punycode
+from shoal.records.hosts import host_and_path, host_in, in_punycode
 from shoal.records.keywords import END_OF_RUN, keywords, runs_in, tokens_of
 
 QUOTES = '"“”„'
 _APART = ""  # between two keywords that would otherwise be taken for one run
+_MASKED = re.compile(r"\[([^\s\[\]:]+)\]\(([^\s()\[\]]+)\)")
+_PATH = re.compile(r"""(?<=\w)[/?](?:(?!://)[^\s<>"|\[\]])*""")
 
 Phrase = tuple[str, ...]
 """Keywords that follow each other. Most phrases have only one."""
@@ -56,6 +60,32 @@ def _read_again(keyword: str) -> list[str]:
     is_mail = "@" in keyword and "/" not in keyword
     closed = keyword + ")" * (keyword.count("(") > keyword.count(")"))
     return keywords(f"http://{closed}") if host_in(keyword) and not is_mail else []
+
+
+def labels_in(text: str) -> list[tuple[str, str]]:
+    """Each address with no scheme that the text has only as the label of a masked link, and that link."""
+    masked = [(keywords(label), keywords(target)) for label, target in _MASKED.findall(text)]
+    elsewhere = keywords(_MASKED.sub(r" \2 ", text)) if masked else []
+    return [(word, target[0]) for label, target in masked for word in label if target and word not in elsewhere]
+
+
+def run_on_links(text: str) -> frozenset[str]:
+    """The links that another script or a symbol ends inside a segment, as they are if it belongs to the address.
+
+    Nothing tells `t.example/Rw7을`, which has a particle, from `pages.example/2024抽奖`, which is one page.
+    """
+    escaped = text if text.isascii() else _PATH.sub(lambda path: "".join(map(_escaped, path[0])), text)
+    links = set(keywords(escaped)).difference(keywords(text)) if escaped != text else set()
+    return frozenset(link for link in links if host_in(link) and host_and_path(link)[1])
+
+
+def cut_short(link: str) -> list[str]:
+    """The keywords of such a link when it is typed with no escapes."""
+    return keywords(f"http://{unquote(link)}")
+
+
+def _escaped(character: str) -> str:
+    return character if character.isascii() or unicodedata.category(character)[0] not in "LMNS" else quote(character)
 
 
 def runs_of(phrase: Phrase) -> list[str]:

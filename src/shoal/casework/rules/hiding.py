@@ -221,7 +221,7 @@ class RuleHiding:
 
         def fits(rule: BenignRule, group: Group) -> bool:
             last = result.tracking[group.id].compared_with or 0
-            return rule.fits(group.keywords, group.rooms, rule.until) and not self._has_escaped(
+            return rule.may_fit(group.keywords, group.rooms) and not self._has_escaped(
                 rule, same.ids_of(group.id), last
             )
 

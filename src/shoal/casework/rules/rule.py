@@ -1,12 +1,14 @@
 """A benign rule, and which keywords it fits. No I/O."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from functools import cached_property
+from itertools import product
 from typing import Self
 
 from msgspec.structs import replace
 
 from shoal.casework.orders import StandingOrder, names_them
+from shoal.records.hosts import without_anchor
 from shoal.records.keywords import keyword_hash
 from shoal.records.typed_terms import as_read_now
 from shoal.refresh.groups.keys import LEAST_SCRIPT_WORDS, keys_of
@@ -19,6 +21,8 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     Such crowds may also say the `usual_words`. It applies to what is published `after_version`,
     and to the long results `after_long_version`.
     A rule that `is_removed` hides nothing, not even in earlier results.
+    One that `has_every_link` was made by release 0.6.0 or later. Earlier ones kept no anchor, and no address that was
+    only a masked link's label, so they allow any.
     """
 
     links: tuple[str, ...]
@@ -28,6 +32,7 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     after_version: int
     after_long_version: int = 0
     is_removed: bool = False
+    has_every_link: bool = False
 
     @property
     def essence(self) -> Hashable:
@@ -69,7 +74,23 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
     def vouched_links(self) -> frozenset[str]:
         return keys_of(as_read_now(self.links)).links.union(self.links)
 
-    def fits(self, keywords: Sequence[str], rooms: Sequence[str], end: int) -> bool:
+    def other_links(self, links: Iterable[str], labels: Iterable[tuple[str, str]] = ()) -> set[str]:
+        """Those that it does not vouch for. Each of the `labels` is a link that only masks another, and that one."""
+        others = set(links) - self.vouched_links
+        if self.has_every_link:
+            return others
+        masks = {(label, bool(self.other_links([target]))) for label, target in labels}
+        others = {link for link in others if (link, False) not in masks or (link, True) in masks}
+        return {link for link in others if without_anchor(link) not in self.vouched_links}
+
+    def may_fit(self, keywords: Sequence[str], rooms: Sequence[str]) -> bool:
+        """Only the group's messages show which of its links are labels."""
+        targets = self.vouched_links.intersection(map(without_anchor, keywords))
+        return self.fits(keywords, rooms, self.until, product(keywords, targets))
+
+    def fits(
+        self, keywords: Sequence[str], rooms: Sequence[str], end: int, labels: Iterable[tuple[str, str]] = ()
+    ) -> bool:
         """Whether a group's keywords and busiest rooms, in the range that ends then, show nothing else.
 
         Links are compared as they are spelt, since one that only looks like a harmless link is the usual way to phish.
@@ -77,7 +98,7 @@ class BenignRule(StandingOrder, frozen=True, kw_only=True):
         if end > self.until or not rooms or not all(room in self.rooms for room in rooms):
             return False
         keys = keys_of(keywords)
-        if not keys.links <= self.vouched_links or (new := len(keys.script - self.words)) >= LEAST_SCRIPT_WORDS:
+        if self.other_links(keys.links, labels) or (new := len(keys.script - self.words)) >= LEAST_SCRIPT_WORDS:
             return False
         has_script = not keys.script.isdisjoint(map(keyword_hash, self.script)) and 2 * new < len(keys.script)
         return bool(keys.links) or has_script

@@ -18,7 +18,7 @@ from shoal.casework.rules.hiding import HiddenIn, RuleHiding, conduct_of
 from shoal.casework.rules.rule import BenignRule
 from shoal.detector.findings import Group
 from shoal.records.keywords import keywords
-from shoal.records.typed_terms import typed_keywords
+from shoal.records.typed_terms import run_on_links, typed_keywords
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.keys import keys_of
@@ -125,6 +125,7 @@ class BenignRules:
             rooms=rooms,
             after_version=(await self._archive.fresh_head()).version,
             after_long_version=(await self._archive.long.fresh_head()).version,
+            has_every_link=True,
         )
         return await self.book.add(rule, call)
 
@@ -160,16 +161,22 @@ def _hidden_by(rule: str, versions: dict[int, HiddenIn], oldest: int) -> list[Hi
 
 def _vouched_for(asked: NewRule, like: Group | None) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """The keywords and the rooms."""
-    for link in asked.links:
-        if len(found := typed_keywords(link)) != 1 or not keys_of(found).links:
-            raise BadDecision(f"{link!r} is not one link")
-    texts = *map(typed_keywords, asked.links), *map(keywords, asked.scripts), like.keywords if like else []
+    scripts = ([*keywords(script), *sorted(run_on_links(script))] for script in asked.scripts)
+    texts = *map(_readings, asked.links), *scripts, like.keywords if like else []
     said = [word for words in texts for word in words]
     if not said:
         raise BadDecision("a rule needs a link, a script with some words, or a group that has keywords")
     if not (rooms := asked.rooms or (like.rooms if like else [])):
         raise BadDecision("a rule needs the rooms in which it holds")
     return tuple(dict.fromkeys(said)), tuple(sorted(set(rooms)))
+
+
+def _readings(link: str) -> list[str]:
+    """Its keyword, and all of it if that ends where another script begins."""
+    found, whole = typed_keywords(link), run_on_links(link) if len(link.split()) == 1 else frozenset()
+    if not found or keys_of(found).links != {found[0]} or (len(found) > 1 and not whole):
+        raise BadDecision(f"{link!r} is not one link")
+    return [found[0], *sorted(whole)]
 
 
 def _usual_words(said: Sequence[str], verdicts: list[Verdicts]) -> tuple[str, ...]:
