@@ -20,9 +20,11 @@ from shoal.detector.long.columns import LOW_HALF, cheapest, places
 from shoal.detector.long.describe import Reader
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.own_keys import OwnKeys
+from shoal.detector.long.retelling import retellers
 from shoal.detector.long.survey import LongSurvey
 from shoal.detector.quoters import quoters
 from shoal.detector.raid_core import ActorPosts
+from shoal.records.keywords import keywords
 from shoal.records.record import Message, encode, mixed, stable_hash, stable_hashes
 from shoal.records.table import Table
 
@@ -42,24 +44,24 @@ def without_quoters(survey: LongSurvey, is_likely: Array, grower: Grower, read: 
     table, poster, rows = Table.of(list(map(encode, messages))), actor[some[found]], np.arange(len(found))
     texts = mixed(table.text) + acts.rows.candidate[first][poster].astype(np.uint64)
     copiers = team.keyed(texts, firsts(poster) | firsts(texts), lambda _, totals: totals)
-    ruled = quoters(
-        ActorPosts(
-            candidates=acts.count,
-            candidate=acts.rows.candidate[first],
-            posts=posts[first],
-            other_talk=np.maximum(acts.history.lives.said[acts.user] - posts, 0)[first],
-            second=np.minimum.reduceat(acts.ts, np.flatnonzero(first)),
-            last_second=np.maximum.reduceat(acts.ts, np.flatnonzero(first)),
-            at_home=acts.of_actor(~acts.is_strange)[first] > 0,
-            actor=poster,
-            room=acts.room[some[found]].astype(np.uint64),
-            is_copy=(copiers >= FEWEST_COPIERS) & (np.diff(table.word_starts) >= SHORTEST_COPY),
-            is_marked=np.array([is_quotation(message.text) for message in messages], bool),
-            tokens=tokens_of(table, rows, rows),
-        ),
-        team,
+    posted = ActorPosts(
+        candidates=acts.count,
+        candidate=acts.rows.candidate[first],
+        posts=posts[first],
+        other_talk=np.maximum(acts.history.lives.said[acts.user] - posts, 0)[first],
+        second=np.minimum.reduceat(acts.ts, np.flatnonzero(first)),
+        last_second=np.maximum.reduceat(acts.ts, np.flatnonzero(first)),
+        at_home=acts.of_actor(~acts.is_strange)[first] > 0,
+        actor=poster,
+        room=acts.room[some[found]].astype(np.uint64),
+        is_copy=(copiers >= FEWEST_COPIERS) & (np.diff(table.word_starts) >= SHORTEST_COPY),
+        is_marked=np.array([is_quotation(message.text) for message in messages], bool),
+        tokens=tokens_of(table, rows, rows),
     )
-    quotations = distinct(acts.rows.visit[ruled.is_quotation[actor]])
+    ruled = quoters(posted, team)
+    has_page = np.array(["/" in "".join(keywords(message.text)) for message in messages], bool)
+    quotes = ruled.is_quotation | retellers(posted, has_page, team)
+    quotations = distinct(acts.rows.visit[quotes[actor]])
     is_out = np.isin(survey.acts.rows.visit, quotations) | np.isin(survey.acts.ids, acts.ids[ruled.is_out[actor]])
     quoted = acts.history.keys.key[acts.history.entries_in(quotations)[0]]
     return survey.acts.take(~is_out), replace(grower, owned=grower.owned.less(quoted, team))
