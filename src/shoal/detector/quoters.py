@@ -13,8 +13,8 @@ from shoal.collectives.team import Team
 from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, LONG_TEXT, MINORITY
 from shoal.detector.confirm.tally import FEW_LINES
 from shoal.detector.index.tokens import PASSING
-from shoal.detector.raid_core import MOST_COUNTED, NEARLY_ALL, ActorPosts, Core, script_of
-from shoal.detector.raid_sides import Sides
+from shoal.detector.raid_core import MOST_COUNTED, NEARLY_ALL, ActorPosts, RaidCore, script_of
+from shoal.detector.raid_sides import RaidSides
 
 FAIR_SHARE = 0.5
 """Whoever posts less than this share of what the core's members do has posted seldom."""
@@ -30,7 +30,7 @@ class Quoters(NamedTuple):
 def quoters(posts: ActorPosts, team: Team) -> Quoters:
     """A collective operation. Whoever posted seldom is out if their words or talk set them apart from the core."""
     script, of_actor, of_post = script_of(posts, team), posts.candidate, posts.candidate[posts.actor]
-    core, is_silent = Core.of(posts, script, team), posts.other_talk == 0
+    core, is_silent = RaidCore.of(posts, script, team), posts.other_talk == 0
     has_script = script.held >= np.maximum(LONG_TEXT, ALIKE * core.held / np.maximum(core.read, 1))[of_post]
     adds = script.added > (_most_words(core.added) + core.is_varied)[of_post]
     adds |= (script.echoed > 1 + _most_words(core.echoed)[of_post]) & ~posts.is_copy
@@ -45,7 +45,7 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_seldom &= ~(is_silent & (usual > 1) & (posts.posts >= usual))  # they come only to do all that the core does
     is_plain = posts.has_only(is_marked) & is_seldom
     answers = posts.has_only(adds | is_marked) & is_seldom & can_tell & ~is_plain
-    is_crew, is_late = Sides(posts, script, core, answers, is_plain, is_seldom).settled(team)
+    is_crew, is_late = RaidSides(posts, script, core, answers, is_plain, is_seldom).settled(team)
     answers = (is_plain | answers) & ~is_crew
     is_script = (posts.is_copy | script.is_fixed[of_post]) & (script.added == 0)
     is_talker = _is_unlike_repeaters(posts, ~posts.has_any(is_script), core.repeaters)

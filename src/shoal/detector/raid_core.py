@@ -64,7 +64,7 @@ class ActorPosts(NamedTuple):
         return np.bincount(message_of(self.tokens[tokens]), minlength=len(self.actor))
 
 
-class Script(NamedTuple):
+class RaidText(NamedTuple):
     """Whether each candidate's text `is_fixed`, and which actors are its core. For each post: its words that are the
     core's script, those that the rest of the core never says, and those that it `echoed` from just one of them.
     Of its added words, so many are `shared` with another actor. Most of the actors who are not at home have `brought`
@@ -81,7 +81,7 @@ class Script(NamedTuple):
     native: Array
 
 
-class Core(NamedTuple):
+class RaidCore(NamedTuple):
     """The team's counts for each candidate's core. `read` to `marked` are of the posts that were read, and `added` and
     `echoed` are histograms of those. `repeaters` counts, by their manner, all who post twice and thrice, and `visitors`
     all who are not at home. For each of this seat's posts, `in_room` counts the core's in its room, and `all_in_room`
@@ -106,7 +106,7 @@ class Core(NamedTuple):
     all_in_room: Array
 
     @classmethod
-    def of(cls, posts: ActorPosts, script: Script, team: Team) -> "Core":
+    def of(cls, posts: ActorPosts, script: RaidText, team: Team) -> "RaidCore":
         is_core, in_core = script.is_core, script.is_core[posts.actor]
         of_post = posts.candidate[posts.actor[in_core]]
         manners = True, posts.other_talk == 0, posts.other_talk <= FEW_LINES, ~posts.at_home
@@ -129,7 +129,7 @@ class Core(NamedTuple):
         return np.asarray(self.added[1:].any(0))
 
 
-def script_of(posts: ActorPosts, team: Team) -> Script:
+def script_of(posts: ActorPosts, team: Team) -> RaidText:
     """The core is those who post nothing but what nearly everybody's post holds. Failing five of them, it is those who
     post again and again, then those who say nothing else, and at last everybody.
     """
@@ -166,7 +166,7 @@ def script_of(posts: ActorPosts, team: Team) -> Script:
     is_own, of_visitors = is_added & ~is_address(word), by_visitors / np.maximum(visitors, 1)[of_token]
     is_native = (of_visitors < MINORITY) & ~is_address(word)
     sorts = ~is_added, is_own, is_echo, is_own & (by_all > 1), of_visitors >= MOST, is_native
-    return Script(has_bare, is_core, *map(posts.words, sorts))
+    return RaidText(has_bare, is_core, *map(posts.words, sorts))
 
 
 def _histogram(candidate: Array, words: Array, count: int) -> Array:

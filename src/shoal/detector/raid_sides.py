@@ -11,7 +11,7 @@ from shoal.arrays import Array
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, MINORITY, MOST
 from shoal.detector.confirm.tally import FEW_LINES
-from shoal.detector.raid_core import NEARLY_ALL, ActorPosts, Core, Script
+from shoal.detector.raid_core import NEARLY_ALL, ActorPosts, RaidCore, RaidText
 
 REACTION_S = 3
 """Nobody reads a post and answers it in so few seconds."""
@@ -23,11 +23,11 @@ _Rule = tuple[Array, Callable[[Array], Array]]
 """Counts x candidates; and whom the rule names, given counts x actors."""
 
 
-class Sides:
+class RaidSides:
     """An actor `answers` if they add words to the core's text, unless that `is_plain` from the layout."""
 
     def __init__(
-        self, posts: ActorPosts, script: Script, core: Core, answers: Array, is_plain: Array, is_seldom: Array
+        self, posts: ActorPosts, script: RaidText, core: RaidCore, answers: Array, is_plain: Array, is_seldom: Array
     ) -> None:
         self._posts, self._script, self._core = posts, script, core
         self._answers, self._is_plain, self._is_seldom = answers, is_plain, is_seldom
