@@ -84,7 +84,8 @@ def test_the_smaller_side_of_a_split_says_so_and_sends_its_clients_to_the_larger
 def test_records_find_a_crew_without_two_neighbours_whose_disks_fail(cluster, tmp_path, fault, named):
     with struck(tmp_path, fault):
         assert cluster.save(lines())["saved"] == 200
-        assert [post(cluster, name).status for name in ("n0", "n3", "n4")] == [200] * 3
+        answering = cluster.names if fault == "read-only" else ("n0", "n3", "n4")
+        assert {post(cluster, name).status for name in answering} == {200}
         assert named in (status := cluster.status())["summary"] and "lanes_stuck" not in causes(status)
     wait_for(lambda: cluster.status()["healthy"], "the cluster to be whole")
 

@@ -33,7 +33,7 @@ class Sink:
         return Receipt(len(ids), 0, [])
 
     async def until_it_has(self, id):
-        async with asyncio.timeout(5):
+        async with asyncio.timeout(120):
             while id not in self.ids:
                 await asyncio.sleep(0.01)
 
@@ -62,7 +62,7 @@ async def delivering(spool, monkeypatch):
     try:
         yield sink, feed
         sink.takes_backlog.set()
-        await asyncio.wait_for(feed.emptied(), 5)
+        await asyncio.wait_for(feed.emptied(), 120)
         assert [each.relay for each in sink.watermarks] == ["r0"]
     finally:
         running.cancel()

@@ -104,8 +104,9 @@ def test_an_early_pass_that_goes_wrong_costs_the_refresh_no_attempt(spy, fault):
         cluster.close_through(END)
         result = cluster.latest()
         assert (result["failure"], result["messages"], result["cost"]["attempts"]) == (None, len(records), 1)
-        if fault.startswith("while"):  # one that fails just as it is stopped may serve the refresh
-            wait_for(lambda: not any(map(psutil.pid_exists, pids(kind="early"))), "its process to end")
+        unused = pids(kind="early") - pids(kind="result")  # one that fails just as it is stopped may serve the refresh
+        assert unused or not fault.startswith("while")
+        wait_for(lambda: not any(map(psutil.pid_exists, unused)), "its process to end")
 
 
 def test_an_erasure_ends_every_process_that_has_kept_early_work(spy):

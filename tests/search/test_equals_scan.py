@@ -37,7 +37,7 @@ class Chat:
     def period(self, start):
         rng, records = self.rng, []
         edges = [start + WINDOW_S * rng.randrange(1, 6) + rng.uniform(-1, 1) for _ in range(40)]
-        for number, ts in enumerate(sorted([*edges, *(start + rng.uniform(2, PERIOD_S - 2) for _ in range(160))])):
+        for number, ts in enumerate(sorted([*edges, *(start + rng.uniform(2, PERIOD_S - 2) for _ in range(260))])):
             names = rng.choice(self.names)
             if rng.random() < 0.08:
                 records += self._renamed(names, ts)
@@ -120,10 +120,10 @@ def check(cluster, rng, nodes):
     for span in {}, part:
         listed = cluster.messages(*(span.get(edge, whole[edge]) for edge in ("from", "to")))
         assert check_search(cluster, "n0", listed, span | {"limit": 1000}) == len(listed) > 20
-        for number in range(5):
-            example, given = rng.choice(listed), span | {"limit": 300}
+        for number in range(12):
+            example, given = rng.choice(listed), span | {"limit": rng.choice([150, 1000])}
             given |= {"q": " ".join(rng.sample(TERMS, rng.choice([1, 1, 2])))} if number % 4 else {}
-            given |= {"user": example["user"], "limit": 25} if number % 3 == 0 else {}
+            given |= {"user": example["user"], "limit": 15} if number % 3 == 0 else {}
             given |= {"room": example["room"]} if rng.random() < 0.3 else {}
             check_search(cluster, rng.choice(nodes), listed, given)
 
@@ -148,8 +148,8 @@ def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed):
         def next_period(start):
             records = chat.period(start)
             rng.shuffle(records)
-            cluster.save([*late, *records[70:]])
-            late[:] = records[:70]
+            cluster.save([*late, *records[100:]])
+            late[:] = records[:100]
             cluster.close_through(start + PERIOD_S)
             wait_for_review(cluster, start + PERIOD_S)
 

@@ -152,11 +152,11 @@ def test_copies_on_both_sides_of_a_growth_count_once():
 
 def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_shares(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
-        "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 1000\n"
+        "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 2000\n"
         "import shoal.search.searchers as s; s.SHARE_KEYS = 3000"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    network, end = Network(Scenario(users=200, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
+    network, end = Network(Scenario(users=400, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
     with rig(3, clock=float(START), lanes=3) as cluster:
         for start in range(START, end, 900):
             parcels = network.parcels(start, start + 900, range(20), 10**5)
@@ -171,7 +171,7 @@ def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_share
             wait_for_review(cluster, start + 900)
         listed, span = cluster.messages(START, end), {"from": START, "to": end, "limit": 1000}
         assert ask(cluster, "search", **span)["total"] == len(listed)
-        for given in {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
+        for given in {"q": "you"}, {"q": '"of the"'}, {"user": min(misnamed)}, {"room": listed[0]["room"], "q": "the"}:
             assert check_search(cluster, "n1", listed, span | given)
 
 

@@ -25,13 +25,13 @@ SETTINGS = Settings(lanes=3, window_s=2, every_s=6, horizon_s=6, grace_s=0.5)
 SLOW_ANALYSIS_S = 60.0
 
 
-def perform(script):
+def perform(script, **options):
     async def play(world):
         await asyncio.sleep(35)  # past every allowance for starting up
         await script(world, Clients(world))
         await converge(world)
 
-    World(0, SETTINGS, 3, folded_slots=NO_FOLDING).run(play)  # these count seals in the ledger
+    World(0, SETTINGS, 3, **options).run(play)
 
 
 @contextlib.contextmanager
@@ -200,7 +200,7 @@ def test_repair_catches_up_when_every_call_is_slow():
             await asyncio.sleep(20)
             assert machine.node.keeper.storage.repair.copies_short == 0
 
-    perform(script)
+    perform(script, folded_slots=NO_FOLDING)  # it counts single seals
 
 
 def test_repair_that_began_on_a_full_disk_speeds_up_as_soon_as_there_is_room():
@@ -231,7 +231,7 @@ def test_repair_on_a_full_disk_does_not_fetch_all_that_it_lacks_in_each_pass():
         assert world.answers["Get"] - before < 20 < machine.node.keeper.storage.repair.copies_short
         machine.full = 0
 
-    perform(script)
+    perform(script, folded_slots=NO_FOLDING)  # it counts single seals
 
 
 def slow_writes(monkeypatch, is_slow, delay_s):
@@ -363,7 +363,7 @@ def test_a_node_that_sheds_work_lists_itself_as_a_third_holder_only_afterwards(m
         await asyncio.sleep(60)
         assert len(set(rewrites)) > 60
 
-    perform(script)
+    perform(script, folded_slots=NO_FOLDING)  # it counts single seals
 
 
 def test_repair_drops_the_batches_of_small_windows_together(monkeypatch):

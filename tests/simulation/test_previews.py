@@ -3,6 +3,7 @@
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from shoal.refresh.service import Results
@@ -64,11 +65,12 @@ def previewing_node(seen):
     return PreviewingNode
 
 
-def test_a_confirmed_preview_has_exactly_the_sealed_records(monkeypatch):
+@pytest.mark.parametrize("first", [0, 20])
+def test_a_confirmed_preview_has_exactly_the_sealed_records(first, monkeypatch):
     monkeypatch.setattr(last_windows, "LEAST_BYTES", 0)
     monkeypatch.setattr(node, "Results", PreviewingResults)
     monkeypatch.setattr(world, "Node", previewing_node(seen := Counter()))
-    for seed in range(20, 26):
+    for seed in range(first, first + 20):
         print("seed", seed)
         world_for(seed).run(play)
-    assert seen["confirmed"] > 20
+    assert seen["confirmed"] > 50

@@ -73,6 +73,13 @@ def test_sums_of_another_pass_or_seat_are_not_used(hours, monkeypatch):
     assert totals(hours[:22], new, seats=2)[0] == totals(hours[:22], [None] * 2, seats=2)[0]
 
 
+def test_summaries_of_quarter_hours_show_the_same_campaigns(chat, central):
+    quarters = summaries_of(table_of(chat), Team.solo(), every_s=900)
+    found = long_pass(list(quarters), chat.start, chat.end, Team.solo(), lambda wanted: []).findings
+    pairs = compare(found.groups, 1, central.groups, 1).pairs
+    assert sum(pair.f1 for pair in pairs) >= 0.85 * len(central.groups)
+
+
 def test_summaries_of_quarter_hours_add_up():
     town = small_town()
     crew = dripping(town, "the best rates are at https://rates.example".strip, posts=150)
