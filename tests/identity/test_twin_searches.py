@@ -134,3 +134,24 @@ def test_twins_do_not_expire_before_their_copies_range_is_made_again(is_slow, pa
         mark.unlink(missing_ok=True)
         wait_for(lambda: cluster.call("GET", "/v1/expiry").json()["kept_from"] > NOON, "the twins to expire")
         assert newest(cluster)[NOON + 3600]["messages"] == 0
+
+
+def test_a_lead_with_no_time_between_refreshes_still_searches_a_window_that_is_back(patched, tmp_path):
+    patched(f"""
+import os, shoal.refresh.twin_keys as k, shoal.refresh.lead.twin_review as r
+async def of(self, source, usual=k.TwinKeys.of):
+    return None if os.path.exists("{tmp_path}/unreadable") else await usual(self, source)
+k.TwinKeys.of, r.TwinReview.has_work = of, lambda *_: False
+""")
+    with rig(1, clock=float(NOON), lanes=1) as cluster:
+        search = partial(ask, cluster, "search", q="absent", allow_missing="true")
+        say(cluster, later := NOON + 2700)
+        (tmp_path / "unreadable").touch()
+        send_again(cluster, later, waits=False)
+        wait_for(lambda: search()["coverage"]["measured_to"] == later + 900, "the review")
+        assert search(**{"from": later})["coverage"]["clocks_capped"]
+        (tmp_path / "unreadable").unlink()
+        cluster.close_through(later + 1800)
+        wait_for(lambda: search()["coverage"]["measured_to"] == later + 1800, "the next review")
+        answer = cluster.call("POST", "/v1/queries", {"from": later, "to": later + 900})
+        assert (answer.status, answer.json().get("messages")) == (200, 0)

@@ -35,6 +35,7 @@ class TwinReview:
         """Also the published ranges that have far copies in these windows, or newly anywhere."""
         window_s, seals = page.settings.window_s, [seal for seal in seals if seal.records]
         after = await self._with_new(_by_present_rules(head, page), page, {seal.slot for seal in seals})
+        after = await self._with_returned(after, page)  # queries wait for this, and there may be no other time for it
         runs = {run for seal in seals for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))}
         news = [(run.start * window_s, run.stop * window_s) for run in runs]
         spans = {span for link in after.links for each in news for span in link.across(*each)}
