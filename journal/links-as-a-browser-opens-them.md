@@ -50,6 +50,9 @@ of a busy machine, in two runs.
 | An international host that was seen lately | 0.7 to 1.0 µs | 1.9 µs |
 | A new international host | 0.7 to 1.0 µs | 12 to 15 µs |
 
+Measured again once anchors and escaped letters were read, a message took 0.5 µs with no link, 0.8 µs with a plain one and 0.7 µs
+with an escaped path. Release 0.5.0 took 0.5, 0.7 and 0.8 µs beside it.
+
 A first version noted where each character came from in every text, and took 0.8 µs with no link. Plain ASCII now needs no
 such note. Asking the library takes the GIL, which the scanner then keeps for 1,024 texts, so that a flood of such hosts
 does not wait for it each time.

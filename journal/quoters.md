@@ -63,10 +63,42 @@ The same scenes have 37 innocent groups and 2,312 others. The 40 long scenes hav
 | A slice of a crowd: four fifths of its acts are in a candidate twice as large, whose probability is under 0.1 | 10 | 16 |
 | The same, only if its own probability is under 0.9 | 9 | 1 |
 
-The last is worth building. We did not ship it, since it is the best of 18 settings on the same scenes, and has not been tried on others.
+The last was the best of 18 settings, so we tried it again on 200 new scenes (seeds from 700,000), which have 35 innocent groups and 2,032 others.
+
+| Dropped | Innocent groups | Others |
+|---|---|---|
+| Under a probability of 0.8 | 8 | 45 |
+| A slice of a crowd | 5 | 25 |
+| The same, only under 0.9 | 5 | 1 |
+| Under 0.9, and inside any rejected candidate | 15 | 24 |
+
+So the gain holds, but it is a seventh of the innocent groups. It is not built yet.
+
+Those scenes have 254 bystanders, and 232 of them are in two. In both, a campaign of over 300 accounts posts unrelated lines. Many small groups come of
+that, mostly with one bystander each, and one large group has 155. We tried leaving out of a flood of at most 12 whoever is in no other group, if three fifths
+of its members are in one. That removed 19 bystanders and 19 true members, so it was not kept.
+
+## Raiders who add words
+
+The first rule took raiders for quoters if they added words and were few, came later or chatted. `detector/raid_sides.py` asks what such people did together.
+It uses the sums that were there, so it adds no round. We thought of telling padding from an answer by everyday words, but that fails in other languages.
+We also thought of keeping all who add words if some came before the first bare post, but so do reporters of a raid that began in the period before.
+
+| Scenes | 0.5.0 | The first rule | Now |
+|---|---|---|---|
+| 40 periods over #ubuntu with 684 reporters: those in a group; raids that are not whole | | 0; 0 | 0; 0 |
+| The same, where every raider pads | | 10; 6 | 3; 0 |
+| The same, where half do | | 10; 9 | 10; 5 |
+| 20 new periods with 309 reporters | 1; 4 | | 0; 0 |
+| The same, where every raider pads | 20; 4 | | 0; 0 |
+| The same, where half do | 19; 4 | | 1; 1 |
+| The second generator of periods, 9 new runs: F1; innocent groups; bystanders | 0.9971; 0; 0 | | 0.9971; 0; 0 |
+| The second generator of days, 9 new runs | 0.9994; 2; 0 | | 0.9994; 2; 0 |
+| The first 70 of the new scenes of `training` | | 0.918; 14; 241 | 0.918; 14; 241 |
+
+The first three rows are from before two small changes to the new rules.
 
 ## What is left
 
-Where every raider pads or varies the text, posts once and chats too, there is no core, and a reporter does just what a raider does. Fewer than
-five raiders who add words to a text that the rest send bare are taken for quoters. So is a later wave that does so once each, in the same rooms, and so are
-talkative raiders who do so over many minutes. Release 0.5.0 kept all of those. The tables above are from before [the rule for such crews was widened](bugs/a-greeting-hid-raiders-who-pad.md).
+Accounts that chat in a room like regulars, and add words once after the raid began, have every sign of a quoter. They are left out unless they come in
+its burst or far outnumber it. Release 0.5.0 kept them. Where every raider is like that, or the raid is slow and wholly padded, a reporter may be a member.
