@@ -21,6 +21,8 @@ def cluster():
         sighting("old", START + 300, "crew00", "the plan is on"),
         {"ts": START + 310, "user": "guest", "same_as": "dora"},
         sighting("reply", START + 320, "guest", "fine by me"),
+        sighting("broken", START + 325, "spammer", "see spam[.]example/free"),
+        sighting("whole", START + 326, "mod", "do not open spam.example/free"),
         sighting("at", START + 330, "@crew02", "no relation"),
         *(sighting(f"in{n}", START + 340, "odd", "oddity", room) for n, room in enumerate(["", "a\tb", LONG_ROOM])),
         *(sighting(f"fast{n}", START + 100 + 10 * n, "fast", f"word{n}", "#fast") for n in range(61)),
@@ -74,7 +76,10 @@ def test_names_rooms_and_links_are_read_as_people_type_them(cluster):
     assert get(cluster, "queue", room=room)["total"]
 
 
-def test_an_exact_name_goes_first(cluster):
+def test_an_exact_name_or_text_goes_first(cluster):
+    found = get(cluster, "search", q=(typed := "spam[.]example/free"))
+    assert found["first"]["id"] == "broken" and "unbroken link is in 1 message" in found["notes"][0]
+    assert cluster.call("POST", "/v1/watches", {"text": typed, "reason": "spam"}).json()["text"] == typed
     assert [each["id"] for each in get(cluster, "search", user="@crew02")["messages"]] == ["at"]
     assert get(cluster, "search", user="@crew02", q="coins")["total"] == 0
     assert get(cluster, "lookup", user="@crew02")["matches"] == []

@@ -11,6 +11,7 @@ from shoal.records.phrases import Phrase
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING
+from shoal.runtime.terminal import counted
 from shoal.search.answers import SearchResult
 from shoal.search.service import MessageSearch, SearchAsked, SearchOutcome
 
@@ -24,15 +25,16 @@ class Meanings:
     def __init__(self, search: MessageSearch) -> None:
         self._search, self.notes = search, list[str]()
 
-    async def result(self, asked: SearchAsked, user: str | None, as_typed: tuple[Phrase, ...]) -> SearchResult:
-        """`asked` has any broken link mended. Somebody may also have posted it just `as_typed`."""
-        if (found := await self._search.result(asked, user)).total:
-            return found
-        meant, who = asked._replace(room=asked.room and await self.room(asked.room)), user and await self.name(user)
-        if (meant, who) != (asked, user):
-            found = await self._search.result(meant, who)
-        if not found.total and as_typed != asked.phrases:
-            found = await self._search.result(meant._replace(phrases=as_typed), who)
+    async def result(self, asked: SearchAsked, user: str | None, mended: tuple[Phrase, ...]) -> SearchResult:
+        """`mended` are its phrases with any broken link made whole. Spammers break links too, so those go second."""
+        if not (found := await self._search.result(asked, user)).total:
+            room, who = asked.room and await self.room(asked.room), user and await self.name(user)
+            if (room, who) != (asked.room, user):
+                found = await self._search.result(asked := asked._replace(room=room), user := who)
+        if mended != asked.phrases and (whole := await self._search.result(asked._replace(phrases=mended), user)).total:
+            also = f"This is for the text as typed. The unbroken link is in {counted(whole.total, 'message')}."
+            self.notes.append(also if found.total else "The link was read without its disguise.")
+            found = found if found.total else whole
         return replace(found, notes=self.notes)
 
     async def name(self, typed: str) -> str:

@@ -162,8 +162,10 @@ class WholeQueue(NamedTuple):
         if asked.assignee:
             yield lambda each: (self.assignee_of(each) or "-") == asked.assignee
         if asked.keyword:
-            term = Term("keyword", refanged(asked.keyword))
-            yield lambda each: term.is_among((*each.keywords, *each.links, *each.sites, *_sites_among(each.keywords)))
+            terms = [Term("keyword", text) for text in {asked.keyword, refanged(asked.keyword)}]
+            yield lambda each: any(
+                it.is_among((*each.keywords, *each.links, *each.sites, *_sites_among(each.keywords))) for it in terms
+            )
         if asked.room:
             known = {room for each in self.groups.values() for room in each.rooms}
             meant = next(filter(known.__contains__, room_readings(asked.room)), None)

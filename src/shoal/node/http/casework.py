@@ -352,7 +352,8 @@ async def look_up(request: web.Request) -> web.Response:
 async def _meant(request: web.Request, typed: Term) -> Term:
     """A name keeps its "@" if anybody is known by just that, even somebody who is in no group."""
     if typed.kind != "user":
-        return Term(typed.kind, refanged(typed.text))
+        mended = Term(typed.kind, refanged(typed.text))
+        return mended if mended != typed and await parts_of(request).casework.has_nothing_on(typed) else typed
     parts, (_, *bare) = parts_of(request), name_readings(typed.text)
     if not bare or parts.keeper.calendar.page.level < SEARCH_LEVEL or not await parts.casework.has_nothing_on(typed):
         return typed

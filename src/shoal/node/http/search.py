@@ -45,7 +45,7 @@ class SearchParameters(msgspec.Struct, forbid_unknown_fields=True):
     def asked(self) -> SearchAsked:
         if self.start is not None and self.end is not None:
             Range(self.start, self.end)
-        phrases = tuple(phrases_in(refanged(self.q)))
+        phrases = tuple(phrases_in(self.q))
         if self.q.strip() and not 0 < sum(map(len, phrases)) <= MOST_KEYWORDS:
             raise Refusal(400, f"give from 1 to {MOST_KEYWORDS} words, links or sites; punctuation is not searched")
         wanted = self.start, self.end, self.allow_missing, self.limit, self._place()
@@ -89,7 +89,7 @@ async def _admitted(request: web.Request) -> AsyncIterator[Parts]:
 async def search_messages(request: web.Request) -> web.Response:
     given = read_parameters(request, SearchParameters)
     async with _admitted(request) as parts:
-        found = await Meanings(parts.search).result(given.asked(), given.user, tuple(phrases_in(given.q)))
+        found = await Meanings(parts.search).result(given.asked(), given.user, tuple(phrases_in(refanged(given.q))))
     note_speakers(request, (each.user for each in (*found.messages, found.first) if each))
     return json(found)
 

@@ -1,10 +1,8 @@
 """The calls that add, list, read and remove watches. They show anybody's messages, so they need an investigator."""
 
 from aiohttp import web
-from msgspec.structs import replace
 
 from shoal.casework.events.log import EVENTS_LEVEL
-from shoal.casework.readings import refanged
 from shoal.casework.watches.watch import NewWatch
 from shoal.node.http.auditing import note_speakers
 from shoal.node.http.casework import call_key, refusing
@@ -26,7 +24,6 @@ async def list_watches(request: web.Request) -> web.Response:
 @allow("investigator", "admin")
 async def add_watch(request: web.Request) -> web.Response:
     asked = await read_json(request, NewWatch)
-    asked = replace(asked, text=refanged(asked.text))
     await require_level(request, EVENTS_LEVEL, "a watch")
     with refusing():
         return json(await parts_of(request).casework.watches.add(asked, caller(request), call_key(request)))
