@@ -13,6 +13,9 @@ done get a manifest at that point. A node that finds another's manifest therefor
 
 Deleting each old object at once was rejected, since a refresh with an old seal would publish the window as missing. Refusing the erasure would have left the person in.
 
+At first every lane also made room for a node whose disk another program had filled. That replaced the lead two dozen times, and erasures took over half a minute. A node that is full
+from the start is now passed over, if its crew can do without it.
+
 **Cost.** One small call to each of the crew for every window that is rewritten. The rest happens only when room is short.
 
 **Test.** `tests/erasure/test_room.py`.

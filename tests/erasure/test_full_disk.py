@@ -40,6 +40,8 @@ def test_erasures_pass_a_full_disk_which_follows_them_once_it_has_room(tmp_path,
         others = {each["id"] for each in records if each["user"] not in people}
         assert all({each["id"] for each in cluster.messages(START, END, node)} == others for node in cluster.names)
         wait_for(lambda: "n1 cannot erase its disk" in str(cluster.status()["troubles"]), "status to say so")
+        assert "withdrawn" not in cluster.status()["summary"]
+        assert not any("room.py" in cluster.local.layout.log(name).read_text() for name in cluster.names)
 
         switch.unlink()
         wait_for(lambda: not files_with(cluster.directory, *people), "the disk to be erased")

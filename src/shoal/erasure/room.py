@@ -9,6 +9,7 @@ import sys
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import or_none, together
@@ -43,7 +44,7 @@ class DropReplaced(Call[bool]):
 
 @dataclass
 class _Spent:
-    """Of one lane, since room was last made. It did not help the `hopeless` nodes, so it is not made for them again."""
+    """Of one lane, since room was last made. The `hopeless` nodes were full already, so none is made for them."""
 
     step: int
     nbytes: int = 0
@@ -72,8 +73,10 @@ class ErasureRoom:
 
     async def is_short(self, lane: int, nbytes: int) -> bool:
         """Whether so many more would bring the erasure to over half of the room that a node had to spare."""
-        short = await self._with_less(lane, self._spent(lane).nbytes + 2 * nbytes)
-        return not (short <= self._spent(lane).hopeless and self._can_do_without(lane, short))
+        spent = self._spent(lane)
+        if (short := await self._with_less(lane, spent.nbytes + 2 * nbytes)) and not spent.nbytes:
+            spent.hopeless = await self._with_less(lane, 0)
+        return not (short <= spent.hopeless.union(self._calendar.page.unusable) and self._can_do_without(lane, short))
 
     async def make(self, lane: int) -> None:
         """Nothing is deleted while a node may still go by an old entry. Raises RetryLater if the erasure must wait."""
@@ -86,10 +89,13 @@ class ErasureRoom:
                     f"it needs room on the disks, and can free none until {min(behind)} is up and upgraded"
                 )
             return
-        await self._outlast_lead()
+        while True:
+            with contextlib.suppress(Replaced):  # another lane may be making room too
+                await self._outlast_lead()
+                break
         call = DropReplaced(lane, number_at(spent.step), spent.others)
         await together(or_none(self._network.call(each, call)) for each in self._present(lane))
-        self._by_lane[lane] = _Spent(spent.step, hopeless=await self._with_less(lane, 0))
+        self._by_lane[lane] = _Spent(spent.step)
 
     def _spent(self, lane: int) -> _Spent:
         step = self._calendar.page.erasure_step

@@ -52,16 +52,16 @@ async def keep_withdrawn_file(name: str, calendar: Calendar, ledger: Ledger, fol
         while state() == before:
             await calendar.changed.after(calendar.changed.count)
 
-    async def write() -> int:
-        stamp, now = await ledger.get(STAMP), await WithdrawnEntries.read(ledger)
-        await asyncio.to_thread(write_whole, folder / WITHDRAWN_FILE, msgspec.json.encode(now))
-        return stamp.revision if stamp else 0
+    async def read() -> tuple[int, WithdrawnEntries]:
+        stamp = await ledger.get(STAMP)
+        return stamp.revision if stamp else 0, await WithdrawnEntries.read(ledger)
 
     while True:
         is_ours, _ = before = state()
         try:
             if is_ours:
-                seen = await keep_trying(write, "note what has been withdrawn")
+                seen, now = await keep_trying(read, "read what has been withdrawn")
+                await asyncio.to_thread(write_whole, folder / WITHDRAWN_FILE, msgspec.json.encode(now))
                 await first_done(
                     keep_trying(partial(ledger.watch, STAMP, seen), "follow the tokens"), change_from(before)
                 )
