@@ -51,7 +51,7 @@ class Remains:
     async def may_follow(self, last: Pointer, job: Job, missing: set[Window]) -> bool:
         """Whether a reissue that misses these windows may follow that version.
 
-        It may lack one that was counted only if that is gone for good, and late records would else never be counted.
+        It may lack one that was counted only if that is gone for good, and late messages would else go uncounted.
         """
         page, settings = await self._calendar.refresh(), self._calendar.settings
         unread = settings.slot(last.read_through)
@@ -64,7 +64,7 @@ class Remains:
         later = set(settings.windows_in(list(page.opened_in(unread, settings.slot(job.read_through)))))
         seals, slots = await self._seals.of_windows(later - missing), settings.slots(last.start, last.end)
         is_settled = (await self._calendar.refresh()).erasure_step == page.erasure_step  # an erasure replaces objects
-        return is_settled and any(seal.has_late_for(slots) and not seal.is_lost for seal in seals)
+        return is_settled and any(seal.holds_late(slots) for seal in seals)
 
     async def _with_uncounted(self, end: int) -> Window | None:
         """One with late records that the range's newest version lacks. Its reissue may wait for another window."""
