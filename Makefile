@@ -3,8 +3,8 @@ BIN := .venv/bin
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # Each test worker runs clusters of several processes, so it gets two cores.
 WORKERS ?= $(shell n=$$(($(CORES) / 2)); echo $$((n < 2 ? 2 : n > 12 ? 12 : n)))
-# Fault trials run on the wall clock, so they run by themselves, with a core for each of five nodes and for the client.
-TRIAL_WORKERS ?= $(shell n=$$(($(CORES) / 6)); echo $$((n < 1 ? 1 : n)))
+# Fault trials run on the wall clock, so they run by themselves. Each uses about two cores, and gets four for its bursts.
+TRIAL_WORKERS ?= $(shell n=$$(($(CORES) / 4)); echo $$((n < 1 ? 1 : n)))
 TRIALS := tests/promises/test_scenarios.py
 # Installing compiles the native modules, so it is done again when one changes.
 BUILT_FROM := pyproject.toml setup.py $(wildcard src/shoal/native/*.[ch])
