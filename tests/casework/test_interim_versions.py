@@ -48,11 +48,15 @@ def ids_of(cluster):
 
 
 def test_a_group_that_no_other_result_has_is_forgotten_with_them():
-    with rig(1, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, long_every_s=0) as cluster:
+    """A long result would have it, as the next test shows."""
+    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, long_every_s=0) as cluster:
         for period in 0, 1:
             live(cluster, period, straddling("brief", start_of(1)))
         wait_for(lambda: kinds_with(cluster, "brief00") and rows(cluster), "its record")
+        cluster.kill("n1")
         cluster.close_through(start_of(7))
+        wait_for(lambda: not rows(cluster), "its row to go")
+        cluster.local.start("n1")
         wait_for(
             lambda: not (rows(cluster) or kinds_with(cluster, "brief00")), "the records and the index to forget it"
         )

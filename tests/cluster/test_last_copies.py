@@ -93,7 +93,7 @@ def test_a_node_copies_lost_batches_again_so_that_another_disk_may_go():
 
 
 def test_the_messages_of_a_window_that_cannot_be_sealed_expire_before_its_aliases():
-    with rig(1, lanes=1, clock=START, retain_s=12 * HOUR, long_every_s=0) as cluster:
+    with rig(1, lanes=1, clock=START, retain_s=12 * HOUR) as cluster:
         node = cluster.directory / "n0"
         cluster.save(
             [sighting("m", START + 1, text="xylograph"), {"ts": START + 2, "user": "zeb", "same_as": "zebulon"}]

@@ -3,7 +3,7 @@
 import io
 import random
 import tracemalloc
-from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -84,7 +84,7 @@ async def test_only_the_wanted_times_are_fetched_and_their_copies_merged():
     seals = [seal(slot, records=2 * slot, digest="none", parts=parts(slot)) for slot in (100, 101, 102)]
     seals += [seal(slot, records=9, digest=put(slot, messages(3, 4) + messages(50, 5))) for slot in (98, 99)]
     sources = sources_of(seals, range(48, 54), SETTINGS)
-    read = [unpack(await source.fetch(SimpleNamespace(fetch=fetch))).messages for source in sources]
+    read = [unpack(await source.fetch(Mock(fetch=fetch))).messages for source in sources]
     assert read == [sorted(messages(50, 5)), sorted(messages(50, 102))]
     assert fetched == [seals[3].digest, seals[4].digest, *(each.parts[1].digest for each in seals[:3])]
 
