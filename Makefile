@@ -2,7 +2,7 @@ PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # Each test worker runs clusters of several processes, so it gets two cores.
-WORKERS ?= $(shell n=$$(($(CORES) / 2)); echo $$((n < 2 ? 2 : n > 12 ? 12 : n)))
+WORKERS ?= $(shell n=$$(($(CORES) / 2)); echo $$((n < 2 ? 2 : n > 16 ? 16 : n)))
 # Fault trials run on the wall clock, so they run by themselves. Each uses about two cores, and gets four for its bursts.
 TRIAL_WORKERS ?= $(shell n=$$(($(CORES) / 4)); echo $$((n < 1 ? 1 : n)))
 TRIALS := tests/promises/test_scenarios.py
