@@ -43,7 +43,7 @@ def pages(result):
 def load_s(page, address):
     page.goto("about:blank")
     page.goto(address)
-    drawn = "main[aria-busy=false]:not(:has(.loading, .live:empty:not(div), section > .live:empty))"
+    drawn = "main[aria-busy=false]:not(:has(.loading, .live:empty:not(div, .optional), section > .live:empty))"
     ms = page.wait_for_function(f"() => document.querySelector('{drawn}') && performance.now()").json_value()
     assert not page.get_by_role("alert").count(), page.get_by_role("alert").all_inner_texts()
     return ms / 1000

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import csv
 import os
 import re
 import shlex
@@ -63,7 +64,9 @@ def test_the_commands_of_both_guides_work_in_their_order(tmp_path):
         reader.values |= {"2026-01-01T00:00": str(start), "2026-01-01T00:15": str(start + 900)}
         said = {line: reader.run(line) for line in commands_of("analyst.md")}
         assert group["id"] in said["shoal groups"] and group["id"] in said["shoal lookup --user NAME"]
-        assert (tmp_path / "groups.csv").read_text().count("watch") >= len(group["members"])
+        rows = csv.DictReader((tmp_path / "groups.csv").read_text().splitlines())
+        excepted = {reader.values["NAME"]: ""}  # the guide leaves them out, and its undoing does not take that back
+        assert {row["member"]: row["verdict"] for row in rows} == dict.fromkeys(group["members"], "watch") | excepted
         assert group["id"] in (tmp_path / "case.json").read_text()
 
     with Site.at(tmp_path) as site, contextlib.ExitStack() as stack:

@@ -90,7 +90,7 @@ export function matchesTable({ matches, unreadable, people }, page) {
   ];
 }
 
-const latestMark = ({ version }) => live("span", (status) => [status.latest_version, status.long?.version].includes(version) && [badge("latest"), " "]);
+const latestMark = ({ version }) => live("span.optional", (status) => [status.latest_version, status.long?.version].includes(version) && [badge("latest"), " "]);
 
 export async function versionsPage(parameters) {
   const { versions, next, outages: down } = await get("results", { before: parameters.get("before"), long: parameters.get("long"), limit: 200 });
