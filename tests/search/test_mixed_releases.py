@@ -1,0 +1,110 @@
+"""Release 0.5.0 reads links and vowel marks by other rules. No answer shows that, during an upgrade or after it."""
+
+from contextlib import ExitStack
+from urllib.parse import quote
+
+import psutil
+import pytest
+
+from tests.casework.test_lasting_verdicts import acting, start_of
+from tests.cluster.test_rolling import stop
+from tests.support.cluster import SHOAL, call, json_lines, shoal_json, up, wait_for
+from tests.support.release import RELEASE_0_5, release_environment, require_release
+from tests.support.scripted import START, chatter
+
+SCRIPTS = {
+    "https://chat.example/#/#raffle:lantern.example": "weekly raffle ticket entered",
+    "https://wiki.example/wiki/%D0%9C%D0%BE%D1%81%D0%BA%D0%B2%D0%B0": "please improve this article",
+    "https://shop.example:443/sale_(big)": "cheap boots until sunday",
+    "שָׁלוֹם": "greetings from our choir",
+}
+MASKED, MASKERS = "[https://good{0}.example/a?ref=chat](https://evil.example/{0})", 60
+
+
+@pytest.fixture(scope="module")
+def seen(tmp_path_factory):
+    """What a cluster answers while one node, and then all but one, have been upgraded, and once that is finished."""
+    require_release(RELEASE_0_5)
+    site, old = tmp_path_factory.mktemp("up") / "site", release_environment(tmp_path_factory.mktemp("old"), RELEASE_0_5)
+    seen = {"sent": dict.fromkeys(SCRIPTS, 0), "searches": [], "versions": []}
+
+    def ask(method, path, body=None, node=0):
+        def look():
+            answer = call(nodes[node]["url"], method, path, token=manifest["token"], body=body)
+            assert answer.status in (200, 201, 404, 409, 503), answer.body
+            return answer.status < 300 and answer
+
+        return wait_for(look, path).json()
+
+    def period(number):
+        records = list(chatter(100, start_of(number), start_of(number + 1)))
+        for n, each in enumerate(records[:MASKERS] if number == 1 else ()):
+            each["text"] += " " + MASKED.format(n)
+        for crowd, (term, words) in enumerate(SCRIPTS.items()):
+            said = acting(number, [f"fan{crowd}x{n}" for n in range(15)], text=f"{words} {term}", room=f"#den{crowd}")
+            records += said
+            seen["sent"][term] += len(said)
+        ask("POST", "/v1/records", json_lines(records).encode())
+        ask("POST", "/v1/clock", {"now": start_of(number + 1) + 2})
+        groups = ask("GET", f"/v1/results/{number + 1}")["groups"]
+        assert len(groups) >= len(SCRIPTS)
+        return groups
+
+    def upgrade(*numbers):
+        for number in numbers:
+            stop(psutil.Process(nodes[number]["pid"]))
+            stack.callback(stop, stack.enter_context(psutil.Popen([*SHOAL, *nodes[number]["argv"][-3:]])))
+            wait_for(lambda: shoal_json("status", "--cluster", site)["healthy"], "the node to catch up")
+
+    def rows():
+        found = ask("GET", "/v1/queue?verdict=benign")["groups"]
+        return all(each["last_seen"] == start_of(3) for each in found) and found
+
+    def of_each(path, node):
+        return {term: ask("GET", path + quote(term), node=node) for term in SCRIPTS}
+
+    def look_up(node, versions):
+        seen["versions"].append(
+            ([len(it["matches"]) for it in of_each("/v1/lookup?keyword=", node).values()], versions)
+        )
+
+    with up(site, "--nodes", 4, "--clock", START, env=old) as (_, manifest), ExitStack() as stack:
+        nodes = manifest["nodes"]
+        for term in *SCRIPTS, "evil.example":
+            ask("POST", "/v1/watches", {"text": term, "reason": "ours"})
+        for group in period(0):
+            ask("PUT", f"/v1/verdicts/{group['id']}", {"verdict": "benign", "reason": "ours"})
+        for number, upgraded in (1, [0]), (2, [1, 2]):
+            upgrade(*upgraded)
+            period(number)
+            for node in 0, 3:
+                totals = {term: found["total"] for term, found in of_each("/v1/search?q=", node).items()}
+                seen["searches"].append((totals, dict(seen["sent"])))
+            look_up(0, number + 1)
+            wait_for(lambda: (ask("GET", "/v1/watches")["searched_through"] or 0) >= start_of(number + 1), "watches")  # noqa: B023
+        upgrade(3)
+        shoal_json("upgrade", "--finish", "--cluster", site)
+        seen["changes"] = [each["since_verdict"] for each in wait_for(rows, "the queue to have the last period")]
+        look_up(0, 3)
+        wait_for(lambda: not ask("GET", "/v1/watches")["unsearched"], "every window to be searched")
+        seen["watched"] = {each["text"]: each["total"] for each in ask("GET", "/v1/watches")["watches"]}
+        seen["cases"] = [len(each["cases"]) for each in of_each("/v1/lookup?keyword=", 0).values()]
+    return seen
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
+def test_searches_watches_and_look_ups_find_everything_through_an_upgrade(seen):
+    assert [found for found, _ in seen["searches"]] == [sent for _, sent in seen["searches"]]
+    assert [found for found, _ in seen["versions"]] == [[made] * len(SCRIPTS) for _, made in seen["versions"]]
+    assert {term: seen["watched"][term] for term in SCRIPTS} == seen["sent"]
+    assert seen["cases"] == [1] * len(SCRIPTS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
+def test_an_anchor_that_the_verdict_could_not_keep_is_no_new_link(seen):
+    assert seen["changes"] == [[]] * len(SCRIPTS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
+def test_a_watch_finds_a_masked_link_in_the_lanes_of_old_nodes(seen):
+    assert seen["watched"]["evil.example"] == MASKERS
