@@ -26,6 +26,21 @@ def test_common_names_beside_a_row_do_not_change_how_it_is_read(read, user, more
     assert (message.user, message.room, message.text) == ("u7", "c1", "hi")
 
 
+@pytest.mark.parametrize(
+    "exported",
+    [
+        {"id": 1, "timestamp": TS, "content": "hi", "author": {"id": "u7"}},
+        {"message_id": 1, "timestamp": TS, "message": "hi", "author": {"id": "u7"}},
+        {"id": 1, "type": "message", "date": TS, "from": "Ann", "from_id": "u7", "text": "hi"},
+        {"message_id": 1, "date": TS, "chat": {"id": 9}, "from": {"id": "u7"}, "text": "hi"},
+        {"id": 1, "date": TS, "chat": {"id": 9}, "from_user": {"id": "u7"}, "caption": "hi"},
+    ],
+)
+def test_an_archivers_id_does_not_outrank_an_exporters_speaker(read, exported):
+    (message,) = read(json.dumps([exported | {"user_id": "archiver", "channel_id": "c1"}]))
+    assert (message.user, message.room, message.text) == ("u7", "9" if "chat" in exported else "c1", "hi")
+
+
 @pytest.mark.parametrize("beside", [{"messages": 2}, {"data": {"open": True}}, {"items": ["pinned"]}, {"list": "a"}])
 @pytest.mark.parametrize(("outer", "inner"), [("thread", "replies"), ("Replies", "Nodes"), ("comments", "results")])
 def test_replies_are_read_whatever_stands_beside_them(read, beside, outer, inner):

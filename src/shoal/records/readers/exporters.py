@@ -1,14 +1,14 @@
 """The shape of each known exporter's rows. Any other row is read by plain names, or as `--map` says."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 
 @dataclass(frozen=True)
 class Exporter:
     """A row is this exporter's if it has each of the `marks`. Names that are parted by a bar are tried in turn.
 
-    Only one whose marks no other program writes has `names`, since they outrank the plain ones. `spare_text` is
+    Its `names` outrank the plain ones, so they are only ids if other programs write its marks too. `spare_text` is
     the text of a row that has none under a plain name.
 
     `forwards` lead to the words of a row with no text of its own: what it forwards or shares, or a picture's caption.
@@ -32,11 +32,19 @@ SLACK_APP = Exporter("ts text bot_id", notices=_NOTICES)
 SLACK = Exporter("ts text type|subtype", forwards="attachments.*.text", notices=_NOTICES)
 DISCORD = Exporter(  # its API, and DiscordChatExporter
     "timestamp content author.id|author.name",
+    {"user": "author.id"},
     forwards="forwardedMessage.content message_snapshots.*.message.content",
     notices=_NOTICES,
 )
-TELEGRAM = Exporter("type date|date_unixtime from_id|actor|actor_id", notices={"type": ("service",)})
-TELEGRAM_BOT = Exporter("message_id|id date chat.id", forwards="caption", spare_text="caption", notices=_NOTICES)
+TELEGRAM = Exporter(
+    "type date|date_unixtime from_id|actor|actor_id", {"user": "from_id"}, notices={"type": ("service",)}
+)
+TELEGRAM_POST = Exporter("message_id|id date chat.id", forwards="caption", spare_text="caption", notices=_NOTICES)
+TELEGRAM_BOT = replace(
+    TELEGRAM_POST,
+    marks=f"{TELEGRAM_POST.marks} from.id|from_user.id",
+    names={"user": "from.id|from_user.id", "room": "chat.id"},
+)
 TELETHON = Exporter(
     "_ date from_id._",
     {
@@ -52,9 +60,9 @@ MATRIX = Exporter(
 TWITCH = Exporter(
     "created_at commenter._id message.body", {"ts": "created_at", "user": "commenter._id", "text": "message.body"}
 )
-YOUTUBE = Exporter("message_id timestamp message author.id")
+YOUTUBE = Exporter("message_id timestamp message author.id", {"user": "author.id"})
 ZULIP = Exporter("date_sent sender content")
-_ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELETHON, MATRIX, TWITCH, YOUTUBE, ZULIP)
+_ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELEGRAM_POST, TELETHON, MATRIX, TWITCH, YOUTUBE, ZULIP)
 NO_EXPORTER = Exporter("", notices=_NOTICES)
 OWN_RECORD = Exporter("id ts room user text")  # whose other fields mean nothing
 
