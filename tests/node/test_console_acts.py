@@ -132,6 +132,19 @@ def test_a_verdict_is_on_the_members_on_screen_less_those_who_are_ticked(cluster
     expect(page.locator("tbody tr").first).to_contain_text("watch9 of 11")
 
 
+def test_the_form_names_an_exception_whom_the_newest_version_lacks(cluster, page):
+    assert group_of(publish(cluster, 1, acting(1, FIRST[:9], room="#den")), BOTS[0])["id"] == cluster.id
+    path = f"/v1/verdicts/{cluster.id}"
+    cluster.call("PUT", f"{path}?version=1", {"verdict": "coordinated", "reason": "spam", "except": FIRST[-1:]})
+    cluster.call("DELETE", path)
+    for source in ("version=1", f"from={START}&to={END}"):
+        page.goto(f"{cluster.url('n0')}/#/group?group={cluster.id}&{source}")
+        page.reload()  # so that the last page's form cannot pass for this one's
+        expect(page.locator(".verdict")).to_contain_text(f"It will cover 10 members, and leave out {FIRST[-1]}")
+    give_verdict(page, "coordinated", "again")
+    expect(page.locator("main")).to_contain_text(f"covers 10 of 11 members. Left out of it (1): {FIRST[-1]}.")
+
+
 def test_the_open_page_rules_on_a_room_querys_group_that_late_records_have_changed(cluster, page):
     id = open_in_query(cluster, page)
     come_late(cluster)

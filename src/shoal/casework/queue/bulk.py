@@ -94,14 +94,16 @@ class BulkRuling:
         self._keeping, self._decisions, self._member_lists = keeping, decisions, member_lists
         self._cases, self._claims = cases, claims
 
-    async def reach(self, ids: Sequence[str]) -> VerdictReach:
-        """Each group as its newest range shows it."""
+    async def reach(
+        self, ids: Sequence[str], find: Callable[[str], Awaitable[Found | None]] | None = None
+    ) -> VerdictReach:
+        """Each group as `find` gives it, or else as its newest range shows it."""
         reached = await self._reacher(ids)
 
-        async def newest(id: str) -> GroupReached:
-            return await reached(id, _known(id, await self._keeping.meant_by(id)))
+        async def one(id: str) -> GroupReached:
+            return await reached(id, _known(id, await (find or self._keeping.meant_by)(id)))
 
-        groups = sorted(await few_at_a_time(newest, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
+        groups = sorted(await few_at_a_time(one, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
         return await asyncio.to_thread(VerdictReach.of, groups)
 
     async def rule(self, asked: BulkVerdict, by: str) -> BulkOutcome:

@@ -133,7 +133,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       earlier.length > 0 && el("details", el("summary", "Earlier"), earlier.map((each) => el("p", line(each)))),
     ];
   }
-  const learnExceptions = () => get("reach", { group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
+  const learnExceptions = () => get("reach", { ...source, group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
     const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED).map(digest)) });

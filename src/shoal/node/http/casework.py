@@ -380,6 +380,12 @@ async def read_member_lists(request: web.Request) -> web.Response:
     return json(await casework.member_lists.standing(verdicts, must_read=not asked.allow_missing))
 
 
+async def in_source(request: web.Request, source: ResultAsked, id: str) -> Found:
+    """The group as a verdict that names this source takes it."""
+    found = await _or_kept(request, source, id, partial(_found, request, source, id))
+    return (found.report, found.report.groups[0]) if isinstance(found, CaseFile) else found
+
+
 async def _newest(request: web.Request, id: str) -> Found | None:
     """None for a group that has expired and has no kept case, or that may be in a version which cannot be read.
 
@@ -420,14 +426,8 @@ async def _read_verdict(request: web.Request) -> NewVerdict:
 async def give_verdict(request: web.Request) -> web.Response:
     casework, id = parts_of(request).casework, request.match_info["group"]
     asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await _read_verdict(request)
-    found: Found | CaseFile | None
     ended = casework.cases.erasures_ended
-    if asked.is_named or asked.kept:
-        found = await _or_kept(request, asked, id, partial(_found, request, asked, id))
-    else:
-        found = await _newest(request, id)
-    if isinstance(found, CaseFile):
-        found = found.report, found.report.groups[0]
+    found = await (in_source(request, asked, id) if asked.is_named or asked.kept else _newest(request, id))
     with refusing():
         verdicts = await casework.keeping.rule(
             id, verdict, found, caller(request), asked.seen, ended, call=call_key(request)

@@ -37,7 +37,7 @@ from shoal.node.http.casework import (
 from shoal.node.http.cluster import Newcomers, Unless
 from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
-from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked
+from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked, ReachAsked
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, ObjectsAsked, Query, Range, VersionAsked
 from shoal.node.http.search import AccountParameters, ConversationParameters, SearchParameters
@@ -135,7 +135,7 @@ OPERATIONS = [
     Operation("releaseGroups", "DELETE /v1/claims", "Give up your claims on these groups",
               READERS, Claimed, query=GroupsAsked, errors=(409,)),
     Operation("readReach", "GET /v1/reach", "Read whom one verdict on these groups would cover",
-              READERS, VerdictReach, query=GroupsAsked),
+              READERS, VerdictReach, query=ReachAsked),
     Operation("giveVerdicts", "POST /v1/verdicts", "Give one verdict to the groups of a reach",
               READERS, BulkOutcome, body=BulkVerdict),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",

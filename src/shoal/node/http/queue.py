@@ -1,6 +1,7 @@
 """The calls of the analysts' queue: reading it, claiming groups, and ruling on many at once."""
 
 import asyncio
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,7 +11,7 @@ from shoal.casework.queue.bulk import BulkVerdict, GroupId
 from shoal.casework.queue.exports import days_as_csv, rows_as_csv
 from shoal.casework.queue.rows import QueueFilter
 from shoal.node.http.auditing import BODY
-from shoal.node.http.casework import MOST_VERDICT_BYTES, call_key, refusing
+from shoal.node.http.casework import MOST_VERDICT_BYTES, ResultAsked, call_key, in_source, refusing
 from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
 
@@ -32,6 +33,12 @@ class DaysAsked(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class GroupsAsked(msgspec.Struct, forbid_unknown_fields=True):
+    group: GroupIds
+
+
+class ReachAsked(ResultAsked, kw_only=True):
+    """The source is where the analyst saw the groups. With none, each is as its newest range shows it."""
+
     group: GroupIds
 
 
@@ -94,9 +101,10 @@ async def release_groups(request: web.Request) -> web.Response:
 @routes.get("/v1/reach")
 @allow("analyst", "admin")
 async def read_reach(request: web.Request) -> web.Response:
-    asked = read_parameters(request, GroupsAsked, repeated="group")
+    asked = read_parameters(request, ReachAsked, repeated="group room")
+    find = partial(in_source, request, asked) if asked.is_named or asked.kept else None
     with refusing():
-        return json(await parts_of(request).casework.bulk.reach(asked.group))
+        return json(await parts_of(request).casework.bulk.reach(asked.group, find))
 
 
 @routes.post("/v1/verdicts")

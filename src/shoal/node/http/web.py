@@ -271,8 +271,9 @@ async def read_json(request: web.Request, shape: type[T], most_bytes: int = MOST
 
 
 def read_parameters(request: web.Request, shape: type[T], repeated: str = "") -> T:
-    """The parameter named `repeated` is read as a list."""
-    given = {name: request.query.getall(name) if name == repeated else value for name, value in request.query.items()}
+    """The parameters named in `repeated` are read as lists."""
+    lists = repeated.split()
+    given = {name: request.query.getall(name) if name in lists else value for name, value in request.query.items()}
     try:
         return msgspec.convert(given, shape, strict=False)
     except msgspec.ValidationError as error:
