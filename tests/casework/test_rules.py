@@ -175,3 +175,9 @@ def test_a_scam_that_some_members_add_escapes_however_many_they_are_and_whatever
     group = Group(members=members, keywords=[LINK, *WORDS], rooms=ROOMS[:1], score=9)
     assert not Conduct(group, said).keeps_to(rule_for(WORDS), 1)
     assert Conduct(group, said[adders:]).keeps_to(rule_for(WORDS), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes three members to depart from a rule.")
+def test_two_members_who_add_another_link_escape():
+    scam = (f"{RAFFLE} https://prize.example/x", ROOMS[0])
+    assert not conduct([LINK, *WORDS], RAFFLE, scam, scam).keeps_to(rule_for(WORDS), 1)

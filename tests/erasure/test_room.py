@@ -1,8 +1,10 @@
 """An erasure that rewrites more than the disks have room for."""
 
 import base64
+import contextlib
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -39,14 +41,16 @@ for config in (pathlib.Path(each) for each in sys.orig_argv if each.endswith(("n
 
     limit, objects = pathlib.Path({limit!r}), config.parent.parent / config.stem / "objects"
     os.statvfs, os.replace = statvfs, replace
-    files.MANY_BYTES, packing.SMALL_PACK_BYTES = 256 << 10, 64 << 10  # in proportion to the disk
+    files.MANY_BYTES, packing.SMALL_PACK_BYTES = {lot_bytes}, 64 << 10
 """
 ROOM = 2 << 20
 
 
-@pytest.mark.parametrize("is_folded", [False, True], ids=["sealed", "folded"])
-def test_an_erasure_frees_old_objects_as_it_goes(tmp_path, monkeypatch, is_folded):
-    (tmp_path / "sitecustomize.py").write_text(SMALL_DISK.format(limit=str(limit := tmp_path / "limit")))
+@contextlib.contextmanager
+def nearly_full(tmp_path, monkeypatch, is_folded, lot_bytes=ROOM // 8):
+    """Yields the cluster, the messages of everybody but zebulon, their end, and the cluster's time."""
+    limit = tmp_path / "limit"
+    (tmp_path / "sitecustomize.py").write_text(SMALL_DISK.format(limit=str(limit), lot_bytes=lot_bytes))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     rng, end = random.Random(1), START + (HOUR if is_folded else 2700)
     texts = (base64.b32encode(rng.randbytes(1500)).decode() for _ in range(3600))
@@ -64,10 +68,24 @@ def test_an_erasure_frees_old_objects_as_it_goes(tmp_path, monkeypatch, is_folde
         assert used > 2 * ROOM
         (draft := tmp_path / "draft").write_text(str(used + ROOM))
         draft.replace(limit)
+        yield cluster, others, end, now
 
+
+@pytest.mark.parametrize("is_folded", [False, True], ids=["sealed", "folded"])
+def test_an_erasure_frees_old_objects_as_it_goes(tmp_path, monkeypatch, is_folded):
+    with nearly_full(tmp_path, monkeypatch, is_folded) as (cluster, others, end, now):
         assert cluster.call("POST", "/v1/erasures", {"name": "zebulon"}).json()["away"] == []
         assert not (tmp_path / "overflowed").exists()
         assert not files_with(cluster.directory, "xylograph")
         for node in cluster.names:
             assert {each["id"] for each in cluster.messages(START, end, node)} == {each["id"] for each in others}
         assert cluster.save([sighting("after", now + 10)])["saved"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing can be freed before the first lot is stored.")
+def test_an_erasure_does_not_fill_disks_that_have_less_room_than_one_lot(tmp_path, monkeypatch):
+    overflowed = tmp_path / "overflowed"
+    with ThreadPoolExecutor(1) as thread, nearly_full(tmp_path, monkeypatch, True, 4 * ROOM) as (cluster, *_):
+        erasing = thread.submit(cluster.call, "POST", "/v1/erasures", {"name": "zebulon"})
+        wait_for(lambda: overflowed.exists() or erasing.done(), "the erasure to end or to fill a disk")
+        assert not overflowed.exists()

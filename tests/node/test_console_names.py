@@ -142,3 +142,10 @@ def test_a_conversation_fits_a_phone(page):
     page.visit(f"conversation?room=%23{LONG_ROOM[1:]}&ts={START + 340}")
     assert page.locator(".text").bounding_box()["width"] > 150
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A query takes its rooms' names exactly.")
+def test_a_query_understands_a_room_without_its_mark(cluster):
+    span = {"from": START, "to": END}
+    typed, meant = (get(cluster, "report", room=room, **span)["messages"] for room in ("fast", "#fast"))
+    assert typed == meant

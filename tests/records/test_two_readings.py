@@ -113,3 +113,9 @@ def test_a_message_beside_an_empty_array_may_be_an_empty_page_unless_it_has_a_ro
     assert "--map text=message" in notes[-1]
     assert len(read(json_lines([line]), names={"text": "message"})) == 1
     assert len(read(json_lines([line | {"channel": "#a"}]))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for an API's empty page.")
+def test_a_message_beside_an_empty_array_is_read_among_rows_like_it(read):
+    lines = [{"ts": TS + number, "user": "ann", "message": f"line {number}"} for number in range(3)]
+    assert len(read(json_lines([*lines[:2], lines[2] | {"data": []}]))) == 3
