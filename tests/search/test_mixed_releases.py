@@ -92,7 +92,6 @@ def seen(tmp_path_factory):
     return seen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
 def test_searches_watches_and_look_ups_find_everything_through_an_upgrade(seen):
     assert [found for found, _ in seen["searches"]] == [sent for _, sent in seen["searches"]]
     assert [found for found, _ in seen["versions"]] == [[made] * len(SCRIPTS) for _, made in seen["versions"]]
@@ -100,7 +99,6 @@ def test_searches_watches_and_look_ups_find_everything_through_an_upgrade(seen):
     assert seen["cases"] == [1] * len(SCRIPTS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
 def test_an_anchor_that_the_verdict_could_not_keep_is_no_new_link(seen):
     assert seen["changes"] == [[]] * len(SCRIPTS)
 

@@ -97,6 +97,28 @@ def test_a_look_up_finds_an_escaped_path_in_a_result_of_an_earlier_release():
         assert keyword_hash(stored) in term.hashes and term.is_among([stored])
 
 
+@pytest.mark.parametrize(
+    ("typed", "stored"),
+    [
+        ("https://c.example/#/ours", "c.example"),
+        ("https://u@www.e.example:443/a", "u@www.e.example:443/a"),
+        ("https://e.example/a_(b)", "e.example/a_(b"),
+        ("https://e.example/a을", "e.example/a을"),
+        ("https://e.example./x/../a", "e.example./x/../a"),
+    ],
+)
+def test_a_look_up_finds_a_link_as_an_earlier_release_kept_it(typed, stored):
+    term = Term("keyword", typed)
+    assert term.is_among([stored]) and (keyword_hash(stored) in term.hashes or not term.is_indexed)
+
+
+def test_a_look_up_tells_anchors_apart_and_uses_the_index_for_usual_terms():
+    assert not Term("keyword", "https://c.example/#/ours").is_among(["c.example", "c.example/#/theirs"])
+    assert not Term("keyword", "https://c.example/#/ours").is_among(["c.example/theirs"], sites=["c.example"])
+    assert all(Term("keyword", it).is_indexed for it in ("nitro", "москва", "抽奖", "https://c.example/@a/#/b?id=1"))
+    assert not any(Term("keyword", it).is_indexed for it in ("שלום", "مَرْحَبًا"))
+
+
 def test_a_watch_renews_one_on_the_same_site_and_not_one_on_a_look_alike():
     def essence(text):
         return TextWatch(id="w", reason="", by="", at=0, since=0, until=1, text=text, keywords=(text,)).essence

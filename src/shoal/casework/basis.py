@@ -50,6 +50,10 @@ class Basis(msgspec.Struct, frozen=True):
     def new_hosts(self, group: Group) -> list[str]:
         return sorted(keys_of(group.keywords).sites - self.keys.sites)
 
+    def new_links(self, group: Group) -> set[str]:
+        known = self.keys.links
+        return {link for link in keys_of(group.keywords).links - known if without_anchor(link) not in known}
+
     def new_words(self, group: Group) -> list[str]:
         known, words = set(map(keyword_hash, as_read_now(self.keywords))), keys_of(group.keywords).words
         return [word for word in group.keywords if keyword_hash(word) not in known and word in words]
@@ -63,8 +67,7 @@ class Basis(msgspec.Struct, frozen=True):
         """
         is_reissue = end == self.end and self.size and self.version and (version or 0) > self.version
         is_later = end > self.end or is_reissue
-        known = self.keys.links
-        new_links = {link for link in keys_of(group.keywords).links - known if without_anchor(link) not in known}
+        new_links = self.new_links(group)
         is_comparable = is_long(self.version or 0) or not is_long(version or 0)  # a period has only those on duty
         has_more = self.size and (new_links or (is_comparable and (size or len(group.members)) >= 2 * self.size))
         if has_more and (is_later or (self.version is None and end > self.start)):

@@ -119,7 +119,8 @@ class History:
         same = await self._archive.restored.read()
         names = tuple(sorted({name for person in people or () for name in person.labels}))
         term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
-        page = await self._described(await self._archive.groups.versions_with(numbers, term.hashes))
+        likely = await self._archive.groups.versions_with(numbers, term.hashes) if term.is_indexed else list(numbers)
+        page = await self._described(likely)
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches = [
             Match(version, row.id, row.score, row.size, row.status, row.keywords, who, same.current(row.id))

@@ -88,6 +88,14 @@ class SearchLanes(Call[list[LanesSearched]]):
     lanes: dict[str, list[int]]
 
 
+class SearchTexts(SearchLanes):
+    """The same for a plan with phrases, which only a node that reads texts as the asker does can look for.
+
+    Release 0.5.0 does not know this call, and gets no lanes for phrases in the other. So either way a lane goes to a
+    node of the asker's release, which is the asker itself if the crew has none.
+    """
+
+
 class FindCopies(Call[list[tuple[int, tuple[bytes, list[Window]]]]]):
     """Each lane gives the named keys of all its records under the keys of these matches, and its missing windows."""
 
@@ -143,6 +151,7 @@ class Searchers:
         self._finishing = asyncio.Semaphore(LANES_AT_ONCE // 2)  # so that no search's last steps queue behind new ones
         self.handlers: Handlers = {
             SearchLanes: self._search_lanes,
+            SearchTexts: self._search_lanes,
             FindCopies: self._find_copies,
             GiveNamedKeys: self._give_keys,
             FindSharedKeys: self._find_shared,
@@ -164,12 +173,13 @@ class Searchers:
             lane: list(dict.fromkeys([*filter(self._is_up, page.best_first(crew)), me]))
             for lane, crew in enumerate(self._calendar.placement().crews)
         }
+        call = SearchTexts if plan.sought.phrases else SearchLanes
         while any(untried.values()):
             lanes = dict[str, list[int]]()
             for lane, names in untried.items():
                 if names:
                     lanes.setdefault(names.pop(0), []).append(lane)
-            parts += await self._search_lanes(SearchLanes(self._route(me), plan, lanes))
+            parts += await self._search_lanes(call(self._route(me), plan, lanes))
             untried = {lane: names for lane, names in untried.items() if lane not in parts[-1].keys}
         whole = await asyncio.to_thread(LanesSearched.merged, parts, plan) if parts[1:] else parts[0]
         if whole.has_too_many:
@@ -231,6 +241,8 @@ class Searchers:
         return [await asyncio.to_thread(LanesSearched.merged, parts, call.plan)]
 
     async def _search_own(self, call: SearchLanes) -> list[LanesSearched]:
+        if call.plan.sought.phrases and not isinstance(call, SearchTexts):
+            return []
         search = partial(self._search_lane, call.plan, self.steps())
         return [each for each in await together(map(search, call.lanes.get(self._keeper.name, ()))) if each]
 

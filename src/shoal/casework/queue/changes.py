@@ -62,7 +62,7 @@ class SinceVerdict:
         facts = {
             "outdated": self._ruling.verdict == "benign"
             and basis.is_departed_from(group, said.end, said.version, said.size),
-            "new_link": said.end >= basis.end and now.links - then.links,
+            "new_link": said.end >= basis.end and basis.new_links(group),
             "new_script": said.end >= basis.end and is_reworded(now.script, then.script),
         }
         return [change for change, is_so in facts.items() if is_so]

@@ -164,7 +164,7 @@ class WholeQueue(NamedTuple):
         if asked.keyword:
             terms = [Term("keyword", text) for text in {asked.keyword, refanged(asked.keyword)}]
             yield lambda each: any(
-                it.is_among((*each.keywords, *each.links, *each.sites, *_sites_among(each.keywords))) for it in terms
+                it.is_among((*each.keywords, *each.links), (*each.sites, *_sites_among(each.keywords))) for it in terms
             )
         if asked.room:
             known = {room for each in self.groups.values() for room in each.rooms}
