@@ -2,20 +2,48 @@
 
 Each entry records one bug, its cause and its fix. [The design decisions](../README.md) are listed apart.
 
+- [After a backlog, a small node refused nearly every query for good](a-backlog-starves-queries-of-memory.md)
+- [A campaign's page led to a case that was not kept](a-campaigns-page-led-to-a-case-that-was-not-kept.md)
+- [The ledger's files had a kept case's keywords as plain text](a-cases-keywords-were-plain-in-the-ledger.md)
+- [A colleague's draft or claim went silently](a-colleagues-draft-or-claim-went-silently.md)
+- [A conversation lacked the names that lines were said under](a-conversation-lacked-the-names-that-lines-were-said-under.md)
+- [A damaged last copy was deleted](a-damaged-last-copy-was-deleted.md)
+- [A draft brought an erased name back](a-draft-brought-an-erased-name-back.md)
+- [A dropped interim version lived on in a cache](a-dropped-interim-version-lived-on-in-a-cache.md)
+- [A verdict's form counted somebody whom the verdict left out](a-form-counted-somebody-whom-it-left-out.md)
+- [A form named one analyst and recorded another](a-form-named-one-analyst-and-recorded-another.md)
 - [A greeting hid raiders who padded their text](a-greeting-hid-raiders-who-pad.md)
+- [A group's page and exports made a partial result look whole](a-groups-page-and-exports-made-a-partial-result-look-whole.md)
+- [A follower vouched for a log that it had never been able to open](a-log-that-was-never-opened-was-vouched-for.md)
+- [A name in an earlier range opened a stranger's account](a-name-in-an-earlier-range-opened-a-strangers-account.md)
+- [A query counted without the aliases of windows that came back under it](a-query-lacked-returned-aliases.md)
+- [A repeated claim or change of a webhook undid a colleague's](a-repeated-claim-or-change-of-a-webhook-undid-a-colleagues.md)
+- [A restore undid verdicts with no event](a-restore-undid-verdicts-with-no-event.md)
+- [A restore undid an erasure and a revocation that were made over HTTP](a-restore-undid-what-was-asked-over-http.md)
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
+- [A restore on the wall clock erased a stranger](a-slow-restore-erased-a-stranger.md)
 - [A slow relay that was too small for the sample gave messages its time](a-small-slow-relay-gave-its-time.md)
 - [One line from a third relay hid the gap between two others](a-third-relay-hid-a-pairs-gap.md)
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
+- [An account's figures were untrue](an-accounts-figures-were-untrue.md)
+- [An archiver's id outranked the speaker's](an-archivers-id-outranked-the-speakers.md)
+- [An erased name stayed in watches and rules](an-erased-name-stayed-in-watches-and-rules.md)
+- [One erasure filled every disk, and the cluster then refused all records](an-erasure-filled-the-disks.md)
 - [A command's error wrote a user's escape codes to the terminal](an-error-steered-the-terminal.md)
+- [An export differed from its page](an-export-differed-from-its-page.md)
+- [An older verdict overruled a newer exception](an-older-verdict-overruled-a-newer-exception.md)
 - [A first result that counted too many was never reissued](an-owed-reissue-never-came.md)
+- [The text of a window that could not be sealed outlived `--retain`](an-unsealed-windows-text-outlived-retain.md)
+- [An update dropped the verdicts of a backup that 0.5.0 had taken](an-update-dropped-an-older-releases-verdicts.md)
 - [An analyst read private rooms through a query](analyst-read-private-rooms-by-a-query.md)
 - [`shoal analyze` dropped a busy name's lines](analyze-dropped-a-busy-name.md)
+- [Pages that differ after `#` were one link](anchor-that-chooses-a-page-was-dropped.md)
 - [Another container's memory kill counted against an analysis](another-containers-kill-counted.md)
 - [Arrays of messages were skipped without a word](arrays-of-messages-skipped.md)
 - [The audit log cut calls short, and took different reads for repeats](audit-log-cut-calls-short.md)
+- [Messages that a first result awaited were never counted](awaited-messages-never-counted.md)
 - [Backlog was shared unfairly](backlog-was-shared-unfairly.md)
 - [Backlog with a long first message passed for live](backlog-with-a-long-first-message-passed-for-live.md)
 - [A backup that was taken across an erasure was inconsistent](backup-across-an-erasure.md)
@@ -47,6 +75,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A file capability hid a node's files from its children](capability-hid-a-nodes-files.md)
 - [A central run missed a wrong clock in a later file](central-run-missed-a-late-clock.md)
 - [Mass mentions made one Tucker3 block of any size](chain-of-mentions-stopped-analysis.md)
+- [Changing a webhook's URL added a second one](changing-a-webhooks-url-added-a-second-one.md)
 - [A pipe that began with over 100 other lines was refused](chatty-pipe-refused.md)
 - [The checker refused an outage that began in the middle of a slot](checker-refused-an-outage-in-mid-slot.md)
 - [Pooling gave a claim to a colleague](claim-passed-to-a-colleague.md)
@@ -121,9 +150,11 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An erasure took a shared name's other holders out of older results](erasure-took-other-holders-from-older-results.md)
 - [Erasing an impostor took a quiet bot off the allowlist](erasure-unlisted-a-quiet-bot.md)
 - [An escape from a rule raised no alert](escape-was-not-announced.md)
+- [An escaped path was another link](escaped-path-was-another-link.md)
 - [An escape in a reissue was forgotten, and a lapse counted as one](escapes-were-inferred.md)
 - [Two etcd members that joined together hung](etcd-members-hung-joining-together.md)
 - [A restart and one lost disk ended the ledger](etcd-restart-gave-up-a-good-disk.md)
+- [The evidence for a version of 0.1.0 lacked a renamed member](evidence-of-the-first-release-lacked-a-member.md)
 - [Evidence did not say that part of it had expired](expired-evidence-went-unsaid.md)
 - [A row could not be closed once its versions had expired](expired-row-could-not-be-closed.md)
 - [Expiry deleted a whole sound pack](expiry-deleted-a-whole-pack.md)
@@ -194,11 +225,14 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A kill forgot that records had come late](kill-forgot-late-records.md)
 - [A listener that was killed while its disk was full lost lines](killed-on-a-full-disk.md)
 - [A known group was called new](known-group-was-called-new.md)
+- [A masked link's label ended a rule at the upgrade](label-ended-an-old-rule.md)
 - [A relay with a varying lag hid another's slow clock](lagging-relay-hid-a-slow-clock.md)
 - [A freeing that only a lagging relay saw merged two holders](lagging-relay-merged-holders.md)
+- [A lagging relay's copy under a person's later name counted as a stranger's](lagging-relay-used-the-later-name.md)
 - [A line said just before a rename counted twice](last-line-before-rename-counted-twice.md)
 - [Late finds in the readers](late-finds-in-the-readers.md)
 - [Nodes of 0.2.0 that started after the upgraded ones stopped much of ingest](late-old-nodes-stopped-ingest.md)
+- [Late records beside a lost window were never counted](late-records-beside-a-lost-window-were-never-counted.md)
 - [Late records expired uncounted because another window of their range was lost](late-records-expired-behind-a-lost-window.md)
 - [An erased person's backlog under a new name was given to somebody else](late-rename-of-an-erased-person.md)
 - [Renames that came late left a verdict with strangers](late-renames-left-a-verdict-with-strangers.md)
@@ -214,6 +248,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A linked folder was skipped](linked-folder-skipped.md)
 - [A linked log lost the lines that were rotated while the feed was stopped](linked-log-lost-its-rotations.md)
 - [A listener vouched for rooms that it did not hear](listener-vouched-for-unheard-rooms.md)
+- [Two listeners vouched for a room that had reopened without them](listeners-vouched-for-a-reopened-room.md)
 - [A listing gave a person's messages after their erasure](listing-outlasted-an-erasure.md)
 - [Load was listed as an outage](load-was-listed-as-an-outage.md)
 - [A loaded node set itself aside as slow](loaded-node-set-itself-aside.md)
@@ -224,6 +259,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A long range's group counted messages twice](long-range-counted-acts-twice.md)
 - [A long range's keyword rates were false](long-range-rates-were-false.md)
 - [A long result named the next holders of its spammers' nicks](long-result-blamed-the-next-holder.md)
+- [A long result counted messages that were said after its end](long-result-counted-later-messages.md)
 - [The newest long result left out late records](long-result-left-out-late-records.md)
 - [A long result split a renamed person whose line only a slow clock saw](long-result-split-a-renamed-person.md)
 - [A long result gave benign bots a crew's id](long-result-swapped-ruled-ids.md)
@@ -235,8 +271,10 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A look-up by nick put a person in a stranger's group](look-up-by-nick-found-a-stranger.md)
 - [A look-up missed the ranges that a person spent under a guest name](look-up-missed-a-guest-spell.md)
 - [A look-up by user missed kept cases](look-up-missed-kept-cases.md)
+- [A look-up missed the keywords of release 0.5.0](look-up-missed-old-spellings.md)
 - [A look-up of `NAME (until T)` missed that person's earlier versions](look-up-of-a-former-holder-missed-their-past.md)
 - [One lost part made the whole audit log unreadable](lost-audit-part-hid-the-log.md)
+- [Lost batches of an open window were never copied again](lost-batches-were-never-copied-again.md)
 - [The allowlist read as empty once every disk was lost](lost-key-read-as-empty.md)
 - [The lost end of a log passed for a torn write](lost-log-end-passed-for-torn.md)
 - [A lost etcd member kept the ledger full](lost-member-kept-its-space-alarm.md)
@@ -244,10 +282,12 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A thousand rotated logs ended a feed at every start](many-rotated-logs-ended-feed.md)
 - [A masked link lost its target](masked-link-lost-its-target.md)
 - [A mate fetched an object that never existed](mate-fetched-a-preview.md)
+- [A mention after a site hid the site](mention-after-a-site-hid-it.md)
 - [One campaign kept two rows](merged-campaigns-kept-two-rows.md)
 - [With a slow relay, messages were in no range, or in two](message-in-no-range.md)
 - [A cut copy counted twice while releases were mixed](mixed-releases-stamps-did-not-meet.md)
 - [A moderator's comments on a record were counted as chat](moderators-comments-counted.md)
+- [Names as people type them found nothing](names-as-people-type-them-found-nothing.md)
 - [On conda's Python the demo failed](no-memfd-on-conda.md)
 - [A cluster on one shared core gave no result for two minutes](no-result-on-a-shared-core.md)
 - [Nodes in one container each counted on all its memory](nodes-each-counted-on-a-whole-container.md)
@@ -255,6 +295,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Records just after a range changed it, and nothing reissued it](nothing-reissued-a-ranges-edge.md)
 - [A `same_as` of `NULL` joined strangers](null-in-same-as-joined-strangers.md)
 - [Numpy arrays and times gave tracebacks](numpy-values-gave-tracebacks.md)
+- [Odd rooms were dead ends in the console](odd-rooms-were-dead-ends-in-the-console.md)
 - [An offset in minutes was read as hours and minutes](offset-in-minutes-misread.md)
 - [With overlapping ranges, an old backlog reached only one of them](old-backlog-reached-one-range.md)
 - [An etcd host's old machine and its successor took each other's place](old-etcd-machine-displaced-its-successor.md)
@@ -265,8 +306,10 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [One author without an id changed who everybody was](one-author-changed-everybody.md)
 - [One bad value spoilt a whole array of records](one-bad-value-spoilt-an-array.md)
 - [One case was kept twice](one-case-was-kept-twice.md)
+- [One damaged manifest cost a lane's whole day](one-damaged-manifest-cost-a-day.md)
 - [One machine's fast clock expired every message](one-fast-clock-expired-everything.md)
 - [One listing killed a node](one-listing-killed-a-node.md)
+- [One of a relay's logs still vouched for another](one-log-vouched-for-another.md)
 - [One of two logs vouched for both](one-log-vouched-for-two.md)
 - [Crews that posted at one time became one group](one-moment-joined-unrelated-crews.md)
 - [One row with a room got the rest of its file rejected](one-row-decided-ids-and-rooms.md)
@@ -281,6 +324,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An outage that ended just after a close was due was listed nowhere](outage-hidden-by-a-close.md)
 - [A link of their own made a raider pass for a quoter](own-link-made-a-raider-a-quoter.md)
 - [One node's trouble published a failed version](own-trouble-failed-a-range.md)
+- [Parting gave one group's withdrawal to all](parting-gave-one-groups-withdrawal-to-all.md)
 - [Parting revived a verdict that had been overruled](parting-revived-an-overruled-verdict.md)
 - [A log that was pasted into a text was read as rows](pasted-log-read-as-rows.md)
 - [A line was rejected in halves when its writer paused in a rotated log](paused-writer-cut-a-line.md)
@@ -293,6 +337,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A web proxy in the environment stopped etcd](proxy-stopped-etcd.md)
 - [One Python record stopped `client.send`](python-record-stopped-send.md)
 - [Queries and listings missed a wrong clock until the lead had voted on it](queries-missed-a-new-wrong-clock.md)
+- [Queries stayed refused after read errors had passed](queries-refused-after-read-errors.md)
 - [A query counted a far clock's copies while the right ones were in open windows](query-counted-a-far-clocks-copies.md)
 - [A query dropped raiders who stopped early](query-dropped-raiders-who-stopped.md)
 - [A query that ended inside a slot counted a far clock's copies](query-missed-copies-in-part-of-a-slot.md)
@@ -305,6 +350,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A quiet hour covered a file that was left out](quiet-hour-covered-a-missing-file.md)
 - [Lines were lost from a quiet log that moved to another folder](quiet-log-moved-away.md)
 - [Quotations and previews inside a line of Shoal's own were counted](quotations-in-own-lines-counted.md)
+- [Raiders who padded their text were taken for quoters](raiders-who-padded-were-taken-for-quoters.md)
 - [Random kills starve the refresh](random-kills-starve-the-refresh.md)
 - [Reactions, edits and forwards were counted as replies](reactions-counted-as-replies.md)
 - [A read error at a start condemned sound logs](read-error-at-a-start-condemned-logs.md)
@@ -314,6 +360,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Readers of one window saw different marks](readers-saw-different-marks.md)
 - [Reasons were true of other people than the members](reasons-were-of-other-people.md)
 - [A refresh waited behind tables that were out of date](refresh-waited-behind-old-tables.md)
+- [Refusals in the console gave no way on](refusals-in-the-console-gave-no-way-on.md)
 - [A batch that a proxy refused was vouched for](refused-batch-was-vouched-for.md)
 - [Refused queries kept their tables](refused-queries-kept-their-tables.md)
 - [A long reissue was cut short by every refresh](reissue-cut-short.md)
@@ -322,6 +369,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A reissue hid the kept case](reissue-hid-the-kept-case.md)
 - [A reissue that only learnt more of a clock was published](reissue-repeated-its-version.md)
 - [Relays a few seconds apart split everybody who renamed](relays-apart-split-a-renamer.md)
+- [Two releases read one search differently](releases-read-a-search-differently.md)
 - [Two releases could share one analysis](releases-shared-an-analysis.md)
 - [A renamed group shed its id when its aliases expired](renamed-group-shed-its-id-when-aliases-expired.md)
 - [Renamed members shed their verdict, and strangers inherited it](renames-shed-a-verdict.md)
@@ -333,6 +381,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Replies that could not be read were not named](replies-in-another-form-unnamed.md)
 - [Replies inside a line of Shoal's own were skipped](replies-in-own-lines-skipped.md)
 - [A query's report left out acknowledged records](report-of-a-query-was-stale.md)
+- [Those who reported a padded raid were its members](reporters-of-a-padded-raid-were-members.md)
 - [People who reported a raid became its members](reporters-of-a-raid-were-members.md)
 - [Respelt keywords shed a verdict](respelt-keywords-shed-a-verdict.md)
 - [A node that restarted beside a dead mate could not catch up](restart-beside-a-dead-mate.md)
@@ -372,6 +421,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A plain rotation in a flood was taken for a cut, and lost lines](rotation-taken-for-a-cut.md)
 - [A user could forge rows in a table parted by tabs](rows-forged-between-tabs.md)
 - [A rule hid a campaign that added a scam](rule-hid-a-campaign-with-a-scam.md)
+- [A rule hid a page that differed only in another script](rule-hid-a-page-in-another-script.md)
+- [A rule hid a scam that most members added](rule-hid-what-most-members-added.md)
 - [A ruled crew lost its id to strangers](ruled-crew-lost-its-id-to-strangers.md)
 - [A ruled group that had changed accounts was new when it returned](ruled-group-forgotten-after-drift.md)
 - [Ruling again lifted earlier bans](ruling-again-lifted-bans.md)
@@ -395,6 +446,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Nodes that shared a disk left no room to seal](shared-disks-left-no-room-to-seal.md)
 - [Shares in reasons were shares of something else](shares-in-reasons-were-of-something-else.md)
 - [One node that shed work ended every early pass](shedding-node-ended-early-passes.md)
+- [Shortened quotations made a group in a long result](shortened-quotations-made-a-group.md)
 - [A rotated log was skipped because it was shorter than one with the same header](shorter-log-taken-for-a-copy.md)
 - [A shown name outranked the user's id](shown-name-outranked-the-users-id.md)
 - [A restored cluster ran out of memory at a restart](skipped-numbers-filled-memory.md)
@@ -414,9 +466,11 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Long runs of accents failed a range](stacked-marks-failed-a-range.md)
 - [One stale read from etcd would have stopped a node](stale-read-would-stop-a-node.md)
 - [Status forgot a failing webhook at a restart](status-forgot-a-failing-webhook.md)
+- [Status hid what a restored backup lacked](status-hid-what-a-backup-lacked.md)
 - [Status passed while a new disk was nearly empty](status-passed-before-repair.md)
 - [Status passed over deleted and overwritten batches](status-passed-over-lost-batches.md)
 - [Status passed while a running node's objects were damaged](status-passed-over-rewritten-objects.md)
+- [Status showed users' text to a metrics token](status-quoted-users-text.md)
 - [Status passed for five seconds after an etcd member had gone](status-remembered-a-dead-etcd-member.md)
 - [A steady reader of a listing was cut off](steady-reader-of-a-listing-was-cut-off.md)
 - [A stop-gap id was given back by names, not by people](stop-gap-ids-ignored-renames.md)
@@ -429,6 +483,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A call that got a 2xx answer was repeated without end](taken-webhook-call-repeated.md)
 - [Those with the least evidence were ranked as the strongest](talkers-ranked-strongest.md)
 - [Texts were compared as names are](texts-compared-as-names.md)
+- [The queue's draft lost its groups](the-queues-draft-lost-its-groups.md)
 - [Three texts under one id displaced strangers' messages](three-texts-displaced-strangers.md)
 - [A date or the time of day beside it was dropped](time-of-day-dropped.md)
 - [Groups with no keywords depended on the processor](timing-groups-depended-on-the-processor.md)
@@ -444,6 +499,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Far copies counted twice for some pairs of relays](twins-of-relays-with-alike-marks.md)
 - [Two checks of the trials excused too much](two-checks-excused-too-much.md)
 - [Two wrong clocks that the vote misses](two-clocks-that-the-vote-misses.md)
+- [Two crews made their link common for each other](two-crews-made-their-link-common-for-each-other.md)
 - [Two bad disks before the upgrade is finished](two-disks-before-the-upgrade-is-finished.md)
 - [Two drains revoked two of three etcd members](two-drains-broke-the-ledger.md)
 - [Two groups of one version shared one verdict](two-groups-shared-one-verdict.md)
@@ -452,6 +508,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [With two relays, a cut copy counted twice](two-relays-cut-copies.md)
 - [A cut copy counted twice when both relays were wrong](two-wrong-clocks-hid-a-cut-copy.md)
 - [Messages of a failed range expired uncounted](uncounted-messages-expired.md)
+- [Undoing a verdict forgot its exceptions](undoing-a-verdict-forgot-its-exceptions.md)
 - [An unknown rank made a second connection](unknown-rank-made-a-ghost.md)
 - [An etcd log that could not be read passed for blank or short](unread-etcd-log-passed-for-blank.md)
 - [Senders vouched for files that they had not read](unread-files-were-vouched-for.md)
@@ -475,6 +532,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A verdict took an older basis while versions could not be read](verdict-took-an-older-basis.md)
 - [`verify` failed after a restore onto more nodes](verify-asked-a-versions-old-holders.md)
 - [`verify` failed a sound version after an erasure](verify-failed-after-an-erasure.md)
+- [`shoal verify` refused a version whose messages were retained](verify-refused-retained-messages.md)
+- [Vowel marks hid a Hebrew or Arabic word](vowel-marks-hid-a-word.md)
 - [A watch passed over expired windows without counting them](watch-skipped-expired-windows.md)
 - [Watches counted copies twice, and missed messages](watches-had-their-own-idea-of-a-message.md)
 - [After a restore with 0.3.0, the next upgrade took every disk for emptied](way-back-by-restore-emptied-every-disk.md)
