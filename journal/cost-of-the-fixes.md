@@ -18,6 +18,21 @@ stamps its own times.
 The new code was worse in two pairs of the three, and each difference is smaller than the spread between runs. This benchmark does
 not check the results' counts.
 
+## The refresh
+
+Release 0.5.0 and commit d355bb76 ran in the same way, with `python -m benchmarks.period_cost --nodes 20 --users 300000 --seed 7741`.
+Every run counted all 6,763,694 messages, and found 36 groups, none of them false.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Lag of the first result | 1.72, 1.29 and 1.29 s | 1.47, 1.34 and 1.39 s |
+| Lag of its reissue | 1.39, 1.30 and 1.29 s | 1.46, 1.35 and 1.40 s |
+| Core-seconds for sealing and both | 41, 35 and 33 | 38, 32 and 35 |
+| Hops in a refresh | 34 | 50 |
+| Evidence exchanged | 12 MB | 17 MB |
+
+The sixteen more hops cost little on one machine. Between regions each would cost a crossing.
+
 ## Not measured
 
-The refresh, long passes and searches have not been timed against 0.5.0. The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.
+Long passes and searches have not been timed against 0.5.0. The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.
