@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import sqlite3
 import time
 
 import pytest
@@ -106,6 +107,14 @@ def test_a_case_from_a_long_result_is_completed_from_a_later_one():
         wait_for(lambda: not desk.get("case", group=id, kept="true")["evidence"]["missing"], "a whole case")
 
 
+def copy_with_ledger(folder, to):
+    """The ledger's log is merged and deleted whenever its last connection closes, so SQLite must copy it."""
+    shutil.copytree(folder, to, ignore=shutil.ignore_patterns("*.sock", "ledger.db*"))
+    source, copy = (sqlite3.connect(each / "ledger.db") for each in (folder, to))
+    with contextlib.closing(source), contextlib.closing(copy):
+        source.backup(copy)
+
+
 def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
     def restore(name, *more):
         return shoal("restore", tmp_path / "backup", "--dir", tmp_path / name, "--nodes", 1, *more).stderr
@@ -125,7 +134,7 @@ def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
             tool.distinct(6)
             assert "The old cluster still answers" in restore("beside it")
             cluster.kill("n0")
-            shutil.copytree(cluster.directory, old := tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
+            copy_with_ledger(cluster.directory, old := tmp_path / "old")
         assert "Webhooks" not in restore("trial", "--trial", "--since", old)
         assert "later verdicts on 3 groups" in restore("copy", "--since", old)
         with up(tmp_path / "copy"):
