@@ -92,9 +92,15 @@ class Machine:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def back_up(self):
+        """A pause lets a thread finish its system call, so a file may yet be renamed during the first copy."""
+
+        def is_copied():
+            shutil.rmtree(self._backup, ignore_errors=True)
+            with contextlib.suppress(shutil.Error):
+                return shutil.copytree(self.disk, self._backup)
+
         self.pause()
-        shutil.rmtree(self._backup, ignore_errors=True)
-        shutil.copytree(self.disk, self._backup)
+        wait_for(is_copied, f"a whole copy of {self.name}'s disk")
         self.resume()
 
     def restore(self):
