@@ -305,11 +305,10 @@ async def test_patience_is_only_for_a_node_that_others_hear_and_has_an_end(conne
     await peer.waiting.wait()
     peer.flowing.clear()
     network.tell("b", b"note", lost)
-    link, longest = network._links["b"], 0
-    while not patient.done():
-        longest = max(longest, link._quiet_ticks)
-        await asyncio.sleep(0.01)
-    assert isinstance(patient.exception(), RetryLater) and longest == ticks - 1 and lost.done() != is_heard
+    link, failed_after = network._links["b"], []
+    link._fail = lambda why, fail=link._fail: (failed_after.append(link._quiet_ticks), fail(why))
+    await asyncio.wait([patient])
+    assert isinstance(patient.exception(), RetryLater) and failed_after[0] == ticks and lost.done() != is_heard
 
 
 async def test_only_the_answer_to_a_ping_vouches_for_a_note(connect, peer):

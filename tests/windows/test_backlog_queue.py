@@ -12,6 +12,12 @@ from tests.support.cluster import json_lines
 from tests.support.scripted import START, sighting
 
 
+async def all_have_run():
+    """These tasks wait only for each other, so turns of the loop are enough, however slow the machine is."""
+    for _ in range(100):
+        await asyncio.sleep(0)
+
+
 async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
     is_refreshing, started, finish = [True], [], [asyncio.Event() for _ in range(6)]
     queue = backlog.BacklogQueue(lambda: is_refreshing[0])
@@ -22,13 +28,13 @@ async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
             await finish[number].wait()
 
     sending = [asyncio.create_task(send(number)) for number in range(6)]
-    await asyncio.sleep(0.01)
+    await all_have_run()
     assert (started, queue.is_slowing) == ([0], True)
     sending[1].cancel()
-    await asyncio.sleep(0.01)
+    await all_have_run()
     is_refreshing[0] = False
     finish[0].set()
-    await asyncio.sleep(0.01)
+    await all_have_run()
     assert started == [0, 2, 3, 4]
     monkeypatch.setattr(waiting, "LONGEST_WAIT_S", 0.01)
     with pytest.raises(RetryLater, match="again shortly"):
@@ -46,7 +52,7 @@ async def test_a_turn_that_is_ended_early_lets_the_next_in_once():
             end()
             await stack.enter_async_context(queue.turn(8 << 20))
         queued = asyncio.create_task(stack.enter_async_context(queue.turn(8 << 20)))
-        await asyncio.sleep(0.01)
+        await all_have_run()
         assert queue.is_slowing
         queued.cancel()
 
