@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from benchmarks.uneven import Relays, isolate, percentiles
+from benchmarks.uneven import Relays, is_verified, isolate, percentiles
 from shoal.client.cluster import Cluster
 from shoal.node.status import Status
 from shoal.refresh.result import Result
@@ -42,6 +42,8 @@ ORDEALS = {
         ordeals.split_with_a_bridge,
         ordeals.third_killed,
         ordeals.third_silent,
+        ordeals.one_frozen,
+        ordeals.power_cut,
         ordeals.full_disks,
         ordeals.mates_lose_the_ledger,
         ordeals.restarts,
@@ -148,7 +150,10 @@ async def measure(arguments, site, names):
                 print(*(f"{lag_s:.1f}" for lag_s in lags_s), f"s; healthy {time.time() - ended:.0f} s after its end")
         following.cancel()
         usual_s = statistics.median(spans["none"][2])
-        return await relays.are_counted(cluster, arguments.window), [
+        right = await relays.are_counted(cluster, arguments.window)
+        for began, _, _ in spans.values():
+            right &= await is_verified(cluster, site.directory, began + arguments.window)
+        return right, [
             Figures(name, relays.silence_s(began, ended), max(lags_s) - usual_s, relays.waits_s(began, ended))
             for name, (began, ended, lags_s) in spans.items()
         ]

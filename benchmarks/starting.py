@@ -21,7 +21,7 @@ from pathlib import Path
 
 import aiohttp
 
-from benchmarks.uneven import Relays, isolate, percentiles
+from benchmarks.uneven import Relays, is_verified, isolate, percentiles
 from shoal.client.cluster import Cluster
 from shoal.deploy.hosts import NODE_PORT
 from shoal.runtime.children import raise_open_file_limit
@@ -92,7 +92,8 @@ async def start(arguments, site):
     waits_s = percentiles(relays.waits_s(ready + arguments.seconds / 2, time.time()))
     print("acknowledgements at the end: median {:.2f} s, 99% {:.2f} s, worst {:.2f} s".format(*waits_s))
     async with Cluster.open(site.directory) as cluster:
-        return await relays.are_counted(cluster, arguments.window), dialled
+        are_counted = await relays.are_counted(cluster, arguments.window)
+        return are_counted and await is_verified(cluster, site.directory, ready), dialled
 
 
 def main():

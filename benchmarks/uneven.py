@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from benchmarks.refresh import verified
 from shoal.client.cluster import Cluster, Refused
 from tests.promises.trial import ISOLATED
 
@@ -122,6 +123,15 @@ async def _count(cluster, start, end):
         except Refused as refusal:
             assert refusal.status == 409, refusal
             await asyncio.sleep(1)
+
+
+async def is_verified(cluster, directory, moment):
+    """Whether the newest version of the range with that moment matches a central run."""
+    while True:
+        listed = msgspec.json.decode(await cluster.request("GET", "/v1/results?limit=1000"))["versions"]
+        if versions := [each["version"] for each in listed if each["from"] <= moment < each["to"]]:
+            return await asyncio.to_thread(verified, directory, max(versions))
+        await asyncio.sleep(1)
 
 
 def percentiles(waits_s):

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from tests.promises.hosts import cut
-from tests.promises.machines import wait_for
+from tests.promises.machines import Machine, wait_for
 
 FIRST_VICTIM = 1
 
@@ -81,6 +81,22 @@ def third_silent(site):
     for node in few:
         node.kill()
         node.start()
+
+
+@contextlib.contextmanager
+def one_frozen(site):
+    (frozen := site.nodes[FIRST_VICTIM]).pause()
+    yield [node for node in site.nodes if node is not frozen]
+    frozen.resume()
+
+
+@contextlib.contextmanager
+def power_cut(site):
+    """Every node and every member of the ledger stops at once, and all start again together."""
+    for step in (Machine.pause, Machine.kill, Machine.start):
+        for machine in site.etcd + site.nodes:
+            step(machine)
+    yield site.nodes
 
 
 @contextlib.contextmanager
