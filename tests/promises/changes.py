@@ -50,7 +50,9 @@ async def rolling_upgrade(stage):
             stage.note(f"restarted {node.name} on {'this' if argvs is this else 'the last'} release")
             await stage.healthy()
     assert (await stage.change("POST", "/v1/upgrade"))["level"] == NEWEST_LEVEL
+    stage.client.write("upgrade_finished", at=now())
     stage.recorder.traffic.as_released, stage.recorder.traffic.has_slow_relay = False, True
+    stage.recorder.offer(stage.recorder.traffic.far_copies(now(), 20))
     await stage.carries_on()
 
 

@@ -12,7 +12,9 @@ PROMISES = {
     1: [counting.receipts_add_up, counting.acknowledged_messages_are_kept, counting.everything_is_read_back],
     2: [
         counting.messages_are_listed_once,
+        counting.holders_of_a_name_are_told_apart,
         counting.counts_are_exact,
+        counting.twins_are_not_capped,
         counting.every_message_is_in_a_newest_version,
         counting.no_window_is_missing,
         results.seals_never_change,

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from tests.promises.history import has_gaps, missing_windows
-from tests.promises.oracle import called, count_bounds, message_key, parsed
+from tests.promises.oracle import called, count_bounds, holder, message_key, parsed
 
 
 def describe(call):
@@ -28,20 +28,28 @@ def receipts_add_up(history, oracle):
             yield f"{describe(call)} got {call['status']} for {receipt}"
 
 
-def _listings(history, oracle, when_asked=False):
-    """Each answer from /v1/messages, with what is expected of it: it reads as far as any earlier answer did."""
+def _reaches(history):
+    """Each answer from /v1/messages, with its range and how far it has read: as far as any earlier answer did."""
     settled_at, results = history.settled_at(), history.results()
     for call in history.answered("messages"):
         start, end = call["request"]["from"], call["request"]["to"]
         if start >= history.header["alone_since"]:
             earlier = [result["answer"]["read_through"] for result in results if result["ended"] < call["began"]]
-            read_through = math.inf if call["began"] >= settled_at else max([end, *earlier])
-            listed = defaultdict(list)
-            for message in call["answer"]:
-                content = message["ts"], message["room"], message["text"]
-                listed[message_key(message["id"], content)].append((called(message["user"]), content))
-            asked = call["began"] if when_asked else -math.inf
-            yield call, listed, oracle.expect(start, end, call["ended"], read_through, asked=asked)
+            yield call, start, end, math.inf if call["began"] >= settled_at else max([end, *earlier])
+
+
+def _content(message):
+    return message["ts"], message["room"], message["text"]
+
+
+def _listings(history, oracle, when_asked=False):
+    """Each answer from /v1/messages, with what is expected of it."""
+    for call, start, end, read_through in _reaches(history):
+        listed = defaultdict(list)
+        for message in call["answer"]:
+            listed[message_key(message["id"], content := _content(message))].append((called(message["user"]), content))
+        asked = call["began"] if when_asked else -math.inf
+        yield call, listed, oracle.expect(start, end, call["ended"], read_through, asked=asked)
 
 
 def _omissions(call, listed, expected):
@@ -80,6 +88,25 @@ def messages_are_listed_once(history, oracle):
                 yield f"{describe(call)} lists id {id} too often: {entries} for {expected[id].copies}"
             elif not {(called(person), content) for person, content in expected[id].choices}.issuperset(entries):
                 yield f"{describe(call)} lists {entries} for id {id}, not one of {expected[id].choices}"
+
+
+def holders_of_a_name_are_told_apart(history, oracle):
+    for call, start, end, read_through in _reaches(history):
+        expected = oracle.expect(start, end, call["ended"], read_through)
+        for message in call["answer"]:
+            if said := expected.get(message_key(message["id"], _content(message))):
+                right = set().union(*(oracle.holders(person, end, read_through) for person, _ in said.choices))
+                if holder(message["user"]) not in right:
+                    yield f"{describe(call)} gives id {message['id']} to {message['user']}, not to one of {right}"
+
+
+def twins_are_not_capped(history, oracle):
+    """No trial comes near a cap, so in the end only an answer whose twins may have expired may say that it is."""
+    settled_at = history.settled_at()
+    for call in history.answered("query"):
+        is_capped = call["answer"]["coverage"].get("clocks_capped")
+        if is_capped and call["began"] >= settled_at and not oracle.has_expired_any(call["ended"]):
+            yield f"{describe(call)} says clocks_capped"
 
 
 def _sizes(history):
@@ -142,6 +169,7 @@ def miscounts(history, oracle, call, read_through, sizes, asked=-math.inf):
     for name, (least, most) in zip(("messages", "users"), count_bounds(expected, rooms), strict=True):
         if not least - sum(missing) <= result[name] <= most:
             yield f"{describe(call)} counts {result[name]} {name}, not {least - sum(missing)} to {most}"
-    people = {called(person) for message in expected.values() for person, _ in message.choices}
-    if strangers := {called(member) for group in result["groups"] for member in group["members"]} - people:
+    people = {person for message in expected.values() for person, _ in message.choices}
+    spoke = set().union(*(oracle.holders(each, result["to"], read_through, has_gaps(result), asked) for each in people))
+    if strangers := {holder(member) for group in result["groups"] for member in group["members"]} - spoke:
         yield f"{describe(call)} has members who did not speak: {sorted(strangers)}"

@@ -15,6 +15,7 @@
 | out_of_memory                   | at, node, bytes                                                              |
 | exited                          | at, node: its process was gone; only a trial on one core looks for that      |
 | upgraded                        | at; the release before this one answered until then                          |
+| upgrade_finished                | at                                                                           |
 | erased                          | user, from, to: the erasure began and was done                               |
 | period_changed                  | every_s, of the ranges that end later than after                             |
 | revoked                         | at, for the token that `token` calls bear                                    |
@@ -109,6 +110,10 @@ class History:
 
     def upgraded_at(self):
         return next((event["at"] for event in self.of("upgraded")), -math.inf)
+
+    def newest_level_from(self):
+        was_upgraded = len({call["answer"].get("release") for call in self.results()}) > 1
+        return next((event["at"] for event in self.of("upgrade_finished")), math.inf if was_upgraded else -math.inf)
 
     def settled_at(self):
         return next((event["at"] for event in self.of("settled") if not event["problem"]), float("inf"))

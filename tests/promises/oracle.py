@@ -21,10 +21,11 @@ import re
 import unicodedata
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 
 from tests.promises.history import RECEIPTS, periods_with
 
-# Just after a crew is lost, its records pass over the slots that were opened ahead with it. See docs/protocol.md.
+# Just after a crew is lost, its records pass over the slots that were opened ahead with it. See docs/promises.md.
 REROUTED_FOR_S, OPENED_AHEAD_S = 16, 6
 
 
@@ -33,8 +34,15 @@ def fold(name):
 
 
 def called(person):
-    """The name that a person began under, which is all that an answer's name for them is sure to share with ours."""
+    """The name that a person began under, from an answer's name for them or from ours."""
     return re.sub(r"(#\d+| \(until .*\))$", "", person)
+
+
+def holder(name):
+    """Whom a name in an answer means: the name that they began under, and when they freed it."""
+    if former := re.fullmatch(r"(.*) \(until (.*)\)", name):
+        return former[1], round(datetime.fromisoformat(former[2]).timestamp(), 3)
+    return name, math.inf
 
 
 def parsed(line):
@@ -83,12 +91,15 @@ class Oracle:
         self.horizon_s = history.settings["horizon_s"]
         self.life_s = history.settings.get("alias_s") or history.settings["retain_s"]
         self.clock_lead_s = history.clock_lead_s()
-        self._was_upgraded = len({call["answer"].get("release") for call in history.results()}) > 1
+        self._twins_sought_from = history.newest_level_from()
         self._ordeals = [each["at"] for each in history.of("fault") if "which leaves" in each["what"]]
         self._passed_over = _slots_with_an_idle_lane(history) if self._ordeals else set()
         sightings = sorted(_sightings(history), key=lambda sighting: sighting.ts)
         self.messages = [sighting for sighting in sightings if sighting.content]
         self.aliases = {sighting.id: sighting for sighting in sightings if not sighting.content}
+        self._aliases_of = defaultdict(list)
+        for alias in self.aliases.values():
+            self._aliases_of[alias.name].append(alias)
         self._copies = defaultdict(list)
         for sighting in self.messages:
             self._copies[_said(sighting)].append(sighting)
@@ -104,6 +115,9 @@ class Oracle:
     def may_have_expired(self, ts, at):
         return ts < at + self.clock_lead_s - self.settings["retain_s"]
 
+    def has_expired_any(self, at):
+        return any(self.may_have_expired(each.ts, at) for each in self.messages if each.acknowledged < math.inf)
+
     def saved_by(self, sighting, read_through, asked=-math.inf):
         """Whether it was acknowledged by `asked`, or is surely in a window before `read_through`, if its own ts is."""
         if sighting.on_time or read_through == math.inf or sighting.acknowledged < asked:
@@ -114,11 +128,23 @@ class Oracle:
             open_slot = max(self._passed_over.intersection(ahead), default=open_slot)
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
+    def holders(self, person, end, read_through, has_gaps=False, asked=-math.inf):
+        """Each `holder` that an answer may call a person. A freeing that it may not have read leaves it a choice."""
+        name, _, turn = person.partition("#")
+        times = sorted({alias.ts for alias in self._aliases_of[name]})[int(turn or -1) + 1 :]
+        ends = set()
+        for alias in self._aliases_of[name]:
+            if alias.same_as == name and alias.ts in times and alias.ts < end:
+                ends.add((name, alias.ts))
+                if self.saved_by(alias, read_through, asked) and not has_gaps:
+                    return ends
+        return ends | {(name, math.inf)}
+
     def _is_twin(self, sighting):
         """Whether its later copies are under its name, and from other relays. One relay's may well be a repeat."""
-        if self._was_upgraded:  # no earlier release seeks twins
-            return False
         copies = self._copies[_said(sighting)]
+        if any(each.sent < self._twins_sought_from for each in copies):
+            return False
         relays = set(), set()
         for each in copies:
             relays[each.ts > sighting.ts + self.window_s].update(each.copied_by or [each.relay])

@@ -79,6 +79,7 @@ async def upgrade(stage, finishes=False):
     await _backlog(stage, now() - stage.recorder.origin + stage.every_s, 2 * stage.every_s)
     if finishes:
         await stage.change("POST", "/v1/upgrade")
+        stage.client.write("upgrade_finished", at=now())
         stage.note("finished the upgrade")
         await _backlog(stage, now() - stage.recorder.origin + stage.every_s, 2 * stage.every_s)
         stage.recorder.traffic.has_slow_relay = True

@@ -74,7 +74,8 @@ class Readback:
             self.waiting_for = f"a complete result for {start} to {end} that agrees with a query"
             query = await self._ask(self.client.query, {"from": start, "to": end})
             # A query that says that it lacks expired twins counts more than the version that still had them.
-            if query["status"] == 200 and not query["answer"]["coverage"]["clocks_capped"]:
+            lacks_twins = query["status"] == 200 and query["answer"]["coverage"]["clocks_capped"]
+            if query["status"] == 200 and not (lacks_twins and oracle.has_expired_any(now())):
                 counts = [(query["answer"][field],) * 2 for field in ("messages", "users")]
             else:
                 counts = count_bounds(oracle.expect(start, end, now(), math.inf))

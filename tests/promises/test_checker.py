@@ -175,6 +175,19 @@ def acknowledge_all_through(events):
     answer(events, "status")["outages"] = [{"from": 111, "to": 118}]
 
 
+def free_bobs_name(events):
+    """After he has spoken, so he is a former holder in every answer."""
+    freeing = json.dumps({"ts": 113, "relay": "r0", "user": "bob", "same_as": "bob", "id": "f"})
+    events["freeing"] = {"kind": "batch", "number": 4, "lines": [freeing]}
+    events["freed"] = call("send", 114, 4, {"saved": 1, "late": 0, "rejected": []})
+    answer(events, "messages")[1]["user"] = former = "bob (until 1970-01-01T00:01:53Z)"
+    for event in events.values():
+        if event["kind"] in ("latest", "version", "query", "long") and event["status"] == 200:
+            for group in event["answer"]["groups"]:
+                group["members"] = ["alice", former]
+    return events
+
+
 DOCTORINGS = {
     "receipts_add_up": [
         lambda e: answer(e, "second").update(saved=2),
@@ -200,7 +213,14 @@ DOCTORINGS = {
         lambda e: answer(e, "messages")[1].update(room="#b"),
         lambda e: answer(e, "messages")[0].update(user="guest"),
     ],
+    "holders_of_a_name_are_told_apart": [
+        lambda e: answer(e, "messages")[1].update(user="bob (until 1970-01-01T00:01:53Z)"),
+        lambda e: answer(free_bobs_name(e), "messages")[1].update(user="bob"),
+        lambda e: answer(free_bobs_name(e), "messages")[1].update(user="bob (until 1970-01-01T00:01:54Z)"),
+    ],
+    "twins_are_not_capped": [lambda e: answer(e, "query")["coverage"].update(clocks_capped=True)],
     "counts_are_exact": [
+        lambda e: answer(free_bobs_name(e), "query")["groups"][0].update(members=["alice", "bob"]),
         lambda e: answer(e, "v1").update(messages=2),
         lambda e: answer(e, "v1").update(messages=5),
         lambda e: answer(e, "v1").update(users=4),
@@ -326,6 +346,7 @@ DOCTORINGS = {
 
 def test_an_honest_history_passes():
     assert caught(honest(), single_faults=True) == set()
+    assert caught(free_bobs_name(honest()), single_faults=True) == set()
 
 
 def test_an_unanswered_batch_may_count():

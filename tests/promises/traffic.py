@@ -17,7 +17,7 @@ RELAYS = ["r0", "r1", "r2", "r3", "r4"]
 RELAY_WEIGHTS = list(zip(RELAYS, [8, 4, 2, 1, 1], strict=True))
 SILENCED = "r4"  # sights nothing in two slots of every five
 SLOW, SLOW_S = "slow", 3  # a relay whose clock is behind, and which cuts texts
-SETTLED_S = 3  # the input contract asks for this much between two aliases of a name
+REPEAT_S = 3  # an alias that says the same as one this recent may be taken for another report of it
 ROOMS = [f"#room{number}" for number in range(30)]
 FULL_WIDTH = {code: code + 0xFEE0 for code in range(0x21, 0x7F)}
 
@@ -41,8 +41,9 @@ class Traffic:
         self.groups, self.planted = {}, itertools.count()
         self.plant_groups()
         self.as_released = False  # then it sends only what every release counts rightly
-        self.has_slow_relay = True  # which the input contract allows only once an upgrade is finished
+        self.has_slow_relay = True  # which the input contract allows from format level 5 on
         self.guests, self.held = [], Guests()  # the names with an alias, and who holds them
+        self.aliased_at = {}  # by the two names of an alias
         self.seen_until = {}  # the latest time of a copy under each guest's name
         self.ids = itertools.count(int(origin) * 10**8)
         self.due = defaultdict(lambda: defaultdict(list))  # tick -> stream -> lines
@@ -60,6 +61,12 @@ class Traffic:
         for message in messages if padding else ():
             message["text"] += f" {self.random.randbytes(padding // 2).hex()}"
         return [json.dumps(message | {"relay": "spool"}) for message in messages]
+
+    def far_copies(self, at, count):
+        """Messages of three horizons ago, and another relay's copies of them, which it stamped as it sent them."""
+        said = at - 3 * self.horizon_s
+        lines = self.backlog(said - self.window_s, said, count)
+        return lines + [json.dumps(json.loads(line) | {"ts": round(at, 3), "relay": "stamper"}) for line in lines]
 
     def flood(self, user, start, end, count, words):
         """One user's lines of that many words, through many relays."""
@@ -152,10 +159,13 @@ class Traffic:
 
     def _rename(self, ts):
         guest, user, other = f"Guest{self.tag}x{len(self.guests)}", *self.random.sample(self.users, 2)
+        is_quick = not self.as_released and self.random.random() < 0.3  # it follows the name's last alias at once
         settled = [
             name
-            for name in self.guests[-30:]
-            if self.held.last_change(name) < ts - SETTLED_S and self.seen_until.get(name, 0) < ts
+            for name in self.guests[-2 if is_quick else -30 :]
+            if self.held.last_change(name) < ts - (0 if is_quick else REPEAT_S)
+            and self.seen_until.get(name, 0) < ts
+            and all(self.aliased_at.get((name, to), 0) < ts - REPEAT_S for to in (name, user))
         ]
         shape = self.random.choice([*["new"] * 4, "chain", "changes hands", "given back", "tie", "loop"])
         if shape == "tie":
@@ -178,6 +188,7 @@ class Traffic:
     def _alias(self, name, same_as, ts):
         """Returns its id."""
         self.guests.append(name)
+        self.aliased_at[name, same_as] = ts
         self._sight({"id": (id := next(self.ids)), "ts": ts, "user": name, "same_as": self._spelling(same_as)}, 0.15)
         return str(id)
 

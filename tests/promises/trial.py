@@ -20,7 +20,7 @@ from tests.promises.out_of_time import CUT_OFF, only_ran_out_of_time
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
-from tests.support.release import RELEASE_0_2, release_environment
+from tests.support.release import RELEASE_0_2, RELEASE_0_5, release_environment
 
 ROOT = Path(__file__).parents[2]
 ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -80,7 +80,7 @@ def _note_margin(label, took_s, outcome):
 async def _play(scenario, site, seed, folder, rate, released):
     async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
         recorder.traffic.as_released = bool(commit := released or scenario.starts_on)
-        recorder.traffic.has_slow_relay = not commit
+        recorder.traffic.has_slow_relay = not commit or commit == RELEASE_0_5
         recorder.sends_wrong_tokens = commit != RELEASE_0_2  # they freeze it, which would hide its other faults
         stage = Stage(site, recorder, seed)
         if scenario.on_one_core:

@@ -7,9 +7,11 @@ from itertools import pairwise, product
 import pytest
 from msgspec.structs import replace
 
+from shoal.records.record import decode
 from shoal.windows.calendar import decode_page
 from shoal.windows.settings import MOST_SKIPPED, Settings
 from shoal.windows.view import ROLL, ROLL_GAP_S
+from tests.promises.oracle import OPENED_AHEAD_S
 from tests.simulation.progress import LONGEST_SILENCE_S, PROMPT_S, Relays
 from tests.simulation.stage import WINDOW
 from tests.simulation.stage import perform as on_stage
@@ -71,6 +73,27 @@ def test_records_move_on_however_many_crews_are_lost_in_one_window():
         assert relays.silence_s(began) < LONGEST_SILENCE_S
 
     perform(script, nodes=16)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_record_passes_over_only_the_slots_opened_ahead_and_then_reaches_a_version(seed):
+    async def script(world, machines, relays):
+        history, began, sending = world.promises.history, world.wall(), []
+        for machine in machines[1:3]:
+            world.stop(machine)
+        while world.wall() < began + 16:
+            sending.append(asyncio.create_task(relays.send(machines[0].node)))
+            await asyncio.sleep(0.25)
+            landed = {(window, decode(each).ts) for window, saved in history.acknowledged.items() for each in saved}
+            assert max(window.slot for window, _ in landed) * 2 <= world.wall() + OPENED_AHEAD_S + 2
+        assert any(window.slot > ts // 2 + 1 for window, ts in landed), "no record passed over a slot"
+        for machine in machines[1:3]:
+            world.start(machine)
+        await asyncio.sleep(60)
+        for window, ts in landed:
+            assert history.newest[ts // 2 * 2 + 2].read_through > window.slot * 2
+
+    perform(script, nodes=7, window_s=2, seed=seed)
 
 
 def test_a_lasting_split_changes_the_view_once_and_is_asked_about_less_and_less():
