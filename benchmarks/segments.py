@@ -31,6 +31,7 @@ from shoal.refresh.work.prepared import unmade
 from shoal.traffic import spelling
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.derived import DerivedFiles, DerivedKind
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import ALL, Only, Opened, digest_of, records_in, stored, union_of, unpack
@@ -135,10 +136,10 @@ class Month:
         return sealed
 
     async def indexed(self):
-        calendar, made = SimpleNamespace(page=SimpleNamespace(floor=0, closed=self.slots[-1])), {}
+        calendar, made = SimpleNamespace(page=SimpleNamespace(kept=KeptSlots(0), closed=self.slots[-1])), {}
         derived = DerivedFiles(self.folder / "derived", calendar)
         derived.kinds[SEGMENT] = DerivedKind(lambda *_: False, partial(asyncio.sleep, 0))
-        for (name, buckets), objects in segments_of(self.seals, 0).items():
+        for (name, buckets), objects in segments_of(self.seals, KeptSlots(0)).items():
             if name.key not in made:
                 sealed = {each.digest: self.read(each.digest) for each in objects}
                 made[name.key] = merged_sections(list(sealed), buckets, [], sealed)

@@ -136,7 +136,7 @@ def on_disk(cluster, ts):
 
 
 def test_a_version_can_be_verified_for_as_long_as_expiry_waits(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.lead.retention as r; r.floor = lambda *_: 0")
+    (tmp_path / "sitecustomize.py").write_text("import shoal.refresh.lead.retention as r; r.usual_floor = lambda *_: 0")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with rig(1, clock=START, retain_s=900) as cluster:
         cluster.save(chatter(30))

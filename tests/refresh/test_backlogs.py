@@ -83,7 +83,7 @@ def test_reissues_get_their_turn_when_refreshes_leave_no_time(monkeypatch):
             await stage.close(slots)
             await asyncio.sleep(5)
         assert counts(stage.history).keys() >= {-10, 0}
-        assert stage.history.page.floor > EPOCH // WINDOW_S
+        assert stage.history.page.kept.oldest > EPOCH // WINDOW_S
         stage.world.analysis_s = 0.1
 
     monkeypatch.setattr(retention, "LONGEST_WAIT_S", 50)

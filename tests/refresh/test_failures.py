@@ -100,10 +100,10 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted():
             await stage.close(slots)
             await asyncio.sleep(30)
         cure(stage)
-        assert stage.history.page.floor <= EPOCH // 10
+        assert stage.history.page.kept.oldest <= EPOCH // 10
         await hours_pass(stage, 1020, 1021)
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
-        assert stage.history.page.floor > EPOCH // 10 + 1000
+        assert stage.history.page.kept.oldest > EPOCH // 10 + 1000
 
     perform(script, retain_s=10)
 
@@ -150,7 +150,7 @@ def test_a_window_that_cannot_be_read_for_hours_with_every_node_up_is_counted_in
         with unreadable() if is_sealed else stage.lost(None, "Fence"):
             await period(stage, 1, 1)
             await hours_pass(stage)
-            assert stage.history.page.floor <= EPOCH // 10
+            assert stage.history.page.kept.oldest <= EPOCH // 10
         await hours_pass(stage, 1001)
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
 
@@ -179,7 +179,7 @@ def test_a_window_that_comes_back_is_counted_although_its_lanes_others_are_lost(
         await hours_pass(stage, *(3 * each for each in waits_for))
         assert counted_in(stage.history.newest[EPOCH + 30]) == {f"r{back}"}
         await hours_pass(stage, 4000, 5000)
-        assert stage.history.page.floor > EPOCH // 10 + 3
+        assert stage.history.page.kept.oldest > EPOCH // 10 + 3
 
     perform_with_loss(script, retain_s=90, every_s=30, horizon_s=30)
 
@@ -196,7 +196,7 @@ def test_a_window_that_is_lost_for_good_holds_up_expiry_for_only_an_hour(is_seal
         await empty_together(stage, stage.a, stage.b, stage.c)
         await asyncio.sleep(30)
         await hours_pass(stage)
-        assert stage.history.page.floor > EPOCH // 10
+        assert stage.history.page.kept.oldest > EPOCH // 10
 
     perform_with_loss(script, retain_s=10)
 
@@ -210,7 +210,7 @@ def test_messages_of_a_range_that_always_fails_do_not_expire_uncounted_when_a_di
         await hours_pass(stage, 5, *range(500, 508))
         stage.outsider.full -= 1
         cure(stage)
-        assert stage.history.page.floor <= EPOCH // 10
+        assert stage.history.page.kept.oldest <= EPOCH // 10
         await hours_pass(stage, 1020, 1021)
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0"}
 
@@ -237,12 +237,12 @@ def test_only_an_admin_frees_full_disks_of_a_range_that_always_fails_and_only_of
         for machine in machines:
             machine.full += 1
         await hours_pass(stage, *range(1000, 1004))
-        assert stage.history.page.floor <= EPOCH // 10
+        assert stage.history.page.kept.oldest <= EPOCH // 10
         assert not await stage.clients.send(stage.a.node, [stage.clients.line(stage.clients.now())])
         await give_up(stage, EPOCH + 59)
-        assert EPOCH // 10 < stage.history.page.floor <= EPOCH // 10 + 5
+        assert EPOCH // 10 < stage.history.page.kept.oldest <= EPOCH // 10 + 5
         await give_up(stage, EPOCH + 60)
-        assert stage.history.page.floor > EPOCH // 10 + 400
+        assert stage.history.page.kept.oldest > EPOCH // 10 + 400
         await asyncio.sleep(30)
         assert not any(copy.kind == "messages" for each in machines for copy, _ in each.platter.objects.values())
 
@@ -257,10 +257,10 @@ def test_expiry_goes_on_past_a_window_that_was_given_up_although_its_nodes_stay_
         stage.world.stop(stage.b)
         stage.world.stop(stage.c)
         await hours_pass(stage, 1, 500, 1000)
-        assert stage.history.page.floor <= EPOCH // 10
+        assert stage.history.page.kept.oldest <= EPOCH // 10
         await give_up(stage, EPOCH + 10)
         await hours_pass(stage, 1100, 1101)
-        assert stage.history.page.floor > EPOCH // 10 + 1050
+        assert stage.history.page.kept.oldest > EPOCH // 10 + 1050
 
     perform_with_loss(script, retain_s=10)
 
@@ -381,7 +381,6 @@ def test_a_failed_range_is_published_in_the_end_though_an_earlier_window_is_lost
     perform_with_loss(script, retain_s=600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One floor bounds all that is retained.")
 def test_messages_after_a_range_that_always_fails_expire():
     async def script(stage):
         raising(stage, "r0")
@@ -390,5 +389,6 @@ def test_messages_after_a_range_that_always_fails_expire():
         await hours_pass(stage)
         copies = (copy for each in stage.world.machines.values() for copy in each.platter.held())
         assert {copy.serial for copy in copies if copy.kind == "messages"} == {EPOCH // 10}
+        cure(stage)
 
     perform(script, retain_s=10)

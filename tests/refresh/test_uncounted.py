@@ -13,7 +13,7 @@ def test_they_are_kept_until_that_window_is_back_and_are_then_counted():
         with unreadable(lambda copy: copy.serial == WINDOW.slot):
             await period(stage, 2, 2)
             await hours_pass(stage, 5, 500, 1000, 1500)
-            assert stage.history.page.floor <= WINDOW.slot
+            assert stage.history.page.kept.oldest <= WINDOW.slot
         await hours_pass(stage, 1501)
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0", "r1"}
 

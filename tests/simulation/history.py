@@ -108,7 +108,7 @@ class History:
             each.same_as for each in records if isinstance(each, Alias) and earliest <= each.ts < end
         }
 
-    def uncounted(self, before_slot):
+    def uncounted(self, before_slot, but_for=()):
         """The acknowledged messages of earlier slots that a range holds, and the newest version of none counts."""
         settings = self.settings
         messages = (decode(record) for records in self.acknowledged.values() for record in records)
@@ -117,6 +117,7 @@ class History:
             for each in messages
             if isinstance(each, Message)
             and settings.slot(each.ts) < before_slot
+            and not any(start <= settings.slot(each.ts) < stop for start, stop in but_for)
             and self.timetable.is_in_a_range(each.ts)
         }
         return sorted(due.difference(*map(counted_in, self.newest.values())))
@@ -135,9 +136,13 @@ class History:
             return True
         if copy.kind == "late":
             return any(
-                part.digest == copy.digest and part.last >= self.page.floor for part in self.seals[copy[1:3]].parts
+                part.digest == copy.digest and any(map(self.is_kept, range(part.first, part.last + 1)))
+                for part in self.seals[copy[1:3]].parts
             )
-        return copy.serial >= (self.page.alias_floor if copy.kind == "aliases" else self.page.floor)
+        return copy.serial >= self.page.alias_floor if copy.kind == "aliases" else self.is_kept(copy.serial)
+
+    def is_kept(self, slot):
+        return slot >= self.page.floor or any(start <= slot < stop for start, stop in self.page.held)
 
 
 def counted_in(result):

@@ -179,6 +179,9 @@ class Promises:
         if before.closed < before.first and not history.opened:  # nothing has come of the founder's clock yet
             before = page if page.first < before.first else before
         self._check(page.closed >= before.closed and page.floor >= before.floor, WENT_BACK, page)
+        for start, stop in page.held:
+            was_kept = start >= before.floor or any(a <= start and stop <= b for a, b in before.held)
+            self._check(was_kept, WENT_BACK, page)
         self._check_settings(before, page)
         kept_from = history.timetable.kept_from(history.head.done)
         kept_from -= history.timetable.at(kept_from + 1).horizon_s
@@ -194,8 +197,8 @@ class Promises:
                 self._check(not unsealed, WENT_BACK, "the crews were forgotten of", unsealed)
         for slot in (*range(before.first - 1, before.closed + 1), *before.opened_in(before.closed, 1 << 62)):
             self._check(page.settings.lanes_in(slot) == before.settings.lanes_in(slot), WENT_BACK, "lanes of", slot)
-        if page.floor > before.floor and not self.may_fail:
-            uncounted = history.uncounted(page.floor)
+        if page.kept != before.kept and not self.may_fail:
+            uncounted = history.uncounted(page.floor, page.held)
             self._check(not uncounted or self._has_waited(), UNCOUNTED, uncounted, "and has expired")
         for outage in set(page.outages[-1:]) - set(before.outages):
             most_s = min(NOTICED_WITHIN_S, outage.end - outage.start - 1)

@@ -132,7 +132,7 @@ def test_aliases_outlive_the_messages_of_a_window_that_expires_unsealed(monkeypa
         for slots in (1, 2, 3):
             await stage.close(slots)
             await asyncio.sleep(30)
-        assert stage.history.page.floor > WINDOW.slot
+        assert stage.history.page.kept.oldest > WINDOW.slot
         assert stage.history.results[3].coverage.alias_gaps
         await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
         assert counted_in(stage.history.results[stage.history.head.latest]) == {"r0"}
@@ -154,7 +154,7 @@ def test_messages_do_not_expire_uncounted_while_the_nodes_that_have_them_are_awa
         assert counted_in(stage.history.newest[EPOCH + WINDOW_S]) == {"r0"}
         await stage.close(1001)
         await asyncio.sleep(30)
-        assert stage.history.page.floor > WINDOW.slot
+        assert stage.history.page.kept.oldest > WINDOW.slot
 
     perform(script, retain_s=10)
 

@@ -12,6 +12,7 @@ from shoal.records.keywords import keyword_hash, runs_in, tokens_of
 from shoal.records.phrases import letter_pairs
 from shoal.records.record import Message, Stamp, encode, fold, stable_hash, stable_hashes
 from shoal.records.sightings import sighted
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.seal.contents import stored
 from shoal.windows.seal.seals import LatePart, Seal
 from shoal.windows.segments.indexing import merged_sections
@@ -89,13 +90,13 @@ def test_every_retained_object_is_in_one_bounded_segment_and_expiry_changes_only
         )
 
     seals = list(map(seal, range(48, 76)))
-    planned = segments_of(seals, 42, unfinished=[76])
+    planned = segments_of(seals, KeptSlots(42), unfinished=[76])
     retained = [copy.digest for each in seals for copy in each.copies if int(copy.digest[-2:]) >= 42]
     assert sorted(each.digest for some in planned.values() for each in some) == sorted(retained)
     for objects in planned.values():
         assert len(objects) <= MOST_OBJECTS and sum(each.records for each in objects) <= MOST_RECORDS
     assert sorted(each.name.last for each in planned)[-4:] == [72, 73, 74, 75]
-    assert len(planned.keys() - segments_of(seals, 43, unfinished=[76]).keys()) == 1
+    assert len(planned.keys() - segments_of(seals, KeptSlots(43), unfinished=[76]).keys()) == 1
 
 
 async def test_a_search_of_a_month_reads_only_what_may_match_and_one_object_for_each_name_with_a_nick(tmp_path):

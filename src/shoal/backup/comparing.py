@@ -42,7 +42,7 @@ def _lacks_decisions(backup: Backup, earlier: Backup) -> bool:
 
 def _lacks_windows(backup: Backup, earlier: Backup, folder: BackupFolder) -> bool:
     """A lane at a time, since a month of a large cluster has millions of seals."""
-    page = backup.page.forgetting_below(backup.snapshot.floor)
+    page = backup.page.keeping_only(backup.snapshot.kept)
     ours, theirs = _Seals(backup, folder, earlier.copies), _Seals(earlier, folder, backup.copies)
     for lane in theirs.lanes:
         by_slot = {seal.slot: seal for seal in ours.of(lane)}

@@ -107,7 +107,7 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
-    page = replace(backup.page, level=level).forgetting_below(backup.snapshot.floor)
+    page = replace(backup.page, level=level).keeping_only(backup.snapshot.kept)
     settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:

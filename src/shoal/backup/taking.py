@@ -51,7 +51,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
         for _ in range(MOST_SNAPSHOTS):
             taken_at, snapshot = time.time(), await _between_steps(cluster, with_messages)
             lacking = await _copy_objects(cluster, snapshot, folder, copied)
-            page = page_in(snapshot.entries).forgetting_below(snapshot.floor)
+            page = page_in(snapshot.entries).keeping_only(snapshot.kept)
             lacking += await FoldedCopier(cluster, folder, page, with_messages).copy(snapshot)
             if not lacking:
                 break
@@ -114,7 +114,7 @@ async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
         whole.entries |= part.entries
         whole.holdings += part.holdings
         whole.manifests += part.manifests
-        whole.floor = max(whole.floor, part.floor)
+        whole.floor, whole.held = whole.kept.narrowed_to(part.kept)
 
     lanes = range(page.settings.lanes if with_messages or page.level >= ALIASES_LEVEL else 0)
     await few_at_a_time(add, lanes, CALLS_AT_ONCE)

@@ -97,7 +97,7 @@ def all_retained(page: Page) -> Scope:
     """It looks back at every record that is kept, in closed windows and open ones."""
     window_s, open_slots = page.settings.window_s, tuple(page.opened_in(page.closed + 1, sys.maxsize))
     closed_through, end = ((slot + 1) * window_s for slot in (page.closed, max((page.closed, *open_slots))))
-    since = min(closed_through, page.floor * window_s)
+    since = min(closed_through, page.kept.oldest * window_s)
     return Scope(end, end, closed_through, since, OpenSlots.as_of(page, open_slots))
 
 

@@ -39,7 +39,7 @@ async def read_leftovers(ledger: Ledger, calendar: Calendar) -> list[Leftover]:
         for name, (messages, ts) in erasure.in_doubt.items():
             if not any(each.held(name, ts) for each in erasures):
                 found.append(Leftover(erasure.stand_in, messages, ts, is_in_doubt=True))
-    return [each for each in found if calendar.settings.slot(each.through) >= calendar.page.floor]
+    return [each for each in found if calendar.settings.slot(each.through) >= calendar.page.kept.oldest]
 
 
 class LeftoverSearch:

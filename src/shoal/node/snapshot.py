@@ -14,6 +14,8 @@ from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import paced, together
 from shoal.windows.calendar import Calendar, Page, page_in
+from shoal.windows.calendar.kept import KeptSlots
+from shoal.windows.calendar.stretches import Stretch
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import FOLDED, MANIFESTS, Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
@@ -36,7 +38,7 @@ class Holding(msgspec.Struct):
 
 
 class Snapshot(msgspec.Struct):
-    """Entries, by key. Messages from before the slot `floor` had expired when they were read.
+    """Entries, by key. Messages from before the slot `floor` had expired when they were read, but for those `held`.
 
     The `manifests` stand for the windows that have been folded.
     """
@@ -46,6 +48,11 @@ class Snapshot(msgspec.Struct):
     floor: int
     now: float
     manifests: list[Manifest] = []
+    held: tuple[Stretch, ...] = ()
+
+    @property
+    def kept(self) -> KeptSlots:
+        return KeptSlots(self.floor, self.held)
 
 
 async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
@@ -54,7 +61,8 @@ async def of_ledger(ledger: Ledger, now: float) -> Snapshot:
     Verdicts and webhooks are read before that moment, so they speak of no version that the backup lacks.
     """
     page = page_in(entries := await entries_but_seals(ledger))
-    return Snapshot(entries, [_holding(item, page) async for item in paced(await stored_in(entries))], page.floor, now)
+    holdings = [_holding(item, page) async for item in paced(await stored_in(entries))]
+    return Snapshot(entries, holdings, page.floor, now, held=page.held)
 
 
 async def entries_but_seals(ledger: Ledger) -> dict[str, bytes]:
@@ -103,7 +111,8 @@ async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, c
     unsealed = [Window(lane, slot) for slot in page.settings.slots_with(lane, opened) if slot not in sealed]
     found = [seal for seal in found if seal.slot in retained] + await together(map(seal_of, unsealed))
     entries = {seal.key: msgspec.json.encode(seal) for seal in found}
-    return Snapshot(entries, [_holding(seal, page) for seal in found], page.floor, now, listed.overlapping(retained))
+    holdings = [_holding(seal, page) for seal in found]
+    return Snapshot(entries, holdings, page.floor, now, listed.overlapping(retained), page.held)
 
 
 def _holding(item: Stored, page: Page) -> Holding:

@@ -9,7 +9,7 @@ from shoal.windows.calendar import Page
 
 async def twinned_in(start: int, end: int, links: TwinLinks, page: Page, archive: Archive) -> bytes:
     """A version that cannot be read is passed over. The range says `clocks_capped` in any case."""
-    kept_from, versions, found = page.floor * page.settings.window_s, set[int](), list[bytes]()
+    kept_from, versions, found = page.kept_from(start), set[int](), list[bytes]()
     for link in links:
         if (since := max(start, link.since)) < (until := min(end, link.until, kept_from + link.most)):
             ends = await archive.newest_versions(since + 1, until + page.settings.at(until).horizon_s)

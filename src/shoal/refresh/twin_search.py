@@ -92,7 +92,7 @@ class FoundLinks(NamedTuple):
 def least_apart_s(page: Page) -> int:
     """Copies that are closer than this are within the horizon of every retained range."""
     settings = page.settings
-    earlier = (each.horizon_s for each in settings.earlier_timings if settings.slot(each.until) > page.floor)
+    earlier = (each.horizon_s for each in settings.earlier_timings if settings.slot(each.until) > page.kept.oldest)
     return min(LONGEST_APART_S, settings.horizon_s, *earlier)
 
 
@@ -147,7 +147,7 @@ class TwinSearch:
         if (seal := await or_none(self._seals.get(window))) is None:
             holders, sources = self._calendar.placement().crews[window.lane], None
         else:
-            holders, sources = seal.holders, self._sources_in(seal, self._calendar.page)
+            holders, sources = seal.holders, self._sources_in(seal, self._calendar.page.kept.runs)
         if any(name in self._calendar.page.away or self._network.is_down(name) for name in holders):
             return False
         try:
@@ -233,7 +233,9 @@ class TwinSearch:
             return [], []
         await self.keys.forget_before(page.floor)
         older = page.opened_in(page.floor, page.closed + 1) if call.is_deep else _newest_slots(page, page.closed)
-        slots = sorted({*older, *(slot for slot in call.slots if slot >= page.floor)}, reverse=True)
+        runs = {page.kept.run_from(slot) for slot in (page.floor, *filter(page.kept.has, call.slots))}
+        held = (slot for run in runs if run.start < page.floor for slot in page.opened_in(run.start, run.stop))
+        slots = sorted({*older, *held, *filter(page.kept.has, call.slots)}, reverse=True)
         windows = [Window(old, slot) for slot in slots for old in cut.overlapping(lane, settings.lanes_in(slot))]
         await self._seals.catch_up_on(windows)
         unsealed = (each for each in windows if not self._seals.is_sealed(each) and each.slot in call.slots)
@@ -241,10 +243,11 @@ class TwinSearch:
         sealed = list(filter(self._seals.is_sealed, windows))
         seals = await self._seals.all_at_hand(sealed)
         unlisted = sorted(set(sealed).difference(seal.window for seal in seals))
-        return [source for seal in seals for source in self._sources_in(seal, page)], unlisted
+        return [source for seal in seals for source in self._sources_in(seal, runs)], unlisted
 
-    def _sources_in(self, seal: Seal, page: Page) -> list[Source]:
-        return sources_in(without_lost(seal), range(page.floor, seal.slot + 1), page.settings)
+    def _sources_in(self, seal: Seal, runs: Iterable[range]) -> list[Source]:
+        left, cuts = without_lost(seal), (range(run.start, min(run.stop, seal.slot + 1)) for run in runs)
+        return list(dict.fromkeys(e for cut in cuts if cut for e in sources_in(left, cut, self._calendar.settings)))
 
     def forget_all_but(self, digests: Set[str]) -> None:
         """An erasure has rewritten the other objects."""

@@ -166,7 +166,9 @@ class WatermarkBoard:
     def _forget(self, done: int) -> None:
         page, settings = self._calendar.page, self._calendar.settings
         first_slot = settings.slot(done - page.timing.every_s)  # a reissue may have been overtaken by a refresh
-        left = ((relay, each.since(page.floor * settings.window_s, first_slot)) for relay, each in self._known.items())
+        left = (
+            (relay, each.since(page.kept.oldest * settings.window_s, first_slot)) for relay, each in self._known.items()
+        )
         self._known = {relay: each for relay, each in left if each != Vouched()}
 
     def _learn(self, more: Known) -> Known:

@@ -1,4 +1,4 @@
-"""`shoal expiry`: shows the uncounted messages that hold up expiry, or gives them up."""
+"""`shoal expiry`: shows the uncounted messages that are kept past their time, or gives them up."""
 
 import argparse
 
@@ -33,6 +33,7 @@ def run(arguments: argparse.Namespace) -> int:
 def describe(expiry: Expiry) -> str:
     held = f", which is {expiry.held_s:,} s longer than the retention needs" if expiry.held_s else ""
     lines = [f"Messages are kept from {moment(expiry.kept_from)} on{held}."]
+    lines += (f"Those from {moment(e.start)} to {moment(e.end)} stay until they are counted." for e in expiry.held)
     if expiry.given_up:
         lines.append(f"The uncounted ranges that end by {moment(expiry.given_up)} have been given up.")
     if expiry.unsealed:

@@ -1,4 +1,4 @@
-"""Shows an admin the uncounted messages that hold up expiry, and gives them up when asked."""
+"""Shows an admin the uncounted messages that are kept past their time, and gives them up when asked."""
 
 import msgspec
 from msgspec.structs import replace
@@ -29,10 +29,17 @@ class UnsealedWindow(msgspec.Struct):
     away: list[str]
 
 
-class Expiry(msgspec.Struct):
-    """Messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
+class HeldTime(msgspec.Struct):
+    """Its messages stay on the disks past their time, for a range that has yet to count them."""
 
-    Expiry `waits_for` these ranges once they are due. It waits for none that ends by `given_up`.
+    start: int
+    end: int
+
+
+class Expiry(msgspec.Struct):
+    """All messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
+
+    Expiry `waits_for` these ranges, but for none that ends by `given_up`. Earlier times are `held` only for them.
     """
 
     kept_from: int
@@ -40,12 +47,13 @@ class Expiry(msgspec.Struct):
     given_up: int | None
     waits_for: list[UncountedRange]
     unsealed: list[UnsealedWindow]
+    held: list[HeldTime] = []
 
 
 def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
     head, settings = retention.still_wanted(head, page), page.settings
     slots = (*(window.slot for window in head.unsealed), *(head.unsealed_slots or ()))
-    gapped = (*head.gapped, *(settings.end_after(slot * settings.window_s) for slot in slots if slot >= page.floor))
+    gapped = (*head.gapped, *(settings.end_after(slot * settings.window_s) for slot in slots if page.kept.has(slot)))
     reasons = dict.fromkeys(gapped, HAS_GAPS) | dict.fromkeys(head.deferred, "it waits to be made again")
     reasons |= {each.end: f"it could not be analysed ({each.reason})" for each in head.failed}
     return [UncountedRange(end, reasons[end]) for end in sorted(reasons) if page.retains(end)]
@@ -54,10 +62,10 @@ def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
 async def unsealed_windows(head: Head, page: Page, seals: Seals) -> list[Window]:
     """Oldest first. The head lists those that the lead has found, so only newer slots are looked through."""
     settings = page.settings
-    first = max(min([settings.slot(head.reviewed), *(head.unsealed_slots or ())]), page.floor)
+    first = max(min([settings.slot(head.reviewed), *(head.unsealed_slots or ())]), page.kept.oldest)
     windows = {*settings.windows_in(list(page.opened_in(first, page.closed + 1))), *head.unsealed}
     windows = await seals.unsealed(windows)
-    return sorted((each for each in windows if each.slot >= page.floor), key=lambda each: (each.slot, each.lane))
+    return sorted((each for each in windows if page.kept.has(each.slot)), key=lambda each: (each.slot, each.lane))
 
 
 async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expiry:
@@ -75,13 +83,14 @@ async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expir
         given_up=page.given_up or None,
         waits_for=uncounted_ranges(head, page),
         unsealed=list(map(shown, await unsealed_windows(head, page, seals))),
+        held=[HeldTime(start * window_s, stop * window_s) for start, stop in page.held],
     )
 
 
 async def give_up(calendar: Calendar, archive: Archive, through: float) -> None:
-    """Lets the uncounted ranges that end by then expire. It raises the floor too, since full disks stop the lead."""
+    """Lets the uncounted ranges that end by then expire. It expires them itself, since full disks stop the lead."""
     head = await archive.fresh_head()
     if ends := [each.end for each in uncounted_ranges(head, await calendar.refresh()) if each.end <= through]:
         await calendar.update(lambda page: replace(page, given_up=max(page.given_up, *ends)))
     if calendar.page.given_up:
-        await calendar.forget_below(retention.floor(head, calendar.page))
+        await calendar.keep_only(retention.to_keep(head, calendar.page))

@@ -27,6 +27,7 @@ from shoal.refresh.result import Result
 from shoal.runtime.network import Handlers, Messenger
 from shoal.runtime.tasks import PASSING, first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.liveness import Liveness
 from shoal.windows.standing import Standing
 
@@ -247,10 +248,12 @@ class Lead:
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""
         page, settings = self._calendar.page, self._calendar.settings
-        if (floor := min(retention.floor(head, page), settings.slot(self.in_use_since()))) <= page.floor:
+        floor, held = retention.to_keep(head, page)
+        kept = page.kept.narrowed_to(KeptSlots.of(min(floor, settings.slot(self.in_use_since())), held))
+        if kept == page.kept:
             return head
-        await self._calendar.forget_below(floor)
-        before = min(int(settings.result_life.oldest_at(head.done)), floor * settings.window_s)
+        await self._calendar.keep_only(kept)
+        before = min(int(settings.result_life.oldest_at(head.done)), kept.oldest * settings.window_s)
         return await self._publisher.expire(head, before)
 
     async def _await_recovery(self, head: Head) -> Head:

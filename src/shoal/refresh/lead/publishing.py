@@ -120,7 +120,7 @@ class Publisher:
 
         recent = page.settings.ends(head.done - horizon_s, head.done) if end > head.done > 0 else ()
         if changed or result.coverage.taken_over or any(map(is_settled_now, recent)):
-            ends = await self._archive.newest_of_tiles(page.floor * page.settings.window_s, head.done)
+            ends = await self._archive.newest_of_tiles(page.kept.oldest * page.settings.window_s, head.done)
             unsettled = [
                 other for other in reversed(ends) if other != end and page.retains(other) and is_unsettled(other)
             ]

@@ -152,7 +152,7 @@ class Ranges:
         if result := await without_its_gaps(self._run_job, job, self._calendar.settings):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)
-            kept_from = self._calendar.page.floor * self._calendar.settings.window_s
+            kept_from = self._calendar.page.kept_from(result.start)
             result.coverage.clocks_capped |= are_capped(
                 self._archive.head.links_and_doubts, result.start, result.end, kept_from
             )

@@ -44,7 +44,7 @@ class Remains:
                 if end not in head.stale or not await self._has_lost_others(end, missing):
                     windows |= missing
         for window in sorted(windows):
-            if window.slot >= page.floor and await self._may_come_back(window):
+            if page.kept.has(window.slot) and await self._may_come_back(window):
                 return window
         return None
 
@@ -81,7 +81,8 @@ class Remains:
     async def _has_lost_others(self, end: int, missing: set[Window]) -> bool:
         """Only late records are worth a reissue that lacks a window which the last version counted."""
         page, settings = self._calendar.page, self._calendar.settings
-        slots = page.opened_in(max(settings.slot(end - 2 * settings.at(end).horizon_s), page.floor), settings.slot(end))
+        since = max(end - 2 * settings.at(end).horizon_s, page.kept_from(end - 1))
+        slots = page.opened_in(settings.slot(since), settings.slot(end))
         return not all(await together(map(self._may_come_back, set(settings.windows_in(list(slots))) - missing)))
 
     async def _may_come_back(self, window: Window) -> bool:

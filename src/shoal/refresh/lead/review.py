@@ -20,6 +20,7 @@ from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.scope import look_back, unsettled_for
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar.kept import HELD_LEVEL
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.settings import Settings, Window
@@ -56,9 +57,9 @@ class Review:
             return await self._recheck(head, page)
         slots, reviewed = _step(page, head.reviewed, head.done)
         if head.unsealed_slots:
-            slots += page.opened_in(max(head.unsealed_slots[0], page.floor), head.unsealed_slots[1] + 1)
+            slots += page.kept_in(head.unsealed_slots[0], head.unsealed_slots[1] + 1)
         windows = set(settings.windows_in(slots))
-        windows.update(window for window in head.unsealed if window.slot >= page.floor)
+        windows.update(window for window in head.unsealed if page.kept.has(window.slot))
         seals = await self._seals.of_windows(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]
@@ -72,7 +73,7 @@ class Review:
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
             unsealed_slots=(unlisted[0].slot, unlisted[-1].slot) if unlisted else None,
-            gapped=tuple(filter(still_matters, head.gapped)),
+            gapped=await self._worth_keeping(list(filter(still_matters, head.gapped)), head, page),
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if still_matters(failure.end)),
             remeasured=(),
@@ -99,6 +100,16 @@ class Review:
         if (floor := retention.waited_for(head, page)) and (reason := await self.remains.reason_to_wait(head, floor)):
             return retention.waiting_on(head.with_stale(await self._regained(head, floor, reason)))
         return head
+
+    async def _worth_keeping(self, gapped: list[int], head: Head, page: Page) -> tuple[int, ...]:
+        """A range that lacks only earlier windows has counted all of its own messages, which expire on time."""
+        settings, floor = page.settings, retention.usual_floor(head, page)
+
+        async def has_uncounted(end: int) -> bool:
+            return any(each.slot >= settings.slot(settings.start_of(end)) for each in await self._missing(end))
+
+        due = {end for end in gapped if page.level >= HELD_LEVEL and settings.floor_for(end) < floor}
+        return tuple([end for end in gapped if end not in due or await has_uncounted(end)])
 
     async def _recheck(self, head: Head, page: Page) -> Head:
         """Queues what an earlier release left out. A range whose newest version read its late records stays out."""
@@ -168,7 +179,7 @@ class Review:
         pointer, page = await self.newest(end), self._calendar.page
         if pointer and not pointer.failure and (result := await or_none(self._archive.result(pointer.version))):
             links, span, coverage = self._archive.head.links_and_doubts, (pointer.start, pointer.end), result.coverage
-            may_be = are_capped(links, *span, page.floor * page.settings.window_s) or is_capped(coverage.clocks, *span)
+            may_be = are_capped(links, *span, page.kept_from(pointer.start)) or is_capped(coverage.clocks, *span)
             if not may_be if coverage.clocks_capped else are_capped(links, *span):
                 return replace(pointer, signature="")
         return pointer

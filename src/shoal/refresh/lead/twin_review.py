@@ -64,7 +64,7 @@ class TwinReview:
     async def _with_new(self, head: Head, page: Page, slots: set[int]) -> Head:
         settings = page.settings
         if head.unsearched is not None:
-            slots.update(page.opened_in(max(settings.slot(head.unsearched), page.floor), settings.slot(head.reviewed)))
+            slots.update(page.kept_in(settings.slot(head.unsearched), settings.slot(head.reviewed)))
         found, (since, until) = await self._search(slots, page, is_deep=False), _span_of(slots, page)
         head = replace(_with_found(head, found, since, page), unsearched=None if found.has_ended else since)
         return head if found.is_thorough else head.owing(since, until)
@@ -87,7 +87,7 @@ class TwinReview:
         if not (head.owed and head.owed_now):
             return head
         settings, (since, until) = page.settings, head.owed_now
-        opened = page.opened_in(max(settings.slot(since), page.floor), settings.slots(since, until).stop)
+        opened = page.kept_in(settings.slot(since), settings.slots(since, until).stop)
         slots = list(islice(opened, most := -(-OWED_AT_ONCE_S // settings.window_s)))
         until = _span_of(slots, page)[1] if len(slots) == most else until
         found = await self._search(slots, page, is_deep=True)
@@ -128,8 +128,10 @@ def _with_found(head: Head, found: FoundLinks, since: int, page: Page) -> Head:
     """With the outcome of a search for the windows from this time on, and without what has expired."""
     settings = page.settings
     unknown = [each for each in found.links if not any(link.covers(each) for link in head.links)]
-    retained = (each for each in head.links if settings.slot(each.until) > page.floor)
-    unread = sorted((e for e in found.unread.union(head.unread) if e.slot >= page.floor), key=lambda each: each[::-1])
+    retained = (
+        each for each in head.links if page.kept.has_any(settings.slot(each.since), settings.slot(each.until) - 1)
+    )
+    unread = sorted((e for e in found.unread.union(head.unread) if page.kept.has(e.slot)), key=lambda each: each[::-1])
     doubts = [each for each in (head.doubted_from, found.doubted_from(since, page)) if each is not None and unread]
     links = joined([*retained, *unknown], settings.window_s)
     return replace(head, links=links, unread=tuple(unread[:MOST_UNREAD]), doubted_from=min(doubts, default=None))

@@ -104,7 +104,8 @@ def look_elsewhere(
     """Where a range's far copies are: whole slots, which it would not otherwise read in full."""
     settings = page.settings
     scope = Scope(start, end, read_through, look_back(start, end, settings), clocks=clocks)
-    readable = range(max(page.floor, settings.first_alias_slot(scope.since)), settings.slot(read_through))
+    kept, first = page.kept_around(start), settings.first_alias_slot(scope.since)
+    readable = range(max(kept.start, first), min(kept.stop, settings.slot(read_through)))
     return far_slots(scope, links, settings, lambda slot: slot in readable or slot in open_slots)
 
 
@@ -122,4 +123,4 @@ def far_slots(scope: Scope, links: TwinLinks, settings: Settings, is_readable: C
 
 def look_back_retained(start: int, end: int, page: Page) -> int:
     """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
-    return min(max(look_back(start, end, page.settings), page.floor * page.settings.window_s), start)
+    return min(max(look_back(start, end, page.settings), page.kept_from(start)), start)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.page import Page
 from shoal.windows.calendar.stored import KEY, StoredPage, block_key, encode_page, filed_lists, new_blocks, roster_key
 from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
@@ -169,9 +170,9 @@ class Calendar:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, 1.0)  # hundreds of nodes may be racing
 
-    async def forget_below(self, floor: int) -> None:
+    async def keep_only(self, wanted: KeptSlots) -> None:
         """Also deletes unused rosters and blocks. A node that needs one for an old page reads a newer page."""
-        page = await self.update(lambda page: page.forgetting_below(floor))
+        page = await self.update(lambda page: page.keeping_only(wanted))
         if page.oldest_roster:
             await self._ledger.delete(roster_key(0), roster_key(page.oldest_roster))
         for prefix, filed in filed_lists(page).items():

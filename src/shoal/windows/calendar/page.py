@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shoal.windows.calendar.absence_notes import Absence, AbsenceNotes
 from shoal.windows.calendar.downtime import Downtime, Outage
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.openings import Openings
 from shoal.windows.calendar.position import CalendarPosition
 from shoal.windows.settings import MOST_SKIPPED
@@ -71,6 +72,12 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
     def opened_in(self, start: int, stop: int) -> Iterator[int]:
         return self.openings.slots_in(start, stop)
 
+    def kept_in(self, start: int, stop: int) -> Iterator[int]:
+        """Those of them that still have their messages."""
+        for run in self.kept.runs:
+            if some := range(max(start, run.start), min(stop, run.stop)):
+                yield from self.opened_in(some.start, some.stop)
+
     def unopened(self, slots: Iterable[int]) -> list[int]:
         return [slot for slot in slots if slot > self.closed and not self.openings.span(slot)]
 
@@ -122,8 +129,12 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return replace(self, settings=self.settings.grown(lanes, self.last_used + 1))
 
     def forgetting_below(self, floor: int) -> "Page":
-        page = replace(self, floor=max(self.floor, floor))
-        listed_from = self.settings.result_life.oldest_at(page.floor * self.settings.window_s)
+        return self.keeping_only(KeptSlots(floor))
+
+    def keeping_only(self, wanted: KeptSlots) -> "Page":
+        kept = self.kept.narrowed_to(wanted)
+        page = replace(self, floor=kept.floor, held=kept.held)
+        listed_from = self.settings.result_life.oldest_at(kept.oldest * self.settings.window_s)
         return replace(
             page,
             openings=self.openings.forgetting_below(page.alias_floor),

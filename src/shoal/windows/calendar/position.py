@@ -4,6 +4,8 @@ import sys
 
 import msgspec
 
+from shoal.windows.calendar.kept import KeptSlots
+from shoal.windows.calendar.stretches import Stretch
 from shoal.windows.erasures import STEPS
 from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import Settings, Timing
@@ -13,7 +15,10 @@ INTERIM_LEVEL = 5  # a lead of release 0.4.0 reissues every range
 
 
 class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
-    """The calendar's plain numbers. Slots up to `closed` take no writes; slots below `floor` have no messages left."""
+    """The calendar's plain numbers. Slots up to `closed` take no writes.
+
+    Slots below `floor` have no messages left, unless they are `held` for a range that has yet to count them.
+    """
 
     level: int = msgspec.field(default=NEWEST_LEVEL, name="format")
     settings: Settings
@@ -21,6 +26,7 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
     closed: int
     floor: int
     clock: float | None
+    held: tuple[Stretch, ...] = ()
     lost_before: int = 0  # a slot; the cluster was restored from a backup without the messages before it
     given_up: int = 0  # an admin has let the uncounted ranges that end by then expire
     far_slots: tuple[int, ...] = ()  # of a replay: open slots that take the records of much earlier ones
@@ -44,21 +50,35 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
         return self.settings.at((self.closed + 2) * self.settings.window_s)
 
     @property
+    def kept(self) -> KeptSlots:
+        return KeptSlots(self.floor, self.held)
+
+    @property
     def alias_floor(self) -> int:
         """Aliases outlive messages, since the oldest retained message needs the aliases before it."""
-        return self.settings.first_alias_slot(self.floor * self.settings.window_s)
+        return self.settings.first_alias_slot(self.kept.oldest * self.settings.window_s)
 
     @property
     def least_leap_s(self) -> float:
         return min(max(self.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
 
+    def kept_around(self, ts: float) -> range:
+        """The slots that a range which starts then can read."""
+        return self.kept.run_from(self.settings.slot(ts))
+
+    def kept_from(self, ts: float) -> int:
+        """The time at which those begin."""
+        return self.kept_around(ts).start * self.settings.window_s
+
     def retains(self, end: int) -> bool:
-        """Whether the range that ends then can still be made, with its whole look-back.
+        """Whether the range that ends then can still be made, with all that it looks back and ahead at.
 
         One that had ended before a restore without messages would come out empty.
         """
         is_lost = self.lost_before and end <= self.lost_before * self.settings.window_s
-        return not is_lost and self.settings.slot(end - 2 * self.settings.at(end).horizon_s) >= self.floor
+        horizon_s = self.settings.at(end).horizon_s
+        read = self.settings.slots(end - 2 * horizon_s, end + horizon_s)
+        return not is_lost and read[0] in (run := self.kept.run_from(read[0])) and read[-1] in run
 
     def is_interim(self, end: int) -> bool:
         """Whether the range that ends then lies between two tiles, and so gets one version at most."""
@@ -66,6 +86,8 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
 
     def oldest_taken(self, now: float) -> float:
         """The oldest `ts` that can be saved now, and then counted in a range that has its whole look-back."""
+        if self.held:
+            return msgspec.structs.replace(self, held=()).oldest_taken(now)
         settings = self.settings
         oldest = settings.message_life.oldest_at(max(now, (self.closed + 1) * settings.window_s))
         oldest = max(oldest, settings.period_of(self.lost_before)) if self.lost_before else oldest

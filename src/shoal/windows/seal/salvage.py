@@ -42,7 +42,7 @@ async def salvaged(
         contents = await asyncio.to_thread(unpack, stored)
         relays.update(each.relay for each in contents.heard)
         await _add_sealed_names(relays, Sightings.of_blob(contents.blob), window, calendar.page, seals, objects)
-        lines = _lines(contents, relays, calendar.page.floor * calendar.settings.window_s)
+        lines = _lines(contents, relays, calendar.page.kept.run_from(window.slot).start * calendar.settings.window_s)
         while piece := await asyncio.to_thread(b"".join, islice(lines, LINES_A_PIECE)):
             yield piece
 
@@ -70,7 +70,7 @@ async def _add_sealed_names(
         is_named = np.isin(sightings.mark, [mark_for(None), *map(mark_for, relays)])
         return set(np.unique(sightings.ts[~is_named] // page.settings.window_s).astype(int).tolist())
 
-    if not (slots := range(max(min(wanted := unnamed_slots(), default=window.slot), page.floor), window.slot)):
+    if not (slots := range(max(min(wanted := unnamed_slots(), default=window.slot), page.kept.oldest), window.slot)):
         return
     manifests, earlier, _ = await seals.history(window.lane, slots)
     for manifest in manifests:

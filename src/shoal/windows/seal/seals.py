@@ -127,8 +127,14 @@ class Seal(Stored, frozen=True, kw_only=True):
         return self._copies(self.parts)
 
     def retained(self, page: Page) -> list[Copy]:
-        copies = self._copies(part for part in self.parts if part.last >= page.floor)
-        return [copy for copy in copies if copy.kind == "aliases" or self.slot >= page.floor]
+        kept = page.kept
+        copies = self._copies(part for part in self.parts if kept.has_any(part.first, part.last))
+        return [copy for copy in copies if copy.kind != "messages" or kept.has_any(self.main_from, self.slot)]
+
+    @property
+    def main_from(self) -> int:
+        """The earliest slot that a message of its main object may belong to."""
+        return self.late_runs[0].start if self.late and not self.parts else self.slot
 
     def _copies(self, parts: Iterable[LatePart]) -> list[Copy]:
         objects = (

@@ -48,7 +48,8 @@ class Indexer:
         self._failed_at: dict[tuple[int, range], float] = {}
         # A segment is thinned as soon as an object of it expires. It is removed whole only if that has not been done.
         derived.kinds[SEGMENT] = DerivedKind(
-            lambda name, page: min(name.first + RUN_SLOTS, name.last) < page.floor, self._is_current
+            lambda name, page: not page.kept.has_any(name.first, min(name.first + RUN_SLOTS, name.last)),
+            self._is_current,
         )
 
     def _lanes(self) -> Sequence[int]:

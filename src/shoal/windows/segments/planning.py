@@ -1,4 +1,4 @@
-"""Which segments a lane should have. That follows from its seals and the floor alone, so nothing need record it."""
+"""Which segments a lane should have. That follows from its seals and the kept slots, so nothing need record it."""
 
 import asyncio
 from collections.abc import Iterable, Iterator, Sequence
@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.derived import DerivedName, key_of
 from shoal.windows.seal.folding import FOLDED_SLOTS
 from shoal.windows.seal.manifests import Manifest
@@ -40,18 +41,18 @@ def run_of(slot: int) -> range:
     return range(first := slot - slot % RUN_SLOTS, first + RUN_SLOTS)
 
 
-def segments_of(seals: Iterable[Seal], floor: int, unfinished: Iterable[int] = ()) -> dict[Segment, list[Indexed]]:
+def segments_of(seals: Iterable[Seal], kept: KeptSlots, unfinished: Iterable[int] = ()) -> dict[Segment, list[Indexed]]:
     """Of whole runs' seals, in order. Windows are merged, but not in the runs that have an `unfinished` slot."""
     apart = set(map(run_of, unfinished))
     groups = groupby(seals, lambda seal: seal.slot if (run := run_of(seal.slot)) in apart else run)
-    retained = ([each for seal in some for each in _objects(seal) if each.last >= floor] for _, some in groups)
+    retained = ([each for seal in some for each in _objects(seal, kept)] for _, some in groups)
     return {_segment(batch): batch for objects in retained for batch in _batches(objects)}
 
 
-def _objects(seal: Seal) -> Iterator[Indexed]:
-    if (seal := without_lost(seal)).own_records:
+def _objects(seal: Seal, kept: KeptSlots) -> Iterator[Indexed]:
+    if (seal := without_lost(seal)).own_records and kept.has_any(seal.main_from, seal.slot):
         yield Indexed(seal, seal.digest, seal.slot, seal.own_records)
-    for part in dict.fromkeys(seal.parts):
+    for part in dict.fromkeys(each for each in seal.parts if kept.has_any(each.first, each.last)):
         yield Indexed(seal, part.digest, part.last, part.records)
 
 
@@ -79,22 +80,23 @@ class SegmentPlans:
 
     def __init__(self, calendar: Calendar, seals: Seals) -> None:
         self._calendar, self._seals = calendar, seals
-        self._folded: dict[tuple[int, int], tuple[tuple[str, int], list[Segment]]] = {}  # by lane and first slot
+        self._folded: dict[tuple[int, int], tuple[object, list[Segment]]] = {}  # by lane and first slot
 
-    async def of_manifest(self, manifest: Manifest, floor: int) -> list[Segment]:
-        place, version = (manifest.lane, manifest.first), (manifest.digest, max(floor, manifest.oldest))
+    async def of_manifest(self, manifest: Manifest, kept: KeptSlots) -> list[Segment]:
+        floor = min(max(kept.floor, manifest.oldest), manifest.stop)
+        place, version = (manifest.lane, manifest.first), (manifest.digest, floor, kept.held)
         if place not in self._folded or self._folded[place][0] != version:
             await asyncio.sleep(0)  # it may be at hand, and a month of them would hold the loop up
-            self._folded[place] = version, list(segments_of(await self._seals.unfold(manifest), floor))
+            self._folded[place] = version, list(segments_of(await self._seals.unfold(manifest), kept))
         return self._folded[place][1]
 
     async def of_lane(self, lane: int) -> set[DerivedName]:
         """Less those of any manifest that cannot be read."""
         page = self._calendar.page
-        history = await self._seals.history(lane, range(run_of(page.floor).start, page.closed + 1))
-        segments = list(segments_of(history.seals, page.floor, unfinished(history.unsealed, page)))
+        history = await self._seals.history(lane, range(run_of(page.kept.oldest).start, page.closed + 1))
+        segments = list(segments_of(history.seals, page.kept, unfinished(history.unsealed, page)))
         for manifest in history.manifests:
-            segments += await or_none(self.of_manifest(manifest, page.floor)) or ()
+            segments += await or_none(self.of_manifest(manifest, page.kept)) or ()
         listed = {each.first for each in history.manifests}
         self._folded = {at: kept for at, kept in self._folded.items() if at[0] != lane or at[1] in listed}
         return {each.name for each in segments}
@@ -103,7 +105,7 @@ class SegmentPlans:
         page = self._calendar.page
         history = await self._seals.history(lane, range(run.start, min(run.stop, page.closed + 1)))
         folded = [seal for each in history.manifests for seal in await self._seals.unfold(each) if seal.slot in run]
-        return segments_of([*folded, *history.seals], page.floor, unfinished(history.unsealed, page))
+        return segments_of([*folded, *history.seals], page.kept, unfinished(history.unsealed, page))
 
     def forget_all_but(self, lanes: Sequence[int]) -> None:
         self._folded = {at: kept for at, kept in self._folded.items() if at[0] in lanes}

@@ -64,21 +64,21 @@ class SegmentSearch:
         An object must `also` have a term of each of those.
         """
         page, skipped = self._calendar.page, frozenset(unread)
-        if not (slots := range(max(slots.start, page.floor), min(slots.stop, page.closed + 1))):
+        if not (slots := range(max(slots.start, page.kept.oldest), min(slots.stop, page.closed + 1))):
             return
         search = _TermSearch(self._derived, [terms, *also], slots, skipped, once)
         runs = range(run_of(slots[0]).start, min(run_of(slots[-1]).stop, page.closed + 1))
         history = await self._seals.history(lane, runs)
         awaited = [await self._sealer.settled(Window(lane, slot)) for slot in history.unsealed if search.reads(slot)]
-        newest = segments_of([*history.seals, *awaited], page.floor, unfinished(history.unsealed, page))
+        newest = segments_of([*history.seals, *awaited], page.kept, unfinished(history.unsealed, page))
         for segment, postings in await search.probe(newest):
             yield search.chosen(newest[segment], postings)
         for manifest in (each for each in reversed(history.manifests) if any(map(search.reads, each.slots))):
-            for segment, postings in await search.probe(await self._plans.of_manifest(manifest, page.floor)):
+            for segment, postings in await search.probe(await self._plans.of_manifest(manifest, page.kept)):
                 if search.has_news(postings):
                     run = run_of(segment.name.last)
                     seals = (seal for seal in await self._seals.unfold(manifest) if seal.slot in run)
-                    if (objects := segments_of(seals, page.floor).get(segment)) is None:
+                    if (objects := segments_of(seals, page.kept).get(segment)) is None:
                         raise RetryLater("an erasure has changed the windows")
                     yield search.chosen(objects, postings)
 

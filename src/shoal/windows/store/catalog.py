@@ -86,8 +86,9 @@ class SealCatalog:
         return (await self._seals.entries(lane, range(page.alias_floor, page.closed + 1)))[1]
 
     def has_expired(self, copy: Copy) -> bool:
+        """Of a later window, only the seal can tell, since its objects may have messages of a held slot."""
         page = self._calendar.page
-        return copy.serial < page.floor and (copy.kind != "aliases" or copy.serial < page.alias_floor)
+        return copy.serial < page.kept.oldest and (copy.kind != "aliases" or copy.serial < page.alias_floor)
 
     def learn(self, item: Stored) -> None:
         assert isinstance(item, Seal)

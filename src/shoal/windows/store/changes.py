@@ -38,9 +38,9 @@ class Changes:
     def add(self, serial: int) -> None:
         self._due.add(serial)
 
-    def add_files_of(self, kind: str) -> None:
+    def add_files_of(self, kind: str, serials: range = range(sys.maxsize)) -> None:
         for lane in self._files.lanes([kind]) if kind in self._catalog.kinds else ():
-            self._due.update(copy.serial for copy in self._files.between(kind, lane, range(sys.maxsize)))
+            self._due.update(copy.serial for copy in self._files.between(kind, lane, serials))
 
     def _is_ours(self, copy: Copy) -> bool:
         return copy.kind in self._catalog.kinds

@@ -29,17 +29,17 @@ log = logging.getLogger(__name__)
 
 def retained_objects(seals: Sequence[Seal], page: Page) -> list[Copy]:
     """What a holder of these windows has. The last to expire comes first."""
-    floor, lasting = page.floor, page.floor - page.alias_floor
+    kept, alias_floor = page.kept, page.alias_floor
+    lasting = kept.oldest - alias_floor
     last_floors = dict[Copy, int]()
     for seal in seals:
-        if seal.aliases:
+        if seal.aliases and seal.slot >= alias_floor:
             last_floors[Copy("aliases", seal.lane, seal.slot, seal.aliases)] = seal.slot + lasting
-        if seal.slot >= floor and seal.own_records:
+        if seal.own_records and kept.has_any(seal.main_from, seal.slot):
             last_floors[Copy("messages", seal.lane, seal.slot, seal.digest)] = seal.slot
-        for part in seal.parts:
+        for part in (each for each in seal.parts if kept.has_any(each.first, each.last)):
             last_floors[Copy("late", seal.lane, seal.slot, part.digest)] = part.last
-    kept = (copy for copy, last in last_floors.items() if last >= floor and copy.digest != LOST)
-    return sorted(kept, key=last_floors.__getitem__, reverse=True)
+    return sorted((copy for copy in last_floors if copy.digest != LOST), key=last_floors.__getitem__, reverse=True)
 
 
 class FoldedRepair:
@@ -117,7 +117,8 @@ class FoldedRepair:
         page, files, unreadable = self._calendar.page, self._files_of(manifest), self._disk.copies().unreadable
         floor = min(max(page.floor, manifest.oldest), manifest.stop)
         alias_floor = max(page.alias_floor, manifest.first) if page.floor > manifest.first else manifest.first
-        return floor, alias_floor, files, [file for file in files if file.digest in unreadable]
+        held = [(max(a, manifest.oldest), b) for a, b in page.held if a < manifest.stop and b > manifest.oldest]
+        return floor, held, alias_floor, files, [file for file in files if file.digest in unreadable]
 
     async def _wanted(self, manifest: Manifest) -> list[Copy]:
         await asyncio.sleep(0)  # a caller may go through many that are at hand
@@ -197,7 +198,7 @@ class FoldedRepair:
     async def _repack_sparing(self, manifest: Manifest, wanted: list[Copy]) -> None:
         """Also keeps whatever else is packed, until its window expires."""
         page, packs = self._calendar.page, self._disk.copies().between(PACK, manifest.lane, manifest.slots)
-        floors = {kind: page.alias_floor if kind == "aliases" else page.floor for kind in PACKED_KINDS}
+        floors = {kind: page.alias_floor if kind == "aliases" else page.kept.oldest for kind in PACKED_KINDS}
         packed = [member.copy for pack in packs for member in await self._disk.members(pack)]
         kept = dict.fromkeys((*wanted, *(copy for copy in packed if copy.serial >= floors[copy.kind])))
         await self._objects.packer.repack(manifest.lane, manifest.slots, list(kept))

@@ -81,7 +81,7 @@ class LastResort:
         if manifest is None:
             return []
         if (seals := await or_none(self._seals.unfold(manifest))) is None:
-            return [file] if file.serial >= self._calendar.page.floor else []
+            return [file] if file.serial >= self._calendar.page.kept.oldest else []
         return [copy for copy in retained_objects(seals, self._calendar.page) if file.kind == PACK or copy == file]
 
     async def _keep_spares(self) -> None:

@@ -57,7 +57,7 @@ class Repair:
         self.copies_short = 0
         self._name, self._calendar, self._ledger, self._disk = name, calendar, ledger, disk
         self._objects, self._holders, self._catalogs, self._load = objects, holders, catalogs, load
-        self._changes, self._floor = dict[Catalog, Changes](), calendar.page.floor
+        self._changes, self._kept = dict[Catalog, Changes](), calendar.page.kept
         self._left, self._is_out_of_room = Counter[str](), False  # in this pass
 
     async def one_pass(self, audit: bool) -> bool:
@@ -65,7 +65,7 @@ class Repair:
         self._left, self._is_out_of_room = Counter(), False
         for catalog in self._catalogs:
             await self._drop_expired(catalog)  # first, since it makes room and needs no other node
-        floor, unlisted = self._calendar.page.floor, dict[str, _Unlisted]()
+        kept, unlisted = self._calendar.page.kept, dict[str, _Unlisted]()
 
         async def list_one(each: _Unlisted) -> None:
             if await self._list_as_holder(*each):
@@ -78,15 +78,18 @@ class Repair:
         finally:
             for each in unlisted.values():
                 self._changes[each.catalog].add(each.item.serial)
-        self.copies_short, self._floor = self._left["short"], floor
+        self.copies_short, self._kept = self._left["short"], kept
         return not self._left
 
     async def _go_through(self, catalog: Catalog, audit: bool, unlisted: dict[str, _Unlisted]) -> None:
         if catalog not in self._changes:
             self._changes[catalog] = Changes(catalog, self._disk.copies()).following_files()
         page, layout, changes = self._calendar.page, self._calendar.placement(), self._changes[catalog]
-        if page.floor != self._floor:
+        if page.kept != self._kept:
             changes.add_files_of("late")  # only their seals say when those expire
+            for run in self._kept.runs if page.held else ():
+                if run != page.kept.run_from(run.start):
+                    changes.add_files_of("messages", range(run.start, min(run.stop, page.floor)))
         crews = {lane: set(layout.crews[lane]) for lane in layout.lanes_of(self._name)}
         look = partial(self._mend, catalog, page.erasure_step, unlisted)
         await changes.go_through(self._lanes_kept(catalog), (crews, page.roster, page.erasure_step), look, audit)
@@ -124,16 +127,16 @@ class Repair:
         way, or by entries that may be from before the last: they have been read since `step` began.
         """
         places, page = {(copy.lane, copy.serial) for copy in some.files}, self._calendar.page
-        winners = {
-            (item.lane, item.serial): {copy.digest for copy in item.retained(page)}
-            async for item in paced(some.entries)
-            if (item.lane, item.serial) in places
-        }
+        winners, expired = dict[tuple[int, int], set[str]](), set[Copy]()
+        async for item in paced(some.entries):
+            if (item.lane, item.serial) in places:
+                winners[item.lane, item.serial] = retained = {copy.digest for copy in item.retained(page)}
+                expired.update(copy for copy in item.copies if copy.digest not in retained)
         async for copy in paced(some.files):
             is_current = self._calendar.page.erasure_step == step and not page.is_erasing
             has_lost = copy.digest not in winners.get((copy.lane, copy.serial), [copy.digest])
             is_unlisted = copy.serial < some.settled_before and (copy.lane, copy.serial) not in winners
-            if catalog.has_expired(copy) or is_unlisted or (has_lost and is_current):
+            if catalog.has_expired(copy) or copy in expired or is_unlisted or (has_lost and is_current):
                 await self._disk.remove(copy.digest)
         return []
 

@@ -135,7 +135,7 @@ class Storage:
             await few_at_a_time(self._disk.discard, small, SMALL_WINDOWS_AT_ONCE)  # they share a sync
             await few_at_a_time(self._disk.discard, list(rest)[len(small) :], 1)
             self._only_aliases &= (
-                expired := {window for window in closed if window.slot < page.floor}.difference(done)
+                expired := {window for window in closed if window.slot < page.kept.oldest}.difference(done)
             )
             for window in sorted(expired - self._only_aliases):
                 await self._disk.drop_messages(window)
