@@ -73,12 +73,13 @@ class Review:
             head,
             unsealed=tuple(unsealed[:MOST_UNSEALED]),
             unsealed_slots=(unlisted[0].slot, unlisted[-1].slot) if unlisted else None,
-            gapped=await self._worth_keeping(list(filter(still_matters, head.gapped)), head, page),
+            gapped=tuple(filter(still_matters, head.gapped)),
             deferred=tuple(end for end in head.deferred if page.retains(end)),
             failed=tuple(failure for failure in head.failed if still_matters(failure.end)),
             remeasured=(),
             clocks=with_room(tuple(e for e in head.clocks if settings.slot(e.until) >= page.alias_floor), head.done),
         )
+        head = replace(head, gapped=await self._worth_keeping(replace(head, reviewed=reviewed), page))
         touched = [*await self._touched_by(seals, head, page), *linked]
         if not head.has_clocks:
             touched += reversed(await self._archive.newest_of_tiles(page.floor * settings.window_s, head.done))
@@ -101,15 +102,15 @@ class Review:
             return retention.waiting_on(head.with_stale(await self._regained(head, floor, reason)))
         return head
 
-    async def _worth_keeping(self, gapped: list[int], head: Head, page: Page) -> tuple[int, ...]:
+    async def _worth_keeping(self, head: Head, page: Page) -> tuple[int, ...]:
         """A range that lacks only earlier windows has counted all of its own messages, which expire on time."""
         settings, floor = page.settings, retention.usual_floor(head, page)
 
         async def has_uncounted(end: int) -> bool:
             return any(each.slot >= settings.slot(settings.start_of(end)) for each in await self._missing(end))
 
-        due = {end for end in gapped if page.level >= HELD_LEVEL and settings.floor_for(end) < floor}
-        return tuple([end for end in gapped if end not in due or await has_uncounted(end)])
+        due = {end for end in head.gapped if page.level >= HELD_LEVEL and settings.floor_for(end) < floor}
+        return tuple([end for end in head.gapped if end not in due or await has_uncounted(end)])
 
     async def _recheck(self, head: Head, page: Page) -> Head:
         """Queues what an earlier release left out. A range whose newest version read its late records stays out."""
