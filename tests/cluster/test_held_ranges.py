@@ -39,9 +39,11 @@ def test_later_messages_leave_the_disks_and_the_uncounted_ones_are_counted_when_
         advance(cluster, START + 4 * HOUR)
         advance(cluster, START + 5 * HOUR)
         wait_for(lambda: not on_disks("xylograph 7"), "the later messages to expire")
-        (held,) = shoal_json("expiry", *where)["held"]
-        assert held["start"] <= START and END < held["end"] <= later and on_disks("aardvark 7")
-        assert "stay until they are counted" in shoal("expiry", *where).stdout
+        kept = shoal_json("expiry", *where)
+        assert (
+            kept["kept_from"] <= START and END < kept["expired"][0]["start"] <= later + 900 and on_disks("aardvark 7")
+        )
+        assert "have expired meanwhile" in shoal("expiry", *where).stdout
 
         cluster.local.start(*AWAY)
         wait_for(lambda: not shoal_json("expiry", *where)["unsealed"], "the windows to be sealed")
@@ -70,5 +72,5 @@ def test_a_failing_range_is_packed_erased_from_and_restored_while_later_messages
     cause.unlink()
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         advance(new, START + 10 * HOUR)
-        wait_for(lambda: not shoal_json("expiry", "--cluster", new.directory)["held"], "the range to be made")
+        wait_for(lambda: new.when_sealed("GET", "/v1/expiry").json()["kept_from"] > END, "the range to be made")
         assert count_of(new, END) == 81

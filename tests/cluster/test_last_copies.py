@@ -1,8 +1,10 @@
 """What is left when every copy of something is damaged or gone."""
 
+import json
 import shutil
 
 import pytest
+import zstandard
 
 from shoal.backup.folder import BackupFolder
 from tests.cluster.test_backup import publish, restored
@@ -16,6 +18,7 @@ from tests.cluster.test_folded import (
     newest_version,
     until_expired,
 )
+from tests.support.bad_disk import BadDisk
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import END, START, chatter, sighting
 from tests.support.traces import files_with
@@ -28,6 +31,13 @@ def flip(path):
 
 def until_healthy(cluster):
     return wait_for(lambda: (status := cluster.status())["healthy"] and status, "a healthy cluster")
+
+
+def restart(cluster):
+    for name in cluster.names:
+        cluster.kill(name)
+    cluster.local.start(*cluster.names)
+    until_healthy(cluster)
 
 
 def test_a_damaged_file_is_set_aside_until_it_reads_sound_or_expires_and_a_manifest_has_a_spare():
@@ -63,6 +73,70 @@ def test_a_damaged_file_is_set_aside_until_it_reads_sound_or_expires_and_a_manif
         damage({newest})
         until_expired(cluster, NOW + 900, NOW + 6 * HOUR, 5 * HOUR)
         wait_for(lambda: not names("damaged") and names("spares").isdisjoint({first, second}), "all to expire")
+
+
+@pytest.mark.parametrize("with_folders", [False, True])
+def test_late_records_count_once_every_copy_of_a_window_is_deleted_under_running_nodes(with_folders):
+    with rig(3, lanes=1, clock=START) as cluster:
+        cluster.save([sighting("gone", START + 1), sighting("left", START + 500)])
+        advance(cluster, END)
+        advance(cluster, END + 2700)
+        restart(cluster)  # or a reissue would take the window from a node's memory
+        for name in cluster.names:
+            cluster.pause(name)
+        for path in cluster.directory.glob(f"n*/objects/messages-0-{START // 150}-*"):
+            path.unlink()
+        for name in cluster.names[:2] if with_folders else ():
+            shutil.rmtree(cluster.directory / name / "objects")
+        for name in cluster.names:
+            cluster.resume(name)
+        wait_for(lambda: not cluster.status()["healthy"], "the loss to be noticed")
+        cluster.save([sighting(f"late{n}", START + 300, f"user{n}") for n in range(5)])
+        advance(cluster, END + 3600)
+        wait_for(lambda: newest_version(cluster, END) > 1, "a reissue", 60)
+        reissue = cluster.when_sealed("GET", f"/v1/results/{newest_version(cluster, END)}").json()
+        missing = [each["start"] for each in reissue["coverage"]["windows"] if each["state"] == "missing"]
+        assert (reissue["messages"], missing) == (6, [START])
+        wait_for(lambda: len(list(cluster.directory.glob("n*/objects/messages-*"))) == 3, "three copies of the rest")
+
+
+def test_the_records_of_a_damaged_last_copy_can_be_salvaged_and_sent_again(tmp_path):
+    with rig(1, lanes=1, clock=START) as cluster:
+        node, left = cluster.directory / "n0", tmp_path / "left.jsonl"
+        cluster.save([sighting("a", START + 1, "ann", "xylograph"), sighting("b", START + 2, "bob", "quixotic")])
+        advance(cluster, END)
+        advance(cluster, END + 2700)
+        restart(cluster)
+        (path,) = (node / "objects").glob("messages-*")
+        path.write_bytes(zstandard.compress(zstandard.decompress(path.read_bytes()).replace(b"xylo", b"xyla")))
+        wait_for(lambda: not cluster.status()["healthy"] and any(node.glob("damaged/*")), "it to be set aside")
+        assert "may have changed" in shoal("salvage", "--damaged", *node.glob("damaged/*"), "--out", left).stderr
+        assert [json.loads(line)["text"] for line in left.read_text().splitlines()] == ["xylagraph", "quixotic"]
+        shoal("send", left, "--cluster", cluster.directory)
+        advance(cluster, END + 3600)
+        wait_for(lambda: newest_version(cluster, END) > 1, "a reissue", 60)
+        assert cluster.when_sealed("GET", f"/v1/results/{newest_version(cluster, END)}").json()["messages"] == 2
+
+
+def test_a_node_gives_up_batches_that_it_cannot_read_at_its_start_only_once_they_are_sealed(tmp_path, monkeypatch):
+    disk = BadDisk(tmp_path)
+    with rig(3, lanes=1, clock=START) as cluster:
+        database = cluster.directory.resolve() / "n1" / "appends-1.db"
+        cluster.save(records := chatter(20))
+        until_healthy(cluster)
+        cluster.kill("n1")
+        disk.set(100)
+        for variable, value in disk.environment(database, database.stat().st_ino).items():
+            monkeypatch.setenv(variable, value)
+        cluster.local.start("n1")
+        wait_for(lambda: "n1" in cluster.status()["summary"], "status to name it")
+        assert not database.with_suffix(".damaged").exists()
+        advance(cluster, END)
+        until_healthy(cluster)
+        assert database.with_suffix(".damaged").exists()
+        cluster.kill("n2")
+        assert cluster.save([sighting("next", END + 1)])["saved"] == 1
+        assert len(cluster.messages(START, END)) == len(records)
 
 
 def test_an_erasure_leaves_no_damaged_file():
@@ -108,7 +182,6 @@ def test_the_messages_of_a_window_that_cannot_be_sealed_expire_before_its_aliase
         assert files_with(node, "zebulon")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="events that are not packed yet read as absent")
 def test_the_audit_log_does_not_pass_for_whole_once_its_key_is_lost():
     with rig(1, lanes=1, clock=START) as cluster:
         wait_for((cluster.directory / "n0" / "ledger-key").exists, "the key")
@@ -124,6 +197,26 @@ def test_the_audit_log_does_not_pass_for_whole_once_its_key_is_lost():
         )
         answer = cluster.call("GET", "/v1/audit")
         assert answer.status == 503 or b"tokens/metrics" in answer.body or b"LOST" in answer.body
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="scripts must go on to start what can be had")
+def test_a_restore_of_a_backup_that_lacks_objects_does_not_exit_with_0(tmp_path):
+    folder = BackupFolder(tmp_path / "backup")
+    with rig(1, lanes=1, clock=START) as old:
+        old.save(chatter(20))
+        advance(old, END)
+        shoal("backup", "--messages", "--out", folder.path, "--cluster", old.directory)
+    (backup := folder.read()).lacking.append(min(copy for copy in backup.copies if copy.kind == "messages").digest)
+    folder.finish(backup)
+    with pytest.raises(AssertionError):
+        shoal("restore", folder.path, "--dir", tmp_path / "new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite keeps one copy")
+def test_the_ledger_of_a_cluster_without_etcd_has_a_second_copy():
+    with rig(2, lanes=1, clock=START) as cluster:
+        cluster.request("PUT", "/v1/tokens/xylograph", json={"role": "relay", "sha256": 64 * "a"})
+        assert [path for path in files_with(cluster.directory, 64 * "a") if not path.startswith("ledger.db")]
 
 
 def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):

@@ -86,6 +86,15 @@ async def test_members_that_are_all_slow_are_not_all_asked(monkeypatch):
     assert len(asked) < 30
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only sending every read through the log would show it")
+async def test_a_stale_read_is_noticed_although_it_is_newer_than_all_that_the_node_has_seen():
+    async def member(request):
+        return web.json_response({"header": {"revision": "8" if request.path.endswith("/range") else "9"}})
+
+    async with RawTestServer(member) as server, closing(Gateway([str(server.make_url(""))], None, Guard(7))) as gateway:
+        assert (await gateway.read({"key": b"k"})).header.revision == 9
+
+
 async def test_one_stale_read_is_asked_again_and_is_not_taken_for_an_old_ledger():
     revisions = iter([5])
 

@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -224,6 +225,19 @@ async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
     await until(lambda: "serving at" in etcd.log(0).partition("joins them afresh")[2])
     async with etcd.ledger(0) as ledger:
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's pages have no checksums")
+async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd):
+    database = etcd.disk(0) / "member/snap/db"
+    async with etcd.ledger(0) as ledger:
+        for key, value in ("a", b"kept, and sound"), ("b", b"later"):
+            await patiently(ledger.swap, key, 0, value)
+            await until(lambda: value in database.read_bytes())  # noqa: B023
+        with database.open("r+b", buffering=0) as file:
+            for found in re.finditer(b"and sound", file.read()):
+                os.pwrite(file.fileno(), b"but wrong", found.start())
+        assert (await patiently(ledger.get, "a")).value == b"kept, and sound"
 
 
 async def take_out(etcd, number):

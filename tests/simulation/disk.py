@@ -135,6 +135,9 @@ class Disk:
     async def adopt_batches(self, windows):
         pass
 
+    def give_up_unread_batches(self):
+        pass
+
     async def life(self):
         return await self._request(lambda: self._platter.life)
 

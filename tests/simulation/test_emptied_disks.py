@@ -265,6 +265,20 @@ def test_a_machine_stops_when_a_copy_of_its_disk_starts_at_its_address():
     perform_with_loss(script)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both have the same boot, lock and count of lives")
+def test_a_machine_stops_when_a_clone_with_its_memory_runs_at_its_address():
+    async def script(stage):
+        old, new = stage.a, Machine(stage.a.name, stage.a.member.url)
+        stage.blame(old)
+        stage.world.machines[old.member.url], new.platter = new, old.platter.snapshot()
+        new.platter.last_run_on = new
+        stage.world.start(new)
+        await asyncio.sleep(30)
+        assert old.node is None
+
+    perform_with_loss(script)
+
+
 def test_a_machine_that_has_not_heard_of_its_successor_gives_a_query_no_open_window():
     async def script(stage):
         old, new = stage.a, Machine(stage.a.name, stage.a.member.url)

@@ -79,6 +79,22 @@ def test_the_windows_of_a_manifest_that_cannot_be_read_are_missing_until_it_can(
     perform(script)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the manifest said which objects a window has")
+def test_the_windows_of_a_manifest_that_is_lost_everywhere_are_read_from_their_objects():
+    async def script(stage):
+        await talk(stage, range(5))
+        crew, manifest = (stage.a, stage.b, stage.c), stage.history.manifest_of(WINDOW)
+        for machine in crew:
+            del machine.platter.objects[manifest.digest]
+        await asyncio.gather(*map(stage.restart, (*crew, stage.outsider)))
+        stage.blame(*crew, spoiled=True)
+        await asyncio.sleep(40)
+        result = await stage.clients.query(stage.a.node, EPOCH, EPOCH + WINDOW_S, allow_missing=True)
+        assert result.messages == 1
+
+    perform(script)
+
+
 def test_a_manifest_whose_folder_died_before_listing_it_is_dropped_though_nothing_else_is_folded(monkeypatch):
     async def script(stage):
         async def swap(self, key, *rest, swap=LedgerLink.swap, **more):

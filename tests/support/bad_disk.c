@@ -6,9 +6,16 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 struct state { int failing_percent, sync_ms; };
+
+static int is_meant(int descriptor) {
+    struct stat file;
+    unsigned long long inode = strtoull(getenv("BAD_DISK_INODE"), NULL, 10);
+    return !inode || (!fstat(descriptor, &file) && file.st_ino == inode);
+}
 
 static struct state state_of(int descriptor) {
     struct state state = {0, 0};
@@ -17,7 +24,7 @@ static struct state state_of(int descriptor) {
     int saved = errno;
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (folder && readlink(getenv("BAD_DISK_STATE"), target, sizeof target - 1) > 0 &&
-        readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder) == path)
+        readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder) == path && is_meant(descriptor))
         sscanf(target, "%d %d", &state.failing_percent, &state.sync_ms);
     errno = saved;
     return state;

@@ -15,9 +15,10 @@ class BadDisk:
         source = Path(__file__).with_suffix(".c")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self._library, source, "-ldl"], check=True)
 
-    def environment(self, prefix):
-        """For processes whose files are on the disk if their paths begin so."""
-        return {"LD_PRELOAD": str(self._library), "BAD_DISK_FOLDER": str(prefix), "BAD_DISK_STATE": str(self.state)}
+    def environment(self, prefix, inode=0):
+        """For processes whose files are on the disk if their paths begin so. With an `inode`, only that file is."""
+        which = {"BAD_DISK_FOLDER": str(prefix), "BAD_DISK_INODE": str(inode)}
+        return which | {"LD_PRELOAD": str(self._library), "BAD_DISK_STATE": str(self.state)}
 
     def set(self, failing_percent=0, sync_ms=0):
         (draft := self.state.with_suffix(".draft")).symlink_to(f"{failing_percent} {sync_ms}")

@@ -279,6 +279,36 @@ async def test_a_folder_that_is_away_for_a_while_loses_no_object_and_keeps_no_re
     assert len(list((tmp_path / "objects").iterdir())) == 1
 
 
+async def test_a_file_is_absent_only_if_the_nodes_own_folder_lacks_it(tmp_path, restart):
+    await (store := restart()).put(COPY, b"kept")
+    (path,) = (objects := tmp_path / "objects").iterdir()
+    objects.rename(tmp_path / "away")
+    objects.mkdir()  # as an unmounted disk leaves
+    await store.look_again()
+    assert store.copies().unreadable == {COPY.digest}
+    (tmp_path / "away").replace(objects)
+    path.rename(tmp_path / "moved")
+    await store.look_again()
+    assert not store.copies()
+    (tmp_path / "moved").rename(path)
+    os.utime(objects, (0, 0))  # it may have come back within the same tick
+    await store.look_again()
+    assert await store.get(COPY.digest) == b"kept"
+
+
+async def test_a_damaged_file_stays_and_does_not_count_while_there_is_no_room_to_set_it_aside(restart, monkeypatch):
+    def fail(*_, **__):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    await (store := restart()).put(COPY, b"rot!")
+    with monkeypatch.context() as full, pytest.raises(RetryLater):
+        full.setattr(Path, "mkdir", fail)
+        await store.remove(COPY.digest, is_damaged=True)
+    assert COPY.digest in store.copies() and not store.has(COPY.digest)
+    await store.remove(COPY.digest, is_damaged=True)
+    assert await store.set_aside.files() == [COPY]
+
+
 async def test_a_folder_that_is_mounted_after_the_start_is_found(tmp_path, restart):
     await restart().put(COPY, b"kept")
     (tmp_path / "objects").rename(tmp_path / "away")

@@ -81,6 +81,13 @@ class Batch(msgspec.Struct):
     format: Literal[1] = 1
 
 
+def lost_events(at: float, why: str, times: int = 1) -> Event:
+    """What readers get in their place."""
+    return Event(
+        at=at, name="", action="change", call="LOST", detail=why, status=None, node="", address="", times=times
+    )
+
+
 def batch_without(value: bytes, erased: Erased) -> bytes:
     """The same bytes, if no event names them."""
     events = msgspec.json.decode(value, type=Batch).events

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import zstandard
 
-from shoal.access.audit import LOOSE, Batch, Event
+from shoal.access.audit import LOOSE, Batch, Event, lost_events
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.tasks import keep_trying
 from shoal.runtime.terminal import moment
@@ -53,17 +53,7 @@ class Part(Stored, frozen=True, kw_only=True):
     def as_lost(self) -> Event:
         """What readers get in place of its events, if a restored backup lacked them."""
         since = f"a restored backup lacked these events, the first from {moment(self.first)}"
-        return Event(
-            at=self.last,
-            name="",
-            action="change",
-            call="LOST",
-            detail=since,
-            status=None,
-            node="",
-            address="",
-            times=self.events,
-        )
+        return lost_events(self.last, since, self.events)
 
 
 class AuditLog:

@@ -224,7 +224,8 @@ class Excerpts:
 
     async def require_retained(self, result: Result) -> None:
         page = await self._calendar.refresh()
-        if page.settings.slot(result.since) < page.floor:
+        read = page.settings.slots(result.since, result.scope.nearby(page.settings).until)
+        if read.start < (kept := page.kept_around(result.since)).start or read.stop > kept.stop:
             raise NotRetained("the messages behind this result are no longer retained")
 
     async def _ask(

@@ -36,8 +36,14 @@ class _Range(msgspec.Struct):
     to: int
 
 
-class _Floor(msgspec.Struct):
+class _Time(msgspec.Struct):
+    start: int
+    end: int
+
+
+class _Kept(msgspec.Struct):
     kept_from: int
+    expired: list[_Time] = []
 
 
 async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:
@@ -60,8 +66,10 @@ async def _require_retained(result: Result, settings: Settings, cluster: Cluster
     """Messages outlast the retention while expiry waits, and after a long stop."""
     earliest = min([result.since, *(start for start, _ in result.coverage.copies_elsewhere)])
     is_due = settings.slot(earliest) < settings.floor_at((await cluster.get("/v1/results/latest", _Range)).to)
-    if is_due and earliest < (await cluster.get("/v1/expiry", _Floor)).kept_from:
-        raise _expired(result)
+    if is_due:
+        kept = await cluster.get("/v1/expiry", _Kept)
+        if earliest < kept.kept_from or any(each.start < result.end and earliest < each.end for each in kept.expired):
+            raise _expired(result)
 
 
 def _expired(result: Result) -> CommandError:

@@ -22,7 +22,7 @@ COMMANDS = {
     "backup": "copy what cannot be recomputed from a running cluster",
     "restore": "write the folder of a new cluster from a backup",
     "expiry": "show the uncounted messages that hold up expiry, or give them up",
-    "salvage": "write what is left of the windows that cannot be sealed",
+    "salvage": "write what is left of the windows that cannot be sealed, or of damaged files",
     "erase": "remove one person's messages and names from a cluster",
     "token": "add, list or revoke a named token",
     "audit": "show who read, exported, ruled on or changed what",

@@ -50,13 +50,13 @@ def node_count(text: str) -> int:
     return int(text)
 
 
-def add_cluster(parser: argparse.ArgumentParser) -> None:
+def add_cluster(parser: argparse.ArgumentParser, is_needed: bool = True) -> None:
     default = os.environ.get("SHOAL_CLUSTER") or None
     parser.add_argument(
         "--cluster",
         type=Path,
         default=default,
-        required=default is None,
+        required=is_needed and default is None,
         metavar="D",
         help="the folder that holds cluster.json (default: $SHOAL_CLUSTER)",
     )

@@ -5,14 +5,16 @@ The key is on two disks before the ledger names it. Every other node then fetche
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
 import msgspec
 
+from shoal.access.audit import LOOSE, Batch, lost_events
 from shoal.ledger.cipher import LedgerKey
-from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, lost_among
+from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, encrypted, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -25,6 +27,9 @@ T = TypeVar("T")
 LEVEL, COVERS_ALL_LEVEL = 5, 6
 CHECK_EVERY_S, ASK_FOR_LOST_S = 60.0, 5.0
 PEER_PATIENCE_S = 0.5
+WENT_WITH_KEY = (
+    "no node had the ledger's key, so the last audit events before this, and unsent webhook events, are gone"
+)
 
 log = logging.getLogger(__name__)
 
@@ -156,7 +161,10 @@ class Keyring:
         if len(self._calendar.urls) > 1:
             await self._ask_peers(KeepKey(key))
         new = KeyInUse(key.id, lost=lost, covers_all=self.in_use.covers_all if self.in_use else self.may_cover_all())
-        await self._ledger.swap(KEY_IN_USE, revision, msgspec.json.encode(new))
+        notice = {f"{LOOSE}{key.id.hex()}/0": msgspec.json.encode(Batch([lost_events(time.time(), WENT_WITH_KEY)]))}
+        await self._ledger.swap(
+            KEY_IN_USE, revision, msgspec.json.encode(new), encrypted(notice, key, new) if lost else None
+        )
         await self._read()
 
     async def _obtain(self, in_use: KeyInUse, revision: int) -> None:

@@ -33,7 +33,7 @@ def run(arguments: argparse.Namespace) -> int:
 def describe(expiry: Expiry) -> str:
     held = f", which is {expiry.held_s:,} s longer than the retention needs" if expiry.held_s else ""
     lines = [f"Messages are kept from {moment(expiry.kept_from)} on{held}."]
-    lines += (f"Those from {moment(e.start)} to {moment(e.end)} stay until they are counted." for e in expiry.held)
+    lines += (f"Those from {moment(e.start)} to {moment(e.end)} have expired meanwhile." for e in expiry.expired)
     if expiry.given_up:
         lines.append(f"The uncounted ranges that end by {moment(expiry.given_up)} have been given up.")
     if expiry.unsealed:

@@ -1,5 +1,7 @@
 """Shows an admin the uncounted messages that are kept past their time, and gives them up when asked."""
 
+from itertools import pairwise
+
 import msgspec
 from msgspec.structs import replace
 
@@ -29,17 +31,17 @@ class UnsealedWindow(msgspec.Struct):
     away: list[str]
 
 
-class HeldTime(msgspec.Struct):
-    """Its messages stay on the disks past their time, for a range that has yet to count them."""
+class ExpiredTime(msgspec.Struct):
+    """Its messages have gone, although earlier ones stay for a range that has yet to count them."""
 
     start: int
     end: int
 
 
 class Expiry(msgspec.Struct):
-    """All messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
+    """Messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
 
-    Expiry `waits_for` these ranges, but for none that ends by `given_up`. Earlier times are `held` only for them.
+    Expiry `waits_for` these ranges, but for none that ends by `given_up`. Later times have `expired` meanwhile.
     """
 
     kept_from: int
@@ -47,7 +49,7 @@ class Expiry(msgspec.Struct):
     given_up: int | None
     waits_for: list[UncountedRange]
     unsealed: list[UnsealedWindow]
-    held: list[HeldTime] = []
+    expired: list[ExpiredTime] = []
 
 
 def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
@@ -78,12 +80,12 @@ async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expir
         return UnsealedWindow(window.lane, window.slot * window_s, (window.slot + 1) * window_s, away)
 
     return Expiry(
-        kept_from=page.floor * window_s,
-        held_s=max(page.settings.floor_at(head.done) - page.floor, 0) * window_s if head.done else 0,
+        kept_from=page.kept.oldest * window_s,
+        held_s=max(page.settings.floor_at(head.done) - page.kept.oldest, 0) * window_s if head.done else 0,
         given_up=page.given_up or None,
         waits_for=uncounted_ranges(head, page),
         unsealed=list(map(shown, await unsealed_windows(head, page, seals))),
-        held=[HeldTime(start * window_s, stop * window_s) for start, stop in page.held],
+        expired=[ExpiredTime(one.stop * window_s, other.start * window_s) for one, other in pairwise(page.kept.runs)],
     )
 
 

@@ -212,7 +212,7 @@ class CrewMember:
         crewed = self._calendar.crewed_by(self._name, start.alias_floor)
         self._doubted = {window for window in crewed if start.was_opened(window.slot)}
         windows = sorted(window for window in self._doubted if window.slot > start.closed)
-        await keep_trying(partial(self._lineage.read, start), "compare the disk with the ledger")
+        await keep_trying(self._read_its_past, "compare the disk with the ledger")
         self._knows_its_past.set()
         if not self._lineage.is_first:  # or else the loss of this disk would go unnoticed
             self._may_confirm.set()
@@ -220,6 +220,16 @@ class CrewMember:
         await together([self._begin_life(), self._catch_up_on(windows, start.epoch + 1)])
         self._is_catching_up = False
         self._has_had_time.set()
+
+    async def _read_its_past(self) -> None:
+        """Batches that cannot be read may be the last copies, until all the windows that they can be of are sealed."""
+        try:
+            await self._lineage.read(self._page_at_start)
+        except RetryLater:
+            await self._seals.catch_up_on(self._doubted)
+            if not any(map(self._is_unsealed, self._doubted)):
+                self._disk.give_up_unread_batches()
+            raise
 
     async def _begin_life(self) -> None:
         await keep_trying(self._lineage.begin, "note this start")

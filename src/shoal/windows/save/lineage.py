@@ -10,6 +10,7 @@ A copy of a disk is not behind the ledger, so the same goes for any start that c
 """
 
 import asyncio
+import contextlib
 from collections.abc import Iterable
 from functools import partial
 
@@ -23,6 +24,7 @@ from shoal.windows.seal.seals import as_runs
 from shoal.windows.store.interface import Disk
 
 LIVES = "life/"
+DISK_PATIENCE_S = 10.0  # a disk that cannot be read for so long may be any
 STRIDE = 1000  # of a new life, so that it is ahead of an earlier one that still runs and advances
 
 
@@ -42,7 +44,11 @@ async def may_run_elsewhere(name: str, ledger: Ledger, disk: Disk, has_moved: bo
     """Whether the last life may still go on. A disk `has_moved` unless its last process held the same lock as this."""
     if (entry := await ledger.get(LIVES + name)) is None:
         return False
-    return has_moved or await disk.life() < msgspec.json.decode(entry.value, type=Life).number
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(DISK_PATIENCE_S):
+            last = msgspec.json.decode(entry.value, type=Life)
+            return has_moved or await keep_trying(disk.life, "read this node's batches") < last.number
+    return True
 
 
 async def supersede(name: str, calendar: Calendar) -> None:

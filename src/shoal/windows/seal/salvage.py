@@ -42,7 +42,7 @@ async def salvaged(
         contents = await asyncio.to_thread(unpack, stored)
         relays.update(each.relay for each in contents.heard)
         await _add_sealed_names(relays, Sightings.of_blob(contents.blob), window, calendar.page, seals, objects)
-        lines = _lines(contents, relays, calendar.page.kept.run_from(window.slot).start * calendar.settings.window_s)
+        lines = lines_of(contents, relays, calendar.page.kept.run_from(window.slot).start * calendar.settings.window_s)
         while piece := await asyncio.to_thread(b"".join, islice(lines, LINES_A_PIECE)):
             yield piece
 
@@ -90,7 +90,7 @@ def _objects_of(union: Union) -> list[bytes]:
     return [*filter(None, [packed.aliases]), *late, packed.main]
 
 
-def _lines(contents: Contents, names: set[str], oldest: float) -> Iterator[bytes]:
+def lines_of(contents: Contents, names: set[str], oldest: float) -> Iterator[bytes]:
     """One for each relay that is known to have sent a record. Messages from before `oldest` have expired."""
     for alias in contents.aliases:
         for relay in relays_of(alias) or [""]:

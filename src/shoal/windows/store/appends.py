@@ -85,6 +85,7 @@ class Appends:
         self._logs, self.sizes = BatchLogs(folder, self._connection), Counter[Window]()
         self.level: Callable[[], int] = lambda: 0  # the cluster's format level, once the node knows it
         self._is_listed = self._has_adopted = False
+        self.needs_its_past = True
         try:
             self.sizes.update(self._list())
         except Exception as error:
@@ -328,12 +329,21 @@ class Appends:
         try:
             listing = listing_of(self._connection())
         except Exception as error:
-            if not may_be_damage(error) or self._database.replace_if_damaged(None) is None:
+            if not self._replace_unlisted(error):
                 raise
             listing = listing_of(self._connection())
         listing.sizes.update(self._logs.find(listing.logs))
         self._written, self._database.life, self._is_listed = listing.batches, listing.life, True
         return listing.sizes
+
+    def _replace_unlisted(self, error: Exception) -> bool:
+        """If it is proven damaged, or cannot be read and has nothing that is needed."""
+        if self.needs_its_past:
+            return may_be_damage(error) and self._database.replace_if_damaged(None) is not None
+        try:
+            return self._database.replace_if_damaged(None) is not None
+        except OSError:
+            return self._database.replace_if_nothing_is_lost(BatchListing(0, Counter(), Counter(), []))
 
     def _connection(self) -> sqlite3.Connection:
         return self._database.connection()

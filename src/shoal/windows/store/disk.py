@@ -63,6 +63,9 @@ class Store(ObjectFiles):
     async def adopt_batches(self, windows: Collection[Window]) -> None:
         await self._appends.adopt(windows)
 
+    def give_up_unread_batches(self) -> None:
+        self._appends.needs_its_past = False
+
     async def life(self) -> int:
         return await self._appends.life()
 

@@ -10,9 +10,10 @@ import tempfile
 import time
 from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import IO, TypeVar
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, finalize
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.syncing import sync
@@ -52,6 +53,8 @@ class ObjectFiles:
         self._objects.mkdir(exist_ok=True)
         self._unfinished.mkdir(exist_ok=True)
         sync(self._objects)  # the last life may have ended before it did
+        self._home = os.open(self._objects, os.O_RDONLY)  # it tells a folder that is deleted from one that is away
+        finalize(self, os.close, self._home)
         self._written_at, self._sweep_at = dict[str, int](), 0.0  # each file's time, as last written or read here
         self._listed_at, self._files, self._packed = self._changed_at(), FileListing(self._list(())[0]), PackIndex()
         self._note_packs(self._files.values(), self._keys_of(self._files.values()))
@@ -97,7 +100,24 @@ class ObjectFiles:
         for copy in new:
             self._files.add(copy)
         self._note_packs(new, keys)
+        for copy in filter(None, map(self._files.get, gone)):
+            await self._change(copy, partial(self._forget_if_deleted, copy))
         self._listed_at = changed_at
+
+    async def _forget_if_deleted(self, copy: Copy) -> None:
+        """A file that is not in the node's own folder is as absent as it would be after a restart."""
+
+        def is_deleted() -> bool:
+            try:
+                os.stat(file_name(copy), dir_fd=self._home)
+            except FileNotFoundError:
+                return os.path.samestat(os.fstat(self._home), self._objects.stat())
+            return False
+
+        if await on_disk(is_deleted):
+            self._files.discard(copy.digest)
+            self._packed.discard(copy)
+            self._written_at.pop(copy.digest, None)
 
     def _note_packs(self, files: Iterable[Copy], keys: dict[Copy, Keys]) -> None:
         packs = [file for file in files if file.kind == PACK]
@@ -221,6 +241,12 @@ class ObjectFiles:
         return self._objects / name
 
     def _changed_at(self) -> tuple[int, int]:
+        """It makes the folder again if that has been deleted."""
+        if not os.fstat(self._home).st_nlink:
+            self._objects.mkdir(exist_ok=True)
+            sync(self._objects.parent)
+            os.dup2(new := os.open(self._objects, os.O_RDONLY), self._home, inheritable=False)
+            os.close(new)
         folder = self._objects.stat()
         return folder.st_ino, folder.st_mtime_ns
 

@@ -178,6 +178,9 @@ class Disk(Protocol):
     async def adopt_batches(self, windows: Collection[Window]) -> None:
         """Takes back the batches of these windows that are in no listing, and lets go of any other such."""
 
+    def give_up_unread_batches(self) -> None:
+        """None from before the node's start is needed. If they still cannot be listed, the disk counts as emptied."""
+
     async def life(self) -> int:
         """The number that was last set, or 0. It is lost whenever the batches are."""
 
