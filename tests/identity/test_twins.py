@@ -2,7 +2,6 @@
 
 import os
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 
@@ -12,6 +11,7 @@ from shoal.identity.people import counted
 from shoal.identity.twins import MOST_LINKS, TwinLink, are_capped, gained, joined, keys_of, links_for, twins_between
 from shoal.records.question import Question
 from shoal.refresh.work.scope import look_elsewhere
+from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved, listed
 from tests.identity.test_far_clocks import NOON, newest
@@ -88,7 +88,7 @@ def test_the_cap_goes_by_the_records_that_each_range_has_to_read():
 
 
 def test_a_range_that_ends_inside_a_slot_seeks_copies_in_the_rest_of_its_last():
-    page = SimpleNamespace(settings=Settings(lanes=1), floor=0)
+    page = Page(settings=Settings(lanes=1), first=0, closed=79, floor=0, clock=None)
     assert look_elsewhere(10, 5410, 12_000, (TwinLink(6300, 9150, 3600, 3600),), (), page) == ((6300, 9150),)
 
 

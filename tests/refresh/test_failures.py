@@ -390,5 +390,6 @@ def test_messages_after_a_range_that_always_fails_expire():
         copies = (copy for each in stage.world.machines.values() for copy in each.platter.held())
         assert {copy.serial for copy in copies if copy.kind == "messages"} == {EPOCH // 10}
         cure(stage)
+        await hours_pass(stage, 1020, 1021)
 
     perform(script, retain_s=10)
