@@ -248,3 +248,4 @@ def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_win
         ]
         assert missing == [(lost.lane, lost.serial * 150)]
         assert reissue["messages"] == new.query(START, END, allow_missing=True)["messages"] > result["messages"]
+        shoal("backup", "--update", "--out", folder.path, "--cluster", new.directory)

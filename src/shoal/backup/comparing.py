@@ -25,7 +25,8 @@ def why_worse(backup: Backup, earlier: Backup, folder: BackupFolder) -> str | No
         return HAD_LESS
     if earlier.has_messages and backup.page.lost_before > earlier.page.lost_before:
         return HAD_LESS
-    if lacked := backup.lacked - earlier.lacked:
+    given_up = {copy._replace(digest=LOST) for copy in earlier.lacked}  # as a restore of that one names them
+    if lacked := backup.lacked - earlier.lacked - given_up:
         advice = "see `shoal status` and try again, or save the rest in a new folder"
         return f"no node could give {counted(len(lacked), 'object')}; {advice}"
     return HAD_LESS if _lacks_decisions(backup, earlier) or _lacks_windows(backup, earlier, folder) else None
@@ -42,12 +43,12 @@ def _lacks_decisions(backup: Backup, earlier: Backup) -> bool:
 
 def _lacks_windows(backup: Backup, earlier: Backup, folder: BackupFolder) -> bool:
     """A lane at a time, since a month of a large cluster has millions of seals."""
-    page = backup.page.keeping_only(backup.snapshot.kept)
+    page, lacked = backup.page.keeping_only(backup.snapshot.kept), {LOST, *earlier.lacking}
     ours, theirs = _Seals(backup, folder, earlier.copies), _Seals(earlier, folder, backup.copies)
     for lane in theirs.lanes:
         by_slot = {seal.slot: seal for seal in ours.of(lane)}
         for old in (seal for seal in theirs.of(lane) if seal.slot >= page.alias_floor):
-            had, new = {copy for copy in old.retained(page) if copy.digest != LOST}, by_slot.get(old.slot)
+            had, new = {copy for copy in old.retained(page) if copy.digest not in lacked}, by_slot.get(old.slot)
             if had and not (new and (new.erasure > old.erasure or had.issubset(new.copies))):
                 return True
     return False
