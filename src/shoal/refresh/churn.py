@@ -2,7 +2,7 @@
 
 An attempt is lost whole if any seat leaves it. So a node that is told to stop first finishes its part in a range, and
 begins no other. And once an attempt has been lost, the next does without the nodes that may be about to leave it too.
-While nodes are killed and started in turn, it does with the half whose turn is furthest off.
+While nodes are killed and started again, it does with those whose turn is furthest off: see `setbacks.py`.
 """
 
 import asyncio
@@ -11,13 +11,10 @@ import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from shoal.refresh.everyone import Route, branches
-from shoal.runtime.grid import Grid
+from shoal.refresh.everyone import Route, ask_for_hints
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.signals import FINISH_WITHIN_S
-from shoal.runtime.tasks import Signal, first_done, or_none, together
+from shoal.runtime.tasks import Signal, first_done
 from shoal.windows.calendar import Calendar
 
 JUST_STARTED_S = 30.0  # `shoal host` starts a node that keeps crashing at least this often
@@ -33,8 +30,8 @@ class Uptime(NamedTuple):
     is_unsteady: bool  # it has just started, or is stopping
 
 
-def furthest_from_their_turn(ring: Sequence[str], fit: Set[str], started_at: Mapping[str, float]) -> set[str]:
-    """The fit nodes that a sweep of restarts will reach last: up to half of the ring.
+def furthest_from_their_turn(ring: Sequence[str], fit: Set[str], started_at: Mapping[str, float]) -> list[str]:
+    """The fit nodes that a sweep of restarts will reach last, the safest first: up to half of the ring.
 
     Those are the nodes that have lately started, whatever the sweep's order. While they are under a quarter, the sweep
     is taken to go round the ring, and the nodes behind it make up the number.
@@ -44,7 +41,7 @@ def furthest_from_their_turn(ring: Sequence[str], fit: Set[str], started_at: Map
         newest, oldest = ring.index(newest_first[0]), ring.index(newest_first[-1])
         back = -1 if (newest - oldest) % len(ring) <= len(ring) // 2 else 1
         ranked = [*newest_first, *(ring[(newest + back * step) % len(ring)] for step in range(len(ring)))]
-    return set([name for name in dict.fromkeys(ranked) if name in fit][: -(-len(ring) // 2)])
+    return [name for name in dict.fromkeys(ranked) if name in fit][: -(-len(ring) // 2)]
 
 
 class WhoIsUnsteady(Call[list[Uptime]]):
@@ -104,11 +101,6 @@ class Churn:
         return await self._who_is_unsteady(WhoIsUnsteady(Route.from_node(self._name, self._calendar)))
 
     async def _who_is_unsteady(self, call: WhoIsUnsteady) -> list[Uptime]:
-        """The answer is only a hint, so no new links are dialled to get round a node that gives none."""
-        route, away = call.route, self._calendar.page.away
-        parts = branches(Grid.of(len(route.names), route.width), route.root, route.seats)
-        onward = [each for seats in parts if (each := replace(route, seats=seats)).asked not in away]
-        answers = await together(or_none(self._network.call(each.asked, WhoIsUnsteady(each))) for each in onward)
+        others = await ask_for_hints(self._network, call.route, WhoIsUnsteady, self._calendar.page.away)
         own = Uptime(self._name, self._uptime_s(), self.is_stopping or self._uptime_s() < JUST_STARTED_S)
-        others = [each for answer in answers for each in answer or ()]
         return [own, *others] if own.is_unsteady or own.seconds < LATELY_STARTED_S else others

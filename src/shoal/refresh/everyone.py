@@ -6,10 +6,11 @@ from itertools import chain
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.runtime.grid import Grid
 from shoal.runtime.network import Call, Messenger, RetryLater
-from shoal.runtime.tasks import together
+from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
 
 T = TypeVar("T")
@@ -73,3 +74,13 @@ async def ask_the_rest(
             return await ask_each([seat] for seat in seats[1:])  # all at once, since more of them may be silent
 
     return await ask_each(branches(Grid.of(len(route.names), route.width), route.root, route.seats))
+
+
+async def ask_for_hints(
+    network: Messenger, route: Route, question: Callable[[Route], Call[list[T]]], away: Collection[str]
+) -> list[T]:
+    """As `ask_the_rest`, but no new links are dialled to get round a node that gives no answer."""
+    parts = branches(Grid.of(len(route.names), route.width), route.root, route.seats)
+    onward = [each for seats in parts if (each := replace(route, seats=seats)).asked not in away]
+    answers = await together(or_none(network.call(each.asked, question(each))) for each in onward)
+    return [each for answer in answers for each in answer or ()]

@@ -22,6 +22,7 @@ from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
+from shoal.refresh.setbacks import Setbacks
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import AskDelivery, WatermarkBoard, WithDelivery, without_delivery
@@ -73,6 +74,7 @@ class Results:
         self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
         self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
+        self.setbacks = Setbacks(name, calendar, network, lambda: archive.head.version)
         errors = LeadErrors(name, calendar, network)
         examine = partial(allowing_for_new_nodes, calendar, with_delivery(run_job))
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, examine, errors)
@@ -86,6 +88,7 @@ class Results:
             self.publisher,
             ranges,
             self.churn,
+            self.setbacks,
             lambda: keeper.load.is_shedding,
         )
         self._early = EarlyPasses(name, calendar, liveness, archive, run_job, lambda: keeper.load.is_shedding)
@@ -119,7 +122,7 @@ class Refresher(Results):
         self.last_restore = LastRestore(keeper.ledger)
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around, self.watermarks.as_of_now)
-        attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn)
+        attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn, self.setbacks)
         self.pool = Pool(forker, planner.own_cores)
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
@@ -147,7 +150,7 @@ class Refresher(Results):
         precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.tables.between_refreshes = self.reader.checkpoints.between_refreshes = precedence.between_refreshes
         self.lead.in_use_since = lambda: precedence.long_queries_since
-        self.handlers |= releases.handlers | self.churn.handlers | self.watermarks.handlers
+        self.handlers |= releases.handlers | self.churn.handlers | self.setbacks.handlers | self.watermarks.handlers
         keeper.storage.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes, long=True))
         hours, results = HourFiles(name, calendar, network, derived), (self.archive, self.recall, self.publisher)
         run_job = self.watermarks.around(attempts.run)

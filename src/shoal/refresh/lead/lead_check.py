@@ -26,6 +26,10 @@ class AskLead(Call[bool]):
     term: int
 
 
+class TakeLead(Call[bool]):
+    """The lead asks a node that is less likely to be killed to take over. True once it has. Release 0.5.0 refuses."""
+
+
 class LeadCheck:
     def __init__(self, calendar: Calendar, network: Messenger, liveness: Liveness) -> None:
         self._calendar, self._network, self._liveness = calendar, network, liveness

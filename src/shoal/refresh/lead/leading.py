@@ -18,14 +18,15 @@ from shoal.refresh.archive.series import Replaced
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.churn import Churn
 from shoal.refresh.lead import retention, schedule
-from shoal.refresh.lead.lead_check import IsLeading, LeadCheck
+from shoal.refresh.lead.lead_check import IsLeading, LeadCheck, TakeLead
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.queue import NextReissue, NextResult
 from shoal.refresh.lead.ranges import Meanwhile, Ranges
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
+from shoal.refresh.setbacks import Setbacks
 from shoal.runtime.network import Handlers, Messenger
-from shoal.runtime.tasks import PASSING, first_done, keep_trying, together
+from shoal.runtime.tasks import PASSING, Signal, first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.liveness import Liveness
@@ -35,6 +36,7 @@ TURN_S = 0.5
 RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
 TIMER_SLACK_S = 0.002
+TAKES_OVER_WITHIN_S = 3.0
 
 log = logging.getLogger(__name__)
 
@@ -51,12 +53,14 @@ class Lead:
         publisher: Publisher,
         ranges: Ranges,
         churn: Churn,
+        setbacks: Setbacks,
         is_shedding: Callable[[], bool],
     ) -> None:
         self._name, self._calendar, self._lead_check = name, calendar, LeadCheck(calendar, network, liveness)
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
-        self.handlers: Handlers = {IsLeading: self._is_leading} | self._lead_check.handlers
-        self._archive, self._churn = archive, churn
+        self.handlers: Handlers = {IsLeading: self._is_leading, TakeLead: self._take_lead} | self._lead_check.handlers
+        self._archive, self._churn, self._setbacks = archive, churn, setbacks
+        self._invited, self._invited_in = Signal(), -1  # the term whose lead has asked this node to take over
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._next_result = NextResult(calendar, archive)
         self.in_use_since: Callable[[], int] = lambda: FOREVER  # by the long queries that are under way
@@ -92,6 +96,26 @@ class Lead:
         head = self._archive.head
         return call.term == self._term and not (self._gives_way and (self._duty(head) or 0) > head.done)
 
+    async def _take_lead(self, _: TakeLead) -> bool:
+        archive = self._archive
+        if not self._may_lead or self._is_slow:
+            return False
+        self._invited_in = term = (await archive.fresh_head()).term
+        self._invited.fire()
+        try:
+            await first_done(self._until_over(term), timeout_s=TAKES_OVER_WITHIN_S)
+        finally:
+            self._invited_in = -1
+        return archive.head.term != term
+
+    async def _until_over(self, term: int) -> None:
+        while self._archive.head.term == term:
+            await self._archive.changed.after(self._archive.changed.count)
+
+    @property
+    def _is_invited(self) -> bool:
+        return self._invited_in == self._archive.head.term
+
     def _duty(self, head: Head) -> int | None:
         """The end of the range whose lead has work to do."""
         page, tidying = self._calendar.page, head.reviewed < head.done or head.stale or head.gapped
@@ -125,10 +149,10 @@ class Lead:
                 if not isinstance(error, Replaced) or self._duty(self._archive.head) == duty:
                     log.warning("This node stands back from leading: %s", str(error) or "another has taken over")
                     rest_s = min(2 * rest_s + TURN_S, LONGEST_REST_S)
-                    await asyncio.sleep(rest_s)
+                    await self._invited.after(self._invited.count, rest_s)
 
     def _any_change(self, timeout_s: float | None = None) -> Awaitable[None]:
-        signals = self._calendar.changed, self._archive.changed
+        signals = self._calendar.changed, self._archive.changed, self._invited
         lead_in_s = self._until_lead_in_s(self._archive.head)
         if -TIMER_SLACK_S < lead_in_s < (math.inf if timeout_s is None else timeout_s):
             timeout_s = lead_in_s + 2 * TIMER_SLACK_S
@@ -140,20 +164,22 @@ class Lead:
         candidates = schedule.candidates(self._calendar.placement().names, self._calendar.page)
         refresh = duty // self._calendar.settings.at(duty).every_s
         until = loop.time() + TURN_S * schedule.turn(self._name, candidates, refresh)
-        while loop.time() < until and self._duty(self._archive.head) == duty:
+        while loop.time() < until and self._duty(self._archive.head) == duty and not self._is_invited:
             await self._any_change(until - loop.time())
         if self._duty(self._archive.head) != duty or self._duty(head := await self._archive.fresh_head()) != duty:
             return None
         must_ask = head.claimed_for == duty or head.claimed_for > head.done or self._must_reissue(head)
-        must_ask = must_ask or self._must_finish(head)
+        must_ask = (must_ask or self._must_finish(head)) and not self._is_invited
         is_led = must_ask and await self._lead_check.is_at_work(head.lead, head.term)
         if self._is_slow and not is_led:  # it may only have been the first to ask
             changed = self._archive.changed
             await changed.after(changed.count, TURN_S * (len(candidates) + 1))
             is_led = self._archive.head != head
         if is_led or not self._may_lead:
-            await asyncio.sleep(TURN_S)
+            await self._invited.after(self._invited.count, TURN_S)
             return None
+        if must_ask and head.lead:
+            self._setbacks.note_lost(head.lead, loop.time() - TAKES_OVER_WITHIN_S)
         self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
         try:
             return await self._archive.advance(head, replace(head, lead=self._name, term=self._term, claimed_for=duty))
@@ -172,8 +198,7 @@ class Lead:
 
     async def _while_lead(self, head: Head) -> None:
         async def until_replaced() -> None:
-            while self._archive.head.term == head.term:
-                await self._archive.changed.after(self._archive.changed.count)
+            await self._until_over(head.term)
             raise Replaced
 
         async def until_away() -> None:

@@ -4,6 +4,7 @@ On a grid by zone, every node works and one hop in two leaves a region. A light 
 holds a copy of nearly every lane. Its seats then have three times the work, but no step waits for a distant one.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -29,6 +30,7 @@ ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied
 LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
 LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
 MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
+MEMORY_A_SEAT = 128 << 20  # whatever its records
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
 
 
@@ -62,6 +64,12 @@ class Planner:
         )
         fewer, cores, more = (cores_for(records_a_seat * each, self.own_cores()) for each in (1 / LEEWAY, 1, LEEWAY))
         return replace(plan, cores=next((each for each in (fewer, more) if each == self.cores_in_use()), cores))
+
+    def fewest_hosts(self, job: Job) -> int:
+        """That have the memory to fill all the seats of a job. All are taken as alike."""
+        slots, layout = self._calendar.settings.slots(job.question.start, job.question.end), self._calendar.placement()
+        nbytes = self._records_a_lane(slots) * len(layout.crews) * MEMORY_A_RECORD + len(layout.names) * MEMORY_A_SEAT
+        return math.ceil(nbytes / memory_limit())
 
     def lanes_to_keep_ready(self) -> list[int]:
         """Those that this node reads in a job over the whole cluster, or over its region."""
