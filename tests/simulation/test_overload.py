@@ -6,7 +6,9 @@ import json
 
 import pytest
 
+from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges
+from shoal.refresh.lead.review import Review
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.runtime.errors import LedgerFull
@@ -178,6 +180,32 @@ def test_a_reissue_that_takes_longer_than_a_period_is_finished_and_no_refresh_wa
     perform(script)
 
 
+def test_reissues_keep_up_when_a_period_has_no_room_for_a_refresh_a_review_and_a_reissue(monkeypatch):
+    def slowed(step, seconds):
+        async def slow(*arguments):
+            await asyncio.sleep(seconds * is_far)
+            return await step(*arguments)
+
+        return slow
+
+    async def script(world, clients):
+        nonlocal is_far
+        await send_for(world, clients, 66)
+        is_far, world.poison = True, lambda *_: asyncio.sleep(1)
+        late = {ts: clients.line(ts) for ts in range(int(clients.now()) - 62, int(clients.now()) - 8, SETTINGS.every_s)}
+        assert await clients.send(world.ready()[0], list(late.values()))
+        await send_for(world, clients, SETTINGS.every_s * (len(late) + 3))
+        for ts, line in late.items():
+            assert json.loads(line)["id"] in counted_in(world.promises.history.newest[SETTINGS.end_after(ts)])
+        is_far = False
+        del world.poison
+
+    is_far = False
+    monkeypatch.setattr(Review, "after_refresh", slowed(Review.after_refresh, 2))
+    monkeypatch.setattr(Publisher, "publish", slowed(Publisher.publish, 1.5))
+    perform(script)
+
+
 def test_a_starved_cluster_whose_refreshes_take_longer_than_a_period_gives_the_newest_first():
     async def script(world, clients):
         world.poison = lambda *_: asyncio.sleep(8)
@@ -329,9 +357,9 @@ def test_a_node_that_sheds_work_sends_a_late_record_once_however_slow_its_saves_
 def test_a_cluster_that_sheds_work_throws_away_no_reissue_that_it_has_begun(monkeypatch):
     cut_short, done = [], []
 
-    async def reissue(self, head, end, meanwhile=None, reissue=Ranges.reissue):
+    async def reissue(self, head, end, *more, reissue=Ranges.reissue):
         cut_short.append(end)
-        head = await reissue(self, head, end, meanwhile)
+        head = await reissue(self, head, end, *more)
         done.append(cut_short.pop())
         return head
 

@@ -19,7 +19,7 @@ from shoal.windows.liveness import Liveness
 
 EARLY_LEVEL = 5  # release 0.4.0 knows no such job
 LAST_PASS_BEFORE_S, LAST_PASS_SHARE = 10.0, 0.2
-"""The last pass has at least so long, and so much of the window. One that the refresh cuts short leaves it no sums."""
+"""The last pass has at least so long, and so much of the window."""
 
 log = logging.getLogger(__name__)
 
@@ -72,6 +72,9 @@ class EarlyPasses:
         slots = page.settings.slots(page.settings.start_of(end), end)
         if self._is_shedding() or schedule.due(head.done, page) or not any(map(page.was_opened, slots)):
             return
+        is_brief = page.settings.clock is None and page.settings.window_s < LAST_PASS_BEFORE_S
+        if is_brief and (head.stale or head.reviewed < head.done):
+            return  # beside the lead's other work it would not end in time, and would only slow that down
         try:
             await self._run_job(job_for(head, page, end, page.closed_through, "early", unsettled_from(head, page, end)))
         except (*PASSING, CannotAnalyse) as error:

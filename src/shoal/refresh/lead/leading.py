@@ -37,6 +37,7 @@ RECOVERY_POLL_S = 1.0
 LONGEST_REST_S = 10.0
 TIMER_SLACK_S = 0.002
 TAKES_OVER_WITHIN_S = 3.0
+LONGEST_UNREVIEWED_S = 30
 
 log = logging.getLogger(__name__)
 
@@ -219,16 +220,18 @@ class Lead:
             head = await self._refresh(head, head.claimed_for)
         await self._calendar.until_closed(head.done)  # an older page may not know these ranges' settings
         passed_over = schedule.passed_over(done_before, head.done, self._calendar.page)
-        must_reissue = bool(passed_over) or self._must_reissue(head)
+        must_reissue, basis = bool(passed_over) or self._must_reissue(head), None
         while self._duty(head) == head.claimed_for or (must_reissue and (head.reviewed < head.done or head.stale)):
             self._gives_way = not must_reissue
-            if head.reviewed < head.done and not self._mends_first(head):
+            if head.reviewed >= head.done or self._mends_first(head):
+                basis = head
+            if basis is None or not (basis is head or self._goes_on_from(basis, head)):
                 head = await self._let_go(await self._archive.advance(head, await self._review.after_refresh(head)))
             elif head.stale:
                 self._gives_way = not (must_reissue or self._must_finish(head))
                 meanwhile = None if self._gives_way else self._refresh_until
-                head = await self._let_go(await self._reissue(head, head.stale[0], meanwhile))
-                must_reissue = False
+                head = await self._let_go(await self._reissue(head, head.stale[0], meanwhile, basis))
+                must_reissue = self._goes_on_from(basis, head)
             elif (after := await self._with_twins(head)) != head:
                 head = await self._archive.advance(head, after)
             else:
@@ -242,9 +245,11 @@ class Lead:
         with self._churn.before_stopping():
             return await self._ranges.refresh(head, end)
 
-    async def _reissue(self, head: Head, end: int, meanwhile: Meanwhile | None = None) -> Head:
+    async def _reissue(
+        self, head: Head, end: int, meanwhile: Meanwhile | None = None, basis: Head | None = None
+    ) -> Head:
         with self._churn.before_stopping():
-            return await self._ranges.reissue(head, end, meanwhile)
+            return await self._ranges.reissue(head, end, meanwhile, basis)
 
     async def _refresh_until(self, head: Head, examining: asyncio.Future[Result | None]) -> Head:
         while not examining.done():
@@ -261,14 +266,27 @@ class Lead:
         """While CPU is short, no review comes between the reissues of gaps. All that it found would go behind them."""
         return self._is_shedding() and any(end in head.gapped for end in head.stale[:1])
 
+    def _goes_on_from(self, basis: Head, head: Head) -> bool:
+        """Whether the next reissue is made as if it had begun at the earlier head, so that it waits for no review.
+
+        A short period may have no room for a refresh, its review and a reissue. See journal/bugs/reissue-cut-short.md.
+        """
+        can_wait = head.done - head.reviewed < LONGEST_UNREVIEWED_S and not (head.gapped or head.failed)
+        return can_wait and self._may_lead and self._must_finish(head) and head.stale[0] in basis.stale
+
+    def _is_behind(self) -> bool:
+        self._next_reissue.note(self._archive.head, self._liveness.now())
+        return self._next_reissue.is_behind
+
     def _must_finish(self, head: Head) -> bool:
-        """A cluster that is short of CPU cannot afford to throw away a reissue that it has begun."""
-        return bool(head.stale) and self._is_shedding() and head.lead not in self._calendar.page.avoided
+        """A cluster that is short of CPU or of time cannot afford to throw away a reissue that it has begun."""
+        is_short = self._is_shedding() or self._is_behind()
+        return bool(head.stale) and is_short and head.lead not in self._calendar.page.avoided
 
     def _must_reissue(self, head: Head) -> bool:
-        """When one was cut short or all are starved, and for a failed range, which keeps the cluster unhealthy."""
+        """When they are behind or starved, and for a failed range, which keeps the cluster unhealthy."""
         is_retrying = any(failure.end in head.stale[:1] for failure in head.failed)
-        return is_retrying or self._next_reissue.was_cut_short(head) or retention.is_starved(head, self._calendar.page)
+        return is_retrying or self._is_behind() or retention.is_starved(head, self._calendar.page)
 
     async def _let_go(self, head: Head) -> Head:
         """Expires the messages that no range needs any more, and the results that have outlived theirs."""

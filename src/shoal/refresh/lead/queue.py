@@ -10,6 +10,8 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
 from shoal.windows.calendar import Calendar
 
+FEW_A_PERIOD = 4  # reissues; with more, the one that each refresh cuts short is a small loss
+
 
 class NextResult:
     """How long this node has seen a refresh due, and none published."""
@@ -37,15 +39,21 @@ class NextReissue:
 
     def __init__(self) -> None:
         self._front: tuple[int, ...] = ()
-        self._since_done, self._since = 0, 0.0
+        self._since, self._done = 0.0, 0
+        self._served, self._was_behind = 0, False  # since the last refresh, and at it
 
     def note(self, head: Head, now: float) -> None:
+        if head.done != self._done:
+            self._done, self._served, self._was_behind = head.done, 0, self._served < FEW_A_PERIOD
+        self._was_behind &= bool(self._front and head.stale)
         if head.stale[:1] != self._front:
-            self._front, self._since_done, self._since = head.stale[:1], head.done, now
+            self._served += bool(self._front)
+            self._front, self._since = head.stale[:1], now
 
-    def was_cut_short(self, head: Head) -> bool:
-        """Whether a refresh has come since it became the next."""
-        return bool(self._front) and head.stale[:1] == self._front and head.done > self._since_done
+    @property
+    def is_behind(self) -> bool:
+        """Whether the queue has not been empty since before the last refresh, and serves only a few in a period."""
+        return self._was_behind and self._served < FEW_A_PERIOD
 
     def waited_s(self, now: float) -> float:
         return now - self._since if self._front else 0.0

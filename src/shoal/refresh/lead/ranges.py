@@ -97,16 +97,19 @@ class Ranges:
         except CannotAnalyse as error:
             return await self._fail(head, after, end, None, error)
 
-    async def reissue(self, head: Head, end: int, meanwhile: Meanwhile | None = None) -> Head:
+    async def reissue(
+        self, head: Head, end: int, meanwhile: Meanwhile | None = None, basis: Head | None = None
+    ) -> Head:
         """`meanwhile` may publish newer ranges until the analysis is done, but must review nothing.
 
         Records that came after the analysis began are then found by the next review, which queues the range again.
+        With an earlier head as its `basis`, the analysis is the one that would have begun then.
         """
         if self._calendar.page.is_interim(end):
             return await self._archive.advance(head, head.without(end))
-        last = await self._review.to_reissue(end)
-        measures_from = await self._measures_from(head, end)
-        job = job_for(head, self._calendar.page, end, head.done, "reissue", measures_from)
+        basis = basis or head
+        last, measures_from = await asyncio.gather(self._review.to_reissue(end), self._measures_from(head, end))
+        job = job_for(basis, self._calendar.page, end, basis.done, "reissue", measures_from)
         job = replace(job, unless=last.signature if last else None)
         examining = asyncio.ensure_future(self._examine(job))
         try:
@@ -176,8 +179,8 @@ class Ranges:
         missing = set(result.coverage.unread_windows(settings))
         if last and not last.failure and missing and not await self._review.remains.may_follow(last, job, missing):
             return await self._pass_over(head, after.with_deferred(end), end)
-        after = await self._with_clocks(after, result, job)
-        head = await self._publisher.publish(head, result, await self._publisher.prepare(head), after)
+        after, past = await asyncio.gather(self._with_clocks(after, result, job), self._publisher.prepare(head))
+        head = await self._publisher.publish(head, result, past, after)
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head
 
