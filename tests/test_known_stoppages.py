@@ -1,12 +1,9 @@
 """Known issues that cost time or memory. Each test says what should happen, and fails."""
 
-import asyncio
-
 import pytest
 
 from tests.node.test_bounds import node_with
 from tests.refresh.test_churn import NODES, OTHER, begin_refresh, folder  # noqa: F401
-from tests.simulation.test_emptied_disks import perform
 from tests.support.cluster import rig
 from tests.support.scripted import START, sighting
 from tests.test_known_issues import known
@@ -53,17 +50,3 @@ def test_one_batch_of_aliases_cannot_pass_the_quota(tmp_path, monkeypatch):
             return cluster.save([{"ts": START, "user": f"g{n}", "same_as": f"u{n}"} for n in range(5000)])["saved"]
 
     assert scene(saved) < 1000
-
-
-@known("A node that was marked away is used again only after a roll call.")
-def test_a_node_that_has_returned_saves_within_three_seconds():
-    async def script(stage):
-        stage.blame(stage.c)
-        stage.c.node.paused = True
-        await asyncio.sleep(15)
-        stage.c.node.resume()
-        await asyncio.sleep(3)
-        with stage.lost(stage.b, "Append"):
-            assert await stage.save(stage.record())
-
-    perform(script)

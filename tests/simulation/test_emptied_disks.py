@@ -207,7 +207,7 @@ def test_an_absent_mate_that_confirms_again_is_needed_again(hears_the_ledger):
         assert stage.c.name in stage.history.page.notes.absences
         with contextlib.nullcontext() if hears_the_ledger else stage.without_ledger(stage.c):
             stage.c.node.resume()
-            await asyncio.sleep(10)  # for a roll call to let it back in
+            await asyncio.sleep(3)
             with stage.lost(stage.b, "Append"):
                 assert await stage.save(stage.record()) == hears_the_ledger
             stage.world.stop(stage.c)

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import re
 import ssl
 from collections.abc import AsyncIterator, Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -22,6 +23,7 @@ T = TypeVar("T")
 REPORT_PATH = "/shoal/1/waiting"
 ANSWER_S = 2.0
 TROUBLE = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+_SYNCS = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) ([-+.e\d]+)")
 
 
 class Listed(msgspec.Struct):
@@ -34,6 +36,13 @@ class Listed(msgspec.Struct):
 
 class Listing(msgspec.Struct):
     members: list[Listed] = []
+
+
+class LogSyncs(NamedTuple):
+    """How often a member has synced its log since it started, and the time that all of those took."""
+
+    number: float
+    seconds: float
 
 
 class Voter(msgspec.Struct):
@@ -145,6 +154,13 @@ class Peers:
     async def call_often(self, member: EtcdMember, path: str, request: dict[str, Any], answer: type[T]) -> T:
         """As `call`, but it keeps its connection, and saves a handshake."""
         return await _post(self.kept_session, f"{member.client_url}/v3/{path}", request, answer, ANSWER_S)
+
+    async def syncs(self, member: EtcdMember) -> LogSyncs:
+        url, timeout = f"{member.client_url}/metrics", aiohttp.ClientTimeout(total=ANSWER_S)
+        async with self.kept_session.get(url, timeout=timeout) as response:
+            response.raise_for_status()
+            found = dict(_SYNCS.findall(await response.read()))
+        return LogSyncs(float(found.get(b"count", 0)), float(found.get(b"sum", 0)))
 
     async def own_status(self, answer: type[T]) -> T:
         return await self.call_often(self._config.me, "maintenance/status", {}, answer)

@@ -57,7 +57,7 @@ log = logging.getLogger(__name__)
 
 
 class Roll(msgspec.Struct, frozen=True):
-    """`at` is its caller's clock. It only tells a node that starts how long to wait before it calls another."""
+    """`at` is its caller's clock. It only tells a node that returns how long to wait before it calls another."""
 
     number: int = 0
     at: float = 0.0
@@ -153,14 +153,20 @@ class View:
     # Calling a roll
 
     async def _keep_looking(self) -> None:
-        """A complaint that rolls do not settle, as on the smaller side of a split, is made less and less often."""
+        """A complaint that rolls do not settle, as on the smaller side of a split, is made less and less often.
+
+        A node that was paused or had lost the ledger has only just heard of the last roll, so it goes by its date.
+        """
         last, rolls_before = None, 0
         while True:
             if (complaint := self._complaint()) != last:
                 last, rolls_before = complaint, self._rolls.count
             most_gaps = MOST_GAPS_WHEN_AWAY if self._name in self._calendar.page.away else MOST_GAPS
             gaps = min(max(self._rolls.count - rolls_before - 1, 1) ** 2, most_gaps)
-            if complaint and self._loop.time() >= self._rolled_at + gaps * ROLL_GAP_S:
+            age_s = self._loop.time() - self._rolled_at
+            if complaint and complaint.is_away and self._rolls_while_away <= 1 and self._rolls.count == rolls_before:
+                age_s = max(age_s, self._wall() - self._roll.at)
+            if complaint and age_s >= gaps * ROLL_GAP_S:
                 self._roll_wanted.fire()
             await asyncio.sleep(LOOK_EVERY_S)
 
