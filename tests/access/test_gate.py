@@ -1,4 +1,4 @@
-"""What unknown tokens cost a node and its ledger."""
+"""What unknown tokens cost a node and its ledger, and what a lost ledger costs a client."""
 
 import asyncio
 import time
@@ -8,6 +8,8 @@ import pytest
 from shoal.access.gate import LOOK_UP_EVERY_S, Gate
 from shoal.access.table import Token, change_table, first_tokens, found_table, sha256_of
 from shoal.ledger.sqlite.ledger import SqliteLedger
+from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.network import RetryLater
 
 
 class CountingLedger(SqliteLedger):
@@ -47,3 +49,22 @@ async def test_a_lease_runs_out_while_the_machine_is_suspended(ledger, monkeypat
     clock = time.clock_gettime
     monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + 3600 * (kind == time.CLOCK_BOOTTIME))
     assert not gate.holds(600)
+
+
+async def test_a_node_that_has_lost_the_ledger_holds_no_client_until_its_next_read_fails_too(ledger):
+    async def failing(key):
+        raise LedgerUnavailable("no answer in time")
+
+    async def hanging(key, get=ledger.get):
+        await is_back.wait()
+        return await get(key)
+
+    gate, is_back, ended = Gate(ledger), asyncio.Event(), []
+    gate.on_cut_off = lambda: ended.append("the saves")
+    for ledger.get in failing, hanging:
+        with pytest.raises(RetryLater):
+            await asyncio.wait_for(gate.token_for("right"), 60)
+    assert gate.is_cut_off and ended == ["the saves"]
+    is_back.set()
+    await gate.require(0)
+    assert (await gate.token_for("right")).name == "admin" and not gate.is_cut_off

@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+import signal
 
 import psutil
 
+from tests.promises.history import now
 from tests.promises.machines import for_each
+
+LEAST_SIGNALS = 60
 
 
 async def _at_work(stage, node):
@@ -32,6 +36,21 @@ async def killed(stage):
         await asyncio.sleep(0.15)
     stage.note("killed every node's children three times")
     await stage.carries_on()
+
+
+async def at_random(stage):
+    """For two periods, one child after another is crashed or killed, whatever its work. No node may exit."""
+    until, sent = now() + 2 * stage.every_s, 0
+    while now() < until or sent < LEAST_SIGNALS:
+        if children := stage.any_node().process.children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                (child := stage.random.choice(children)).rlimit(psutil.RLIMIT_CORE, (0, 0))
+                child.send_signal(stage.random.choice([signal.SIGKILL, signal.SIGABRT, signal.SIGSEGV]))
+                sent += 1
+        await asyncio.sleep(stage.random.uniform(0, 0.4))
+    stage.note(f"crashed or killed {sent} children")
+    await stage.carries_on()
+    assert not [node.name for node in stage.nodes if node.has_exited()]
 
 
 async def paused(stage):

@@ -6,6 +6,7 @@ neighbours in the ring, and so whole crews.
 
 import contextlib
 import itertools
+import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -121,13 +122,17 @@ def kills(site):
     return restarts(site, signal.SIGKILL)
 
 
+def kills_in_any_order(site):
+    return restarts(site, signal.SIGKILL, random.Random(0).choices(site.nodes, k=100))
+
+
 @contextlib.contextmanager
-def restarts(site, stop=signal.SIGTERM):
+def restarts(site, stop=signal.SIGTERM, order=None):
     """Each node in turn is told to stop as soon as the last is ready again."""
     is_over = Event()
 
     def roll():
-        for node in itertools.takewhile(lambda _: not is_over.is_set(), itertools.cycle(site.nodes)):
+        for node in itertools.takewhile(lambda _: not is_over.is_set(), itertools.cycle(order or site.nodes)):
             node.process.send_signal(stop)
             wait_for(node.has_exited, f"{node.name} to stop")
             node.start()

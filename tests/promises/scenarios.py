@@ -110,6 +110,8 @@ SCENARIOS = {
     "split-between-zones": _ordeal(ordeals.split_between_zones, nodes=6, site=_in_zones),
     "several-full-disks": _ordeal(ordeals.full_disks),
     "restarts": _ordeal(ordeals.restarts),
+    "kills": _ordeal(ordeals.kills, ordeals.kills_in_any_order),
+    "mates-lose-the-ledger": _ordeal(ordeals.mates_lose_the_ledger),
     "outage-longer-than-retain": Scenario(
         outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
     ),
@@ -121,6 +123,7 @@ SCENARIOS = {
     ),
     "overload": Scenario(drills.overload, nodes=3, soak_only=ETCD, is_drill=True),
     "children-killed": Scenario(child_faults.killed, soak_only=ETCD, is_drill=True),
+    "children-crash": Scenario(child_faults.at_random, one_at_a_time=False, soak_only=ETCD),
     "children-paused": Scenario(child_faults.paused, soak_only=BOTH, is_drill=True),
     "whole-tree": Scenario(child_faults.whole_tree, soak_only=BOTH, is_drill=True),
     "deaths-during-queries": Scenario(child_faults.deaths_during_queries, one_at_a_time=False, soak_only=BOTH),

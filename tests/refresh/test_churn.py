@@ -21,7 +21,13 @@ import pathlib, sys, time, shoal.refresh.churn as churn, shoal.refresh.work.seat
 folder, name = pathlib.Path(__file__).parent, pathlib.Path(sys.orig_argv[-1]).stem
 churn.JUST_STARTED_S = 3600 * (folder / f"{name}.is-new").exists()
 
+import shoal.refresh.lead.attempts as attempts
+attempts.CALM_AFTER_S = 5 if (folder / "is-soon-calm").exists() else 3600
+
 def handover(post, member, plan, settings, handover=seat.Handover):
+    if member == plan.root * plan.cores:
+        with (folder / "attempts").open("a") as file:
+            file.write(" ".join([plan.attempt.partition("-")[0], *set(plan.hosts)]) + "\\n")
     (folder / f"{name}.sat-in-{plan.attempt.rpartition('-')[2]}").touch()
     while not (folder / "go").exists():
         time.sleep(0.02)
@@ -40,6 +46,7 @@ seat.Handover, churn.Churn.unsteady_nodes = handover, unsteady_nodes
 def folder(tmp_path, monkeypatch):
     """Each seat leaves a file here, and then waits for the file `go`."""
     (tmp_path / "sitecustomize.py").write_text(HELD)
+    (tmp_path / "attempts").touch()
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     return tmp_path
 
@@ -110,6 +117,59 @@ def test_while_nodes_are_killed_and_started_in_turn_those_that_have_had_their_tu
     assert (result["messages"], result["cost"]["attempts"]) == (saved, 3)
 
 
+def attempts(folder):
+    """Each one's lead and hosts."""
+    lines = map(str.split, (folder / "attempts").read_text().splitlines())
+    return [(lead, set(hosts)) for lead, *hosts in lines]
+
+
+def narrow(cluster, folder, victim):
+    """Ends one attempt after another by a kill, until one has two hosts. Returns its lead and those."""
+    while len((last := attempts(folder)[-1])[1]) > 2:
+        assert (before := len(attempts(folder))) < 8
+        cluster.kill(name := victim(*last))
+        wait_for(lambda: len(attempts(folder)) > before, "the next attempt")  # noqa: B023
+        cluster.local.start(name)
+        wait_for(lambda: is_ready(cluster, name), "its return")  # noqa: B023
+    return last
+
+
+def is_ready(cluster, name):
+    with contextlib.suppress(OSError):
+        return cluster.call("GET", "/healthz", node=name).status == 200
+
+
+@pytest.mark.parametrize(
+    "victim", [lambda lead, _: lead, lambda lead, hosts: min(hosts - {lead})], ids=["the lead", "a seat"]
+)
+def test_kills_that_end_every_attempt_narrow_it_until_most_kills_miss_it(folder, victim):
+    with rig(NODES, clock=START) as cluster:
+        saved = begin_refresh(cluster, folder)
+        lead, hosts = narrow(cluster, folder, victim)
+        assert lead in hosts
+        before = attempts(folder)
+        cluster.kill(min(set(cluster.names) - hosts))
+        (folder / "go").touch()
+        result = cluster.latest(node=lead)
+        assert attempts(folder) == before
+    assert (result["messages"], result["cost"]["lead"]) == (saved, lead)
+
+
+def test_all_nodes_race_a_narrowed_attempt_once_the_kills_have_stopped(folder):
+    (folder / "is-soon-calm").touch()
+    with rig(NODES, clock=START) as cluster:
+        saved = begin_refresh(cluster, folder)
+        for name in OTHER, THIRD:
+            cluster.kill(name)
+            cluster.local.start(name)
+            wait_for(lambda: is_ready(cluster, name), "its return")  # noqa: B023
+        wait_for(lambda: len(attempts(folder)) > 3, "a race")
+        (_, few), (_, many) = attempts(folder)[2:4]
+        assert len(few) == 3 < len(many)
+        (folder / "go").touch()
+        assert cluster.latest(node=LEAD)["messages"] == saved
+
+
 def are_all_back(cluster):
     nodes = cluster.when_sealed("GET", "/v1/status", node=LEAD).json()["nodes"]
     return all(node["state"] == "up" and not node["catching_up"] for node in nodes)
@@ -127,7 +187,7 @@ def are_all_back(cluster):
 )
 def test_a_sweep_reaches_the_seated_nodes_last(restarted, down, kept):
     started_at = {name: turn for turn, name in enumerate(restarted)}
-    assert furthest_from_their_turn(range(12), set(range(12)) - {down}, started_at) == set(kept)
+    assert set(furthest_from_their_turn(range(12), set(range(12)) - {down}, started_at)) == set(kept)
 
 
 @pytest.mark.parametrize(

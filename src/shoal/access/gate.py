@@ -10,12 +10,13 @@ from shoal.access.revoked import KeptSet
 from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import PASSING, Once
+from shoal.runtime.tasks import PASSING, Once, first_done
 
 CONFIRM_EVERY_S = 2.0  # under the pause after which an idle node would ask etcd for a sign of life anyway
 LOOK_UP_EVERY_S = 0.5  # the most often that unknown tokens make a node read the ledger
 TOKEN_LEASE_S = 5.0  # outlasts an election in etcd
 LASTING_LEASE_S = 30.0  # for links and running calls: dropping them all costs far more than refusing a client
+CUT_OFF_WAIT_S = 0.5  # for the ledger to be back, while another node could be serving the client
 CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
 
 
@@ -29,6 +30,8 @@ class Gate:
         self._barred_from_ledger = barred_from_ledger
         self._ledger, self._revision, self._confirmed_at = ledger, 0, -math.inf
         self.after_lapse: Callable[[], Awaitable[object]] | None = None  # what else to read before the lease is renewed
+        self.on_cut_off: Callable[[], None] = lambda: None
+        self._has_failed = False
         self._tokens: dict[str, Token] = {}
         self._revoked_names: dict[str, str] = {}
         self.revoked_certificates = frozenset[str]()
@@ -39,6 +42,11 @@ class Gate:
     def holds(self, lease_s: float) -> bool:
         return _now() - self._confirmed_at <= lease_s
 
+    @property
+    def is_cut_off(self) -> bool:
+        """Whether the lease on tokens has run out, and the last try to renew it failed."""
+        return self._has_failed and not self.holds(TOKEN_LEASE_S)
+
     async def require(self, lease_s: float) -> None:
         """Afterwards this node knows of every change that was made up to `lease_s` before the call."""
         since = _now() - lease_s
@@ -46,11 +54,18 @@ class Gate:
             while self._confirmed_at < since:
                 await self._confirming.run(None, self._confirm)
         except PASSING as error:
+            self._has_failed = True
+            if self.is_cut_off:
+                self.on_cut_off()
             raise RetryLater(CUT_OFF) from error
 
     async def token_for(self, secret: str) -> Token | None:
         """An unknown token is looked for afresh, so that a new one works on every node as soon as it is added."""
         sha256, asked_at = sha256_of(secret), _now()
+        if self.is_cut_off:
+            await first_done(self.require(TOKEN_LEASE_S), timeout_s=CUT_OFF_WAIT_S)
+            if self.is_cut_off:
+                raise RetryLater(CUT_OFF)
         await self.require(TOKEN_LEASE_S)
         while sha256 not in self._tokens and sha256 not in self._revoked_names and self._confirmed_at < asked_at:
             await self._looking_up.run(None, self._look_up_unknown)
@@ -106,4 +121,4 @@ class Gate:
                 self._barred_from_ledger.set(table.barred_from_ledger)
         if self.after_lapse and not self.holds(TOKEN_LEASE_S):
             await self.after_lapse()
-        self._confirmed_at = asked_at
+        self._confirmed_at, self._has_failed = asked_at, False

@@ -31,7 +31,7 @@ async def take(parts: Parts, gathering: Gathering) -> GatheringTaken:
                     counts = await _save_live(parts, gathering, token.name)
                     saved = counts if parts.access.gate.honours(token) else saved
                 except RetryLater as error:
-                    refusal = "" if parts.keeper.view.is_aside else str(error)
+                    refusal = "" if parts.keeper.rerouting.is_cut_off() else str(error)
     parts.dispatcher.count("clients", gathering.body_bytes)
     for count, waited_s in zip(saved, gathering.waited_s, strict=True):
         if count:

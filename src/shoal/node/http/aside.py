@@ -1,8 +1,9 @@
-"""A node on the smaller side of a split sends its clients elsewhere. It could save few records, and see few windows."""
+"""A node on the smaller side of a split sends its clients elsewhere, and so does one that has lost the ledger."""
 
 from aiohttp import web
 
 from shoal.access import revoked
+from shoal.access.gate import CUT_OFF
 from shoal.node.addresses import ASIDE_HEADER
 from shoal.node.http.web import Handler, Refusal
 from shoal.node.parts import READINESS
@@ -25,7 +26,7 @@ async def unless_aside(request: web.Request, handler: Handler) -> web.StreamResp
                 response.headers[ASIDE_HEADER] = "1"
             return response
     except RetryLater:
-        if not view.is_aside:
+        if not parts.keeper.rerouting.is_cut_off():
             raise
     reason = f"{parts.keeper.name} is cut off from the nodes that carry on, so it stands aside; ask another node"
-    raise Refusal(503, reason, {ASIDE_HEADER: "1", "Retry-After": "1"})
+    raise Refusal(503, reason if view.is_aside else CUT_OFF, {ASIDE_HEADER: "1", "Retry-After": "1"})

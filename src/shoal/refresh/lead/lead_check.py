@@ -6,6 +6,7 @@ A lead that has died is silent to all of them at once, so it is replaced no late
 
 import asyncio
 
+from shoal.refresh.setbacks import Setbacks
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
@@ -31,8 +32,8 @@ class TakeLead(Call[bool]):
 
 
 class LeadCheck:
-    def __init__(self, calendar: Calendar, network: Messenger, liveness: Liveness) -> None:
-        self._calendar, self._network, self._liveness = calendar, network, liveness
+    def __init__(self, calendar: Calendar, network: Messenger, liveness: Liveness, setbacks: Setbacks) -> None:
+        self._calendar, self._network, self._liveness, self._setbacks = calendar, network, liveness, setbacks
         self.handlers: Handlers = {AskLead: self._ask_for_a_mate}
 
     async def is_at_work(self, lead: str, term: int) -> bool:
@@ -42,7 +43,9 @@ class LeadCheck:
         asking = asyncio.ensure_future(self._ask(lead, term))
         hearsay = asyncio.ensure_future(self._ask_through_mates(lead, term, asking))
         try:
-            return await hearsay if (answer := await asking) is None else answer
+            if (answer := await asking) is None and not (answer := await hearsay):
+                self._setbacks.note_lost(lead, asyncio.get_running_loop().time())
+            return answer
         finally:
             hearsay.cancel()
 

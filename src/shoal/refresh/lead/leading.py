@@ -57,10 +57,10 @@ class Lead:
         setbacks: Setbacks,
         is_shedding: Callable[[], bool],
     ) -> None:
-        self._name, self._calendar, self._lead_check = name, calendar, LeadCheck(calendar, network, liveness)
+        self._name, self._calendar, self._lead_check = name, calendar, LeadCheck(calendar, network, liveness, setbacks)
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
         self.handlers: Handlers = {IsLeading: self._is_leading, TakeLead: self._take_lead} | self._lead_check.handlers
-        self._archive, self._churn, self._setbacks = archive, churn, setbacks
+        self._archive, self._churn = archive, churn
         self._invited, self._invited_in = Signal(), -1  # the term whose lead has asked this node to take over
         self._review, self._publisher, self._ranges = review, publisher, ranges
         self._next_result = NextResult(calendar, archive)
@@ -179,8 +179,6 @@ class Lead:
         if is_led or not self._may_lead:
             await self._invited.after(self._invited.count, TURN_S)
             return None
-        if must_ask and head.lead:
-            self._setbacks.note_lost(head.lead, loop.time() - TAKES_OVER_WITHIN_S)
         self._term = head.term + 1  # set first: a stand-in may ask before the swap's answer arrives
         try:
             return await self._archive.advance(head, replace(head, lead=self._name, term=self._term, claimed_for=duty))

@@ -28,6 +28,7 @@ def writable_layout(calendar: Calendar) -> Placement:
 class Rerouting:
     def __init__(self, calendar: Calendar, is_aside: Callable[[], bool]) -> None:
         self._is_aside = is_aside
+        self.lacks_ledger: Callable[[], bool] = lambda: False  # and so would not hear of a new view
         self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
         self._under_way: dict[asyncio.Timeout, float] = {}  # with when each began, oldest first
         self._refused_at: dict[int, float] = {}  # by lane
@@ -83,11 +84,11 @@ class Rerouting:
         return self._lost[slot]
 
     async def outcome(self, submit: Submit, parcels: Parcels) -> Unsaved | None:
-        """None as soon as the view loses any crew, or sets this node aside.
+        """None as soon as the view loses any crew, or this node is cut off.
 
         The save may be waiting for a hung disk, or for one silent node after another. So may any in the same batch.
         """
-        if self._is_aside():
+        if self.is_cut_off():
             raise RetryLater("this node has been cut off")
         limit = asyncio.timeout(None)
         try:
@@ -114,8 +115,15 @@ class Rerouting:
             slots = calendar.page.opened_in(calendar.page.closed + 1, calendar.page.last_used + 1)
             has_grown = set(calendar.page.unusable).difference(before)
             if has_grown and (self._is_aside() or any(map(self._lost_lanes, slots))):
-                while self._under_way:
-                    self._under_way.popitem()[0].reschedule(0)
+                self.end_saves()
+
+    def is_cut_off(self) -> bool:
+        """From the nodes that carry on, or from the ledger. Its senders had better try another node."""
+        return self._is_aside() or self.lacks_ledger()
+
+    def end_saves(self) -> None:
+        while self._under_way:
+            self._under_way.popitem()[0].reschedule(0)
 
     def note_refusal(self, unsaved: Unsaved) -> None:
         now = asyncio.get_running_loop().time()
