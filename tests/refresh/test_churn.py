@@ -128,9 +128,9 @@ def narrow(cluster, folder, victim):
     while len((last := attempts(folder)[-1])[1]) > 2:
         assert (before := len(attempts(folder))) < 8
         cluster.kill(name := victim(*last))
-        wait_for(lambda: len(attempts(folder)) > before, "the next attempt")  # noqa: B023
+        wait_for(lambda: len(attempts(folder)) > before, "the next attempt")
         cluster.local.start(name)
-        wait_for(lambda: is_ready(cluster, name), "its return")  # noqa: B023
+        wait_for(lambda: is_ready(cluster, name), "its return")
     return last
 
 

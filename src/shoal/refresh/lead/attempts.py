@@ -34,6 +34,7 @@ from shoal.windows.settings import Settings
 MOST_ATTEMPTS = 5
 MOST_UNSTEADY = 0.25  # of the nodes; to do without more would cost the rest too much work, and too many new links
 MOST_ERRORS = 2  # the first may be the node's own fault
+FEWEST_HOSTS = 2  # one would be a central collector
 HINTS_WITHIN_S = 0.25
 CALM_AFTER_S = 15.0  # in which no node has started
 LEAST_PATIENCE_S = 300  # fifty times what a refresh takes at full size
@@ -125,7 +126,8 @@ class Attempts:
         safest = furthest_from_their_turn(ring, fit, started_at)
         if not (job.is_of_a_period and safest):
             return set(safest)
-        hosts = safest[: max(math.ceil(self._setbacks.share_of_nodes * len(ring)), self._planner.fewest_hosts(job))]
+        fewest = max(self._planner.fewest_hosts(job), FEWEST_HOSTS)
+        hosts = safest[: max(math.ceil(self._setbacks.share_of_nodes * len(ring)), fewest)]
         if self._name not in hosts and await or_none(self._network.call(hosts[0], TakeLead())):
             raise RetryLater(f"nodes are being killed, and {hosts[0]} is safer")
         log.warning("Nodes are being killed, so only %d of %d are seated.", len(hosts), len(ring))
