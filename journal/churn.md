@@ -32,11 +32,12 @@ A node that gets SIGKILL finishes nothing. Twelve nodes on four cores were kille
 | Option | Outcome |
 |---|---|
 | Leave out those that have dropped out | No result in 90 s and 37 restarts |
-| Keep every message of an attempt, so that a mate can replay a lost seat | Not built. It is the only cure for kills at random, and it would change every collective. |
+| Keep every message of an attempt, so that a mate can replay a lost seat | Not built. [It is no cure](bugs/random-kills-starve-the-refresh.md) when kills come faster than a replay. |
 | Seat the half that has started most lately | Chosen. The result came after 21 s and 8 restarts. |
 
 The nodes that seem the least steady are the safest in a sweep, since they have had their turn. A share f of the nodes takes 1/f as long, and is left alone for
 1 - f of the sweep, so half is the best share. A lost rack looks like a sweep at first, and halving the seats would only add to its lag. So the lead waits until a node that dropped out has come back.
+[Kills in no order](bugs/random-kills-starve-the-refresh.md) need smaller shares, and a lead that is among the seats.
 
 ## The lead
 

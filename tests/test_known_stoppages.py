@@ -17,7 +17,7 @@ def scene(play):
         pytest.fail(str(error))
 
 
-@known("No seat's work can be handed to a mate, so every kill begins the analysis again.")
+@known("No seat's work can be handed to a mate, so each kill of a seat begins the analysis again.")
 def test_an_attempt_outlasts_a_killed_seat(folder):  # noqa: F811
     def attempts():
         with rig(NODES, clock=START) as cluster:

@@ -15,9 +15,12 @@ Nothing new is stored. While it lasts, the lead does not rotate, and other range
 
 `test_a_reissue_that_takes_longer_than_a_period_is_finished_and_no_refresh_waits_for_it` shows it.
 
-## A change that was not taken
+## Reissues that are behind
 
-Across regions, with a period of a few seconds, a refresh, its review and a reissue take more than a period together. In [this patch](reissue-cut-short.patch), a lead whose reissues are behind finishes each, and goes on
-to the next without a review. In `region-lost` a reissue then came every 2.5 to 3 s, against 9 to 12. It was left out because it had not been through all the fault trials, and without it that trial's longest wait used a quarter of its limit.
+Across regions, with a period of a few seconds, a refresh, its review and a reissue take more than a period together. So one reissue ended in every second period, and the trial `region-lost` ran out of time on a loaded machine.
 
-Its timing made the simulator find a version that lists a window from before a growth as a gap, and yet uses its aliases. That [has been fixed](result-used-aliases-of-its-gap.md).
+Reissues are now behind if some have waited since before the last refresh, and fewer than four end in a period. The lead then finishes each, and goes on to the next without a review, for up to 30 s.
+That one is analysed as if it had begun with the first, so whatever came since is still found by the next review. In `region-lost` a reissue then came every 2.5 to 3 s, against 9 to 12.
+With windows under 10 s, no early pass is started meanwhile, since it would not end in time.
+
+`test_reissues_keep_up_when_a_period_has_no_room_for_a_refresh_a_review_and_a_reissue` shows it. This timing once made the simulator find [another bug](result-used-aliases-of-its-gap.md).

@@ -21,4 +21,4 @@ So it kept its seat, which kept the results late. It took up to 57 s to step asi
 
 A node that had returned was also set aside again, 15 to 20 s later, for the late probes that it had kept from the fault. It now forgets its readings when it returns.
 
-`tests/ledger/test_leadership.py` and `tests/node/test_self_check.py` show these on a simulated clock. A leader whose disk or processor is slow still keeps its role.
+`tests/ledger/test_leadership.py` and `tests/node/test_self_check.py` show these on a simulated clock. [A slow disk or processor](etcd-leader-on-a-slow-machine.md) was mended later.

@@ -126,9 +126,10 @@ def attempts(folder):
 def narrow(cluster, folder, victim):
     """Ends one attempt after another by a kill, until one has two hosts. Returns its lead and those."""
     while len((last := attempts(folder)[-1])[1]) > 2:
-        assert (before := len(attempts(folder))) < 8
+        before = len(attempts(folder))
+        assert before < 8
         cluster.kill(name := victim(*last))
-        wait_for(lambda: len(attempts(folder)) > before, "the next attempt")
+        wait_for(lambda: len(attempts(folder)) > before, "the next attempt")  # noqa: B023
         cluster.local.start(name)
         wait_for(lambda: is_ready(cluster, name), "its return")
     return last

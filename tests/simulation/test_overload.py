@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from collections import defaultdict
 
 import pytest
 
@@ -11,6 +12,7 @@ from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.review import Review
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
+from shoal.refresh.service import Results
 from shoal.runtime.errors import LedgerFull
 from shoal.windows.outages import HEARTBEAT_KEY
 from shoal.windows.seal.sealer import Sealer
@@ -20,6 +22,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
 from tests.simulation.history import counted_in
 from tests.simulation.ledger import LedgerLink
+from tests.simulation.node import Node
 from tests.simulation.weather import Storm, in_force
 from tests.simulation.world import NO_FOLDING, World
 
@@ -430,4 +433,24 @@ def test_a_second_query_does_no_work_for_each_earlier_window_with_aliases(monkey
         assert first.coverage.alias_gaps == second.coverage.alias_gaps == []
         assert min(slots) >= SETTINGS.slot(start - SETTINGS.horizon_s)
 
+    perform(script)
+
+
+@pytest.mark.parametrize("shedding", [1, 3])
+def test_every_period_has_its_early_pass_unless_all_nodes_shed_work(shedding, monkeypatch):
+    def shed(self, keeper, _):
+        keeper.load.is_shedding = int(keeper.name[1:]) < shedding
+
+    async def count(self, job, count=Node._count):
+        ends[job.kind].add(job.question.end)
+        return await count(self, job)
+
+    async def script(world, clients):
+        await send_for(world, clients, 40)
+        whole = sorted(ends["refresh"])[-5:]
+        assert ends["early"].intersection(whole) == (set(whole) if shedding < 3 else set())
+
+    ends = defaultdict(set)
+    monkeypatch.setattr(Results, "_shed", shed)
+    monkeypatch.setattr(Node, "_count", count)
     perform(script)

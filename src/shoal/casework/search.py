@@ -151,13 +151,14 @@ class _StoredResult(msgspec.Struct):
 class _Index:
     """One result, in little memory. `members` has the hashes of each row's members in turn, up to its `ends`."""
 
+    version: int
     rows: list[Row]
     members: NDArray[np.uint64]
     ends: NDArray[np.int64]
     people: dict[str, list[str]]
 
     @classmethod
-    def of(cls, encoded: msgspec.Raw) -> "_Index":
+    def of(cls, version: int, encoded: msgspec.Raw) -> "_Index":
         stored, people = msgspec.json.decode(encoded, type=_StoredResult), dict[str, list[str]]()
         for person, names in stored.other_names.items():
             for name in names:
@@ -168,7 +169,7 @@ class _Index:
             for g in stored.groups
         ]
         members = stable_hashes([name for group in stored.groups for name in group.members])
-        return cls(rows, members, np.cumsum([row.size for row in rows], dtype=np.int64), people)
+        return cls(version, rows, members, np.cumsum([row.size for row in rows], dtype=np.int64), people)
 
     @property
     def nbytes(self) -> int:
@@ -223,7 +224,10 @@ class Search:
             share = self._share(range(newest - MOST_READY, newest + 1))
             for copy in set(share).difference(tried):
                 await self._index(copy, ())
-            tried = share
+            tried, series_of = share, self._archive.series_of
+            self.forget_all_but(
+                {at for at, each in self._cache.items() if each.version >= series_of(each.version).head.oldest}
+            )
 
     def forget_all_but(self, digests: Container[str]) -> None:
         for digest in [each for each in self._cache if each not in digests]:
@@ -254,7 +258,9 @@ class Search:
     async def _load(self, copy: Copy, holders: Sequence[str]) -> _Index:
         async with self._room:
             result = (await self._archive.load(copy, holders)).result
-            index = self._cache[copy.digest] = await in_thread_if_large(len(result), partial(_Index.of, result))
+            index = self._cache[copy.digest] = await in_thread_if_large(
+                len(result), partial(_Index.of, copy.serial, result)
+            )
         self._cached_bytes += index.nbytes
         while self._cached_bytes > MOST_CACHED_BYTES:
             self._cached_bytes -= self._cache.popitem(last=False)[1].nbytes

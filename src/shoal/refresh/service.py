@@ -91,10 +91,11 @@ class Results:
             self.setbacks,
             lambda: keeper.load.is_shedding,
         )
-        self._early = EarlyPasses(name, calendar, liveness, archive, run_job, lambda: keeper.load.is_shedding)
+        self._early = EarlyPasses(name, calendar, network, liveness, archive, run_job, lambda: keeper.load.is_shedding)
         self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
         self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery)
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
+        self.handlers |= self._early.handlers
         keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
         keeper.storage.catalogs.append(archive.groups.storage)
 

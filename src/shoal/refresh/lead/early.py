@@ -13,7 +13,8 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.lead.ranges import RunJob, job_for, unsettled_from
-from shoal.runtime.tasks import PASSING, first_done
+from shoal.runtime.network import Call, Handlers, Messenger
+from shoal.runtime.tasks import PASSING, first_done, or_none
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
 
@@ -24,6 +25,12 @@ LAST_PASS_BEFORE_S, LAST_PASS_SHARE = 10.0, 0.2
 log = logging.getLogger(__name__)
 
 
+class StartEarlyPass(Call[None]):
+    """From the node whose turn it is, which sheds work. Release 0.5.0 refuses it."""
+
+    end: int
+
+
 class EarlyPasses:
     """There is one as a period's last window begins, and another shortly before it ends if windows are long."""
 
@@ -31,6 +38,7 @@ class EarlyPasses:
         self,
         name: str,
         calendar: Calendar,
+        network: Messenger,
         liveness: Liveness,
         archive: Archive,
         run_job: RunJob,
@@ -38,6 +46,8 @@ class EarlyPasses:
     ) -> None:
         self._name, self._calendar, self._liveness = name, calendar, liveness
         self._archive, self._run_job, self._is_shedding = archive, run_job, is_shedding
+        self._network = network
+        self.handlers: Handlers = {StartEarlyPass: self._start_for_another}
 
     async def run(self) -> None:
         while True:
@@ -61,11 +71,23 @@ class EarlyPasses:
         """If every window ends a period, the last refresh has done the first pass's work."""
         settings, end = page.settings, page.closed_through + page.settings.window_s
         if not settings.ends_period(page.closed):
-            await self._make_pass(end)
+            await self._have_pass_made(end)
         left_s = end - max(LAST_PASS_BEFORE_S, LAST_PASS_SHARE * settings.window_s) - self._liveness.now()
         if settings.clock is None and left_s > LAST_PASS_BEFORE_S and not settings.at(end).is_quick:
             await asyncio.sleep(left_s)
-            await self._make_pass(end)
+            await self._have_pass_made(end)
+
+    async def _have_pass_made(self, end: int) -> None:
+        """One other node is asked, so a cluster that is short of CPU throughout makes none."""
+        if not self._is_shedding():
+            return await self._make_pass(end)
+        other, *_ = schedule.candidates([*self._calendar.placement().ring_from(self._name)][::-1], self._calendar.page)
+        return await or_none(self._network.call(other, StartEarlyPass(end)))
+
+    async def _start_for_another(self, call: StartEarlyPass) -> None:
+        await self._calendar.until_closed(call.end - self._calendar.settings.window_s)
+        if (page := self._calendar.page).closed_through < call.end:
+            await first_done(self._make_pass(call.end), self._until_next_close(page))
 
     async def _make_pass(self, end: int) -> None:
         page, head = self._calendar.page, self._archive.head

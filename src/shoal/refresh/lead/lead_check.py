@@ -45,7 +45,7 @@ class LeadCheck:
         try:
             if (answer := await asking) is None and not (answer := await hearsay):
                 self._setbacks.note_lost(lead, asyncio.get_running_loop().time())
-            return answer
+            return bool(answer)
         finally:
             hearsay.cancel()
 

@@ -59,7 +59,7 @@ class Lead:
     ) -> None:
         self._name, self._calendar, self._lead_check = name, calendar, LeadCheck(calendar, network, liveness, setbacks)
         self._liveness, self._is_shedding, self._next_reissue = liveness, is_shedding, NextReissue()
-        self.handlers: Handlers = {IsLeading: self._is_leading, TakeLead: self._take_lead} | self._lead_check.handlers
+        self.handlers: Handlers = {IsLeading: self._is_leading, TakeLead: self._take_lead, **self._lead_check.handlers}
         self._archive, self._churn = archive, churn
         self._invited, self._invited_in = Signal(), -1  # the term whose lead has asked this node to take over
         self._review, self._publisher, self._ranges = review, publisher, ranges

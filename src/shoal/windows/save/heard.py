@@ -19,7 +19,7 @@ class HeardRelays:
     def __init__(self) -> None:
         self._saved: set[Sighted] = set()
         self._named: set[tuple[int, str]] = set()
-        self._bytes, self._epoch = Counter[int](), 0
+        self._bytes, self._epoch, self._floor = Counter[int](), 0, 0
 
     def news(
         self, sighted: Sequence[Sighted], count_lines: Callable[[], dict[str | None, int]], page: Page
@@ -30,6 +30,8 @@ class HeardRelays:
         """
         if page.epoch != self._epoch:
             self._saved, self._epoch = set(), page.epoch
+        if page.floor > self._floor:
+            self._forget_below(page.floor)
         if max(len(self._saved), len(self._named)) > MOST_REMEMBERED:
             self._saved, self._named, self._bytes = set(), set(), Counter()
         news = [each for each in sighted if each[1] <= page.closed or each not in self._saved]
@@ -40,6 +42,11 @@ class HeardRelays:
                     self._bytes[slot] += max(len(relay), LEAST_NAME_BYTES)
                     self._named.add((slot, relay))
         return [each for each in news if self.is_recorded(*each[1:])]
+
+    def _forget_below(self, floor: int) -> None:
+        self._floor, self._saved = floor, {each for each in self._saved if each[1] >= floor}
+        self._named = {each for each in self._named if each[0] >= floor}
+        self._bytes = Counter({slot: nbytes for slot, nbytes in self._bytes.items() if slot >= floor})
 
     def is_recorded(self, slot: int, relay: str) -> bool:
         return (slot, relay) in self._named
