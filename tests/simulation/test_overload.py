@@ -454,3 +454,21 @@ def test_every_period_has_its_early_pass_unless_all_nodes_shed_work(shedding, mo
     monkeypatch.setattr(Results, "_shed", shed)
     monkeypatch.setattr(Node, "_count", count)
     perform(script)
+
+
+def test_no_range_is_counted_again_for_a_slow_clock_when_nothing_has_come_since(monkeypatch):
+    async def count(self, job, count=Node._count):
+        jobs.append((job.kind, job.question.end))
+        return await count(self, job)
+
+    async def script(world, clients):
+        await send_for(world, clients, 20)
+        quiet_from = clients.now() + SETTINGS.window_s
+        await asyncio.sleep(30)
+        assert "reissue" in {kind for kind, _ in jobs}
+        assert {kind for kind, end in jobs if end > quiet_from} <= {"refresh", "early"}
+
+    jobs = []
+    monkeypatch.setattr("shoal.refresh.lead.publishing.unsettled_for", lambda *_: 3)
+    monkeypatch.setattr(Node, "_count", count)
+    perform(script)

@@ -104,8 +104,12 @@ class Publisher:
         changed, unsettled = changes(head.clocks, clocks), list[int]()
 
         def is_settled_now(other: int) -> bool:
-            """The first refresh after a range, and the one that passes what may change it, have it counted again."""
-            if head.done >= other + horizon_s:
+            """The first refresh after a range, and the one that passes what may change it, have it counted again.
+
+            They bring it nothing unless a slot has been opened since its end.
+            """
+            since = page.opened_in(page.settings.slot(other), page.settings.slot(end))
+            if head.done >= other + horizon_s or next(since, None) is None:
                 return False
             awaited_s = min(reach_of_clocks(other, clocks)[0], horizon_s)
             until = other + max(awaited_s, unsettled_for(other, clocks, page.settings))
