@@ -165,3 +165,14 @@ async def test_packing_keeps_what_is_sound_under_a_damaged_table(disk, tmp_path)
     for _ in range(2):
         await or_none(Packer(disk).repack(7, SLOTS, COPIES[:10]))
     assert await held(tmp_path) == [set(SLOTS[-10:])] * 2
+
+
+async def test_an_object_whose_slot_has_rotted_in_the_table_still_expires(disk, tmp_path):
+    await Packer(disk).repack(7, SLOTS, COPIES[:1])
+    blob = bytearray(only_file(tmp_path).read_bytes())
+    blob[blob.index(COPIES[0].serial.to_bytes(8, "little")) + 6] ^= 1
+    only_file(tmp_path).write_bytes(blob)
+    await or_none(Packer(disk).repack(7, SLOTS, COPIES[:1]))
+    assert disk.has(COPIES[0].digest)
+    await Packer(disk).repack(7, SLOTS, [])
+    assert not disk.has(COPIES[0].digest)

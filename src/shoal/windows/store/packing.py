@@ -37,10 +37,14 @@ class Packer:
     def __init__(self, disk: Disk) -> None:
         self._disk, self._one_at_a_time = disk, asyncio.Lock()
 
-    async def add(self, objects: Sequence[tuple[Copy, bytes]]) -> Copy:
-        """Stores these objects, whose digests have been checked, as one pack."""
+    async def add(self, objects: Sequence[tuple[Copy, bytes]], rescued_from: Copy | None = None) -> Copy:
+        """Stores these objects, whose digests have been checked, as one pack.
+
+        Nothing checks the slots in a damaged table. So what is rescued keeps its pack's place, where expiry finds it.
+        """
         size = sum(len(blob) for _, blob in objects)
         pack, blob = await in_thread_if_large(size, partial(packed, objects))
+        pack = Copy(PACK, pack.lane, (rescued_from or pack).serial, pack.digest)
         await self._disk.put(pack, blob)
         return pack
 
@@ -57,7 +61,7 @@ class Packer:
         log.error("Pack %s is damaged, so some of its objects will be fetched again.", pack.digest)
         self._disk.copies().doubt(pack.digest)
         sound = await in_thread_if_large(len(blob), partial(rescued, pack, blob))
-        if not sound or await self.add(sound) != pack:
+        if not sound or await self.add(sound, pack) != pack:
             await self._disk.remove(pack.digest, is_damaged=True)
         return True
 
