@@ -7,4 +7,7 @@ so a client came back with its next batch, and might try the other of the two ne
 
 Once a node's lease on the tokens has run out and a renewal has failed, it ends its saves, waits only half a second for the ledger, and adds `Shoal-Aside` to its refusals.
 
+The new trial then showed a result 39 s late. The two still answered their mates, but each answer first waited 3 s for the ledger, and a seal asks several times. They now refuse after 0.3 s.
+A second attempt also went on waiting for a seat whose node had been marked away. Any attempt now ends then.
+
 `test_a_node_that_has_lost_the_ledger_holds_no_client_until_its_next_read_fails_too` and the trial `mates-lose-the-ledger` show it.

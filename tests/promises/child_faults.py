@@ -10,6 +10,7 @@ from tests.promises.history import now
 from tests.promises.machines import for_each
 
 LEAST_SIGNALS = 60
+CRASHES = signal.SIGABRT, signal.SIGSEGV
 
 
 async def _at_work(stage, node):
@@ -39,13 +40,17 @@ async def killed(stage):
 
 
 async def at_random(stage):
-    """For two periods, one child after another is crashed or killed, whatever its work. No node may exit."""
-    until, sent = now() + 2 * stage.every_s, 0
+    """For two periods, one child after another is crashed or killed, whatever its work. No node may exit.
+
+    Only one node's crash, since an analysis that crashes on two is rightly given up.
+    """
+    until, sent, crashing = now() + 2 * stage.every_s, 0, stage.any_node()
     while now() < until or sent < LEAST_SIGNALS:
-        if children := stage.any_node().process.children(recursive=True):
+        node = stage.random.choice([crashing, stage.any_node()])
+        if children := node.process.children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
                 (child := stage.random.choice(children)).rlimit(psutil.RLIMIT_CORE, (0, 0))
-                child.send_signal(stage.random.choice([signal.SIGKILL, signal.SIGABRT, signal.SIGSEGV]))
+                child.send_signal(stage.random.choice(CRASHES) if node is crashing else signal.SIGKILL)
                 sent += 1
         await asyncio.sleep(stage.random.uniform(0, 0.4))
     stage.note(f"crashed or killed {sent} children")

@@ -123,7 +123,7 @@ SCENARIOS = {
     ),
     "overload": Scenario(drills.overload, nodes=3, soak_only=ETCD, is_drill=True),
     "children-killed": Scenario(child_faults.killed, soak_only=ETCD, is_drill=True),
-    "children-crash": Scenario(child_faults.at_random, one_at_a_time=False, soak_only=ETCD),
+    "children-crash": Scenario(child_faults.at_random, soak_only=ETCD),
     "children-paused": Scenario(child_faults.paused, soak_only=BOTH, is_drill=True),
     "whole-tree": Scenario(child_faults.whole_tree, soak_only=BOTH, is_drill=True),
     "deaths-during-queries": Scenario(child_faults.deaths_during_queries, one_at_a_time=False, soak_only=BOTH),

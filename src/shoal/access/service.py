@@ -14,7 +14,7 @@ class Access:
     def __init__(self, keeper: Keeper, gate: Gate, audit: Audit) -> None:
         self.gate, self.audit, self._keeper = gate, audit, keeper
         gate.after_lapse = keeper.calendar.refresh  # a node that was paused or cut off may have missed an erasure
-        gate.on_cut_off, keeper.rerouting.lacks_ledger = keeper.rerouting.end_saves, lambda: gate.is_cut_off
+        gate.on_cut_off, keeper.calendar.lacks_ledger = keeper.rerouting.end_saves, lambda: gate.is_cut_off
         audit.erased = lambda: keeper.calendar.erased
         self.log = AuditLog(keeper.name, keeper.calendar, keeper.ledger, keeper.objects)
         keeper.storage.catalogs.append(self.log)

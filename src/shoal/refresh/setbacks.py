@@ -17,7 +17,7 @@ SHARES = 1 / 2, 1 / 4, 1 / 8, 1 / 16
 """Of the nodes, in one narrowed attempt after another. Half is best against kills in turn, so it comes round again."""
 
 
-class Account(NamedTuple):
+class Losses(NamedTuple):
     """Each node that was `lost` has the seconds since it was last known to be up. So many attempts were `narrowed`."""
 
     version: int
@@ -25,11 +25,11 @@ class Account(NamedTuple):
     narrowed: int
 
 
-class ShareSetbacks(Call[list[Account]]):
+class ShareSetbacks(Call[list[Losses]]):
     """Gives the route's nodes the caller's account, and returns theirs as one. Release 0.5.0 refuses it."""
 
     route: Route
-    account: Account
+    account: Losses
 
 
 class Setbacks:
@@ -68,18 +68,18 @@ class Setbacks:
     async def share(self) -> None:
         await self._share(ShareSetbacks(Route.from_node(self._name, self._calendar), self._account()))
 
-    async def _share(self, call: ShareSetbacks) -> list[Account]:
+    async def _share(self, call: ShareSetbacks) -> list[Losses]:
         self._learn(call.account)
         own, away = self._account(), self._calendar.page.away
         for account in await ask_for_hints(self._network, call.route, lambda route: ShareSetbacks(route, own), away):
             self._learn(account)
         return [self._account()]
 
-    def _account(self) -> Account:
+    def _account(self) -> Losses:
         self._move_on()
-        return Account(self._version, {name: self._now() - at for name, at in self._lost_at.items()}, self._narrowed)
+        return Losses(self._version, {name: self._now() - at for name, at in self._lost_at.items()}, self._narrowed)
 
-    def _learn(self, account: Account) -> None:
+    def _learn(self, account: Losses) -> None:
         self._move_on(account.version)
         if account.version == self._version:
             self._narrowed = max(self._narrowed, account.narrowed)

@@ -165,8 +165,7 @@ class Attempts:
         The `unsteady` nodes are found out meanwhile, so that the next attempt need not wait to ask.
         """
         work = delegate(self._network, plan, Route.from_root(plan.hosts, plan.root).seats)
-        limits = self._time_limit(plan), *([self._straggler(plan)] if is_first else [])
-        return await first_value(work, *limits, self._survey(unsteady))
+        return await first_value(work, self._time_limit(plan), self._straggler(plan, is_first), self._survey(unsteady))
 
     async def _survey(self, unsteady: set[str]) -> Outcome:
         """It never ends the attempt."""
@@ -180,9 +179,9 @@ class Attempts:
             await asyncio.sleep(1)
         return Outcome(error=overran(plan))
 
-    async def _straggler(self, plan: Plan) -> Outcome:
-        """Waits until a host other than the lead is no longer well."""
-        calendar = self._calendar
-        while not (unwell := calendar.page.avoided.intersection(plan.hosts) - {self._name}):
+    async def _straggler(self, plan: Plan, or_slow: bool) -> Outcome:
+        """Waits until a host other than the lead is away."""
+        calendar, others = self._calendar, set(plan.hosts) - {self._name}
+        while not (unwell := others.intersection(calendar.page.avoided if or_slow else calendar.page.away)):
             await calendar.changed.after(calendar.changed.count)
         return Outcome(dropped=min(unwell))

@@ -108,12 +108,12 @@ class Publisher:
 
             They bring it nothing unless a slot has been opened since its end.
             """
-            since = page.opened_in(page.settings.slot(other), page.settings.slot(end))
-            if head.done >= other + horizon_s or next(since, None) is None:
+            if head.done >= other + horizon_s:
                 return False
             awaited_s = min(reach_of_clocks(other, clocks)[0], horizon_s)
             until = other + max(awaited_s, unsettled_for(other, clocks, page.settings))
-            return head.done < until and (until <= end or other == head.done)
+            is_due = head.done < until and (until <= end or other == head.done)
+            return is_due and next(page.opened_in(page.settings.slot(other), page.settings.slot(end)), None) is not None
 
         def is_unsettled(other: int) -> bool:
             """A range that came before this one's messages did may have counted their copies, but read none of them."""

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry, Ledger
+from shoal.runtime.errors import LedgerUnavailable
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.calendar.kept import KeptSlots
@@ -42,6 +43,7 @@ class Calendar:
         self.urls: dict[str, str] = {}
         self.used_at = -math.inf  # the loop's time when this node last wanted a slot for records
         self.grew_at = -math.inf  # and when it last saw a node added
+        self.lacks_ledger: Callable[[], bool] = lambda: False  # for some seconds now
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
@@ -124,6 +126,8 @@ class Calendar:
         """Catches up with a caller who has seen a newer page. The watch is usually only moments behind."""
         if not holds(self.page):
             await first_done(self.until(holds), timeout_s=WATCH_LAG_S)
+        if not holds(self.page) and self.lacks_ledger():  # or each step of a mate's seal would wait for a time-out here
+            raise LedgerUnavailable("this node cannot reach the ledger")
         if not holds(self.page):
             await first_done(self.until(holds), self.refresh())
         if not holds(self.page):

@@ -28,7 +28,6 @@ def writable_layout(calendar: Calendar) -> Placement:
 class Rerouting:
     def __init__(self, calendar: Calendar, is_aside: Callable[[], bool]) -> None:
         self._is_aside = is_aside
-        self.lacks_ledger: Callable[[], bool] = lambda: False  # and so would not hear of a new view
         self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
         self._under_way: dict[asyncio.Timeout, float] = {}  # with when each began, oldest first
         self._refused_at: dict[int, float] = {}  # by lane
@@ -119,7 +118,7 @@ class Rerouting:
 
     def is_cut_off(self) -> bool:
         """From the nodes that carry on, or from the ledger. Its senders had better try another node."""
-        return self._is_aside() or self.lacks_ledger()
+        return self._is_aside() or self._calendar.lacks_ledger()
 
     def end_saves(self) -> None:
         while self._under_way:
