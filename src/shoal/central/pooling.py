@@ -41,7 +41,7 @@ class _Time(msgspec.Struct):
     end: int
 
 
-class _Kept(msgspec.Struct):
+class _KeptTimes(msgspec.Struct):
     kept_from: int
     expired: list[_Time] = []
 
@@ -67,7 +67,7 @@ async def _require_retained(result: Result, settings: Settings, cluster: Cluster
     earliest = min([result.since, *(start for start, _ in result.coverage.copies_elsewhere)])
     is_due = settings.slot(earliest) < settings.floor_at((await cluster.get("/v1/results/latest", _Range)).to)
     if is_due:
-        kept = await cluster.get("/v1/expiry", _Kept)
+        kept = await cluster.get("/v1/expiry", _KeptTimes)
         if earliest < kept.kept_from or any(each.start < result.end and earliest < each.end for each in kept.expired):
             raise _expired(result)
 
