@@ -18,7 +18,8 @@ from the start is now passed over, if its crew can do without it.
 
 **Cost.** One small call to each of the crew for every window that is rewritten. The rest happens only when room is short.
 
-**Still open.** A model that tested fixes filled three disks that had 8 MB free, with packed windows in three lanes. With 31 MB the erasure ended. Each lane stores a lot of up to 8 MiB
-before it has anything to free. Smaller lots alone would not do, since freeing a pack's members also writes a pack. No fix has been tried, and a test is expected to fail.
+**Smaller disks.** A model that tested fixes still filled three disks that had 8 MB free, with packed windows in three lanes. Each lane stored a lot of up to 8 MiB
+before it had anything to free, and freeing a pack's members wrote a whole pack. A lot is now at most a quarter of its lane's share of the room. A pack is emptied from
+its end in pieces that fit, and cut short after each. Small packs are not merged while room is short.
 
 **Test.** `tests/erasure/test_room.py`.

@@ -82,10 +82,11 @@ def test_an_erasure_frees_old_objects_as_it_goes(tmp_path, monkeypatch, is_folde
         assert cluster.save([sighting("after", now + 10)])["saved"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing can be freed before the first lot is stored.")
 def test_an_erasure_does_not_fill_disks_that_have_less_room_than_one_lot(tmp_path, monkeypatch):
     overflowed = tmp_path / "overflowed"
-    with ThreadPoolExecutor(1) as thread, nearly_full(tmp_path, monkeypatch, True, 4 * ROOM) as (cluster, *_):
+    with ThreadPoolExecutor(1) as thread, nearly_full(tmp_path, monkeypatch, True, 4 * ROOM) as (cluster, others, end, _):
         erasing = thread.submit(cluster.call, "POST", "/v1/erasures", {"name": "zebulon"})
         wait_for(lambda: overflowed.exists() or erasing.done(), "the erasure to end or to fill a disk")
         assert not overflowed.exists()
+        assert erasing.result().json()["away"] == [] and not files_with(cluster.directory, "xylograph")
+        assert {each["id"] for each in cluster.messages(START, end)} == {each["id"] for each in others}

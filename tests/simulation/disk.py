@@ -228,6 +228,9 @@ class Disk:
     def count_in(self, pack):
         return self._packed.count(pack)
 
+    def spare_bytes(self):
+        return 0 if self.is_full() else 1 << 30
+
     def is_full(self):
         return self._machine.full > 0
 

@@ -47,6 +47,7 @@ NICENESS = 15
 GIVE_WAY_S = 0.25
 
 WindowNow = tuple[int, int, Resealed]  # with its lane and start
+_Lot = tuple[dict[Copy, contents.Thinned], set[int]]  # with the slots that have objects in later lots
 
 
 class RewriteWindows(Call[list[WindowNow]]):
@@ -145,10 +146,11 @@ class Rewriter:
         async def list_all_but(undone: Container[int]) -> None:
             nonlocal old, listed
             if (new := [seal if seal.slot in undone else _resealed(seal, left, erased) for seal in seals]) != listed:
-                old, listed = await self._replace_manifest(old, new, nodes), new
+                replaced, old, listed = old.copy, await self._replace_manifest(old, new, nodes), new
+                self._room.note_replaced(old.lane, {replaced} - {old.copy})
 
         undone = set[int]()
-        async for changed, unread_slots in self._thinned(seals, erased, may_have_them):
+        async for changed, unread_slots in self._in_pieces(old.lane, self._thinned(seals, erased, may_have_them)):
             if size := sum(len(each.blob) for each in changed.values()):
                 if await self._room.is_short(old.lane, size):
                     await list_all_but(undone)
@@ -175,13 +177,21 @@ class Rewriter:
             raise RetryLater("another node is rewriting the same windows")
         return new
 
+    async def _in_pieces(self, lane: int, lots: AsyncIterator[_Lot]) -> AsyncIterator[_Lot]:
+        """The same objects, in lots that the crew has room for."""
+        async for rest, later_slots in lots:
+            while rest:
+                room, piece = await self._room.piece_bytes(lane), dict[Copy, contents.Thinned]()
+                while rest and (len(rest[copy := next(iter(rest))].blob) <= room or not piece):
+                    piece[copy] = rest.pop(copy)
+                    room -= len(piece[copy].blob)
+                yield piece, later_slots.union(copy.serial for copy in rest)
+            yield {}, later_slots
+
     async def _thinned(
         self, seals: list[Seal], erased: Erased, may_have_them: Callable[[Copy], bool]
-    ) -> AsyncIterator[tuple[dict[Copy, contents.Thinned], set[int]]]:
-        """What is left of those objects of these windows that had their records, a few megabytes at a time.
-
-        With each lot come the slots that still have objects to be read.
-        """
+    ) -> AsyncIterator[_Lot]:
+        """What is left of those objects of these windows that had their records, a few megabytes at a time."""
         in_order = sorted(retained_objects(seals, self._calendar.page), key=lambda copy: -copy.serial)
         unread = {copy.digest: copy for copy in in_order if may_have_them(copy)}
         async for blobs in self._objects.fetch_many(list(unread), seals[0].holders, seals[0].lane):

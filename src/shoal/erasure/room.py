@@ -18,6 +18,7 @@ from shoal.windows.keeper import Keeper
 from shoal.windows.placement import quorum
 from shoal.windows.store.disk import Store
 from shoal.windows.store.interface import Copy
+from shoal.windows.store.packing import piece_within
 from shoal.windows.store.packs import PACKED_KINDS
 
 PATIENCE_S = 1.0
@@ -78,6 +79,13 @@ class ErasureRoom:
             spent.hopeless = await self._with_less(lane, 0)
         return not (short <= spent.hopeless.union(self._calendar.page.unusable) and self._can_do_without(lane, short))
 
+    async def piece_bytes(self, lane: int) -> int:
+        """How much to store at once. A node's other lanes are rewritten at the same time, so they share its room."""
+        layout, spare = self._calendar.placement(), await self._spare_in(lane)
+        shares = sorted((nbytes // max(len(layout.lanes_of(name)), 1) for name, nbytes in spare.items()), reverse=True)
+        needed = shares[: quorum(layout.crews[lane])]  # the crew does without one that is full already
+        return piece_within(min([sys.maxsize, *needed, *(each for each in shares if each > 0)]))
+
     async def make(self, lane: int) -> None:
         """Nothing is deleted while a node may still go by an old entry. Raises RetryLater if the erasure must wait."""
         name, spent = self._keeper.name, self._spent(lane)
@@ -113,15 +121,16 @@ class ErasureRoom:
 
     async def _with_less(self, lane: int, nbytes: int) -> set[str]:
         """Those of the crew that say that they have less to spare."""
+        return {name for name, spare in (await self._spare_in(lane)).items() if spare < nbytes}
 
+    async def _spare_in(self, lane: int) -> dict[str, int]:
         async def ask(name: str) -> None:
             with contextlib.suppress(RetryLater, TimeoutError):
-                if await asyncio.wait_for(self._network.call(name, SpareBytes()), PATIENCE_S) < nbytes:
-                    short.add(name)
+                spare[name] = await asyncio.wait_for(self._network.call(name, SpareBytes()), PATIENCE_S)
 
-        short = set[str]()
+        spare = dict[str, int]()
         await together(map(ask, self._present(lane)))
-        return short
+        return spare
 
     async def _spare(self, _: SpareBytes) -> int:
         try:

@@ -69,6 +69,9 @@ class ObjectFiles:
         self._unfinished.mkdir(exist_ok=True)
         return self._unfinished
 
+    def spare_bytes(self) -> int:
+        return shutil.disk_usage(self._objects.parent).free
+
     def copies(self) -> FileListing:
         return self._files
 

@@ -221,6 +221,9 @@ class Disk(Protocol):
     def share_among(self, nodes: int) -> None:
         """So many nodes, with this one, may keep their folders on the same disk."""
 
+    def spare_bytes(self) -> int:
+        """How many more it can take before batches are refused. Raises OSError if the disk fails."""
+
     def is_full(self) -> bool:
         """Whether batches are being refused for want of room."""
 

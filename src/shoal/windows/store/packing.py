@@ -3,17 +3,19 @@
 import asyncio
 import logging
 import sys
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import filterfalse
+from itertools import accumulate
 
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
 from shoal.windows.seal.contents import digest_of
-from shoal.windows.store.interface import Copy, Disk, PackMember
+from shoal.windows.store.interface import MANY_BYTES, Copy, Disk, PackMember
 from shoal.windows.store.packs import PACK, PackTable, packed, rescued
 
 SMALL_PACK_BYTES = 2 << 20  # those of one manifest are merged
+LEAST_PIECE_BYTES = 128 << 10  # a disk that refuses batches still has a reserve for this
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +31,11 @@ async def sound_among(digests: Sequence[str], blobs: Sequence[bytes | None]) -> 
     pairs = [(digest, blob) for digest, blob in zip(digests, blobs, strict=False) if blob]
     size = sum(len(blob) for _, blob in pairs)
     return await in_thread_if_large(size, lambda: {digest: blob for digest, blob in pairs if digest_of(blob) == digest})
+
+
+def piece_within(spare_bytes: int) -> int:
+    """How many bytes to write at once, before what they replace can go."""
+    return min(max(spare_bytes // 4, LEAST_PIECE_BYTES), MANY_BYTES)
 
 
 class Packer:
@@ -75,6 +82,11 @@ class Packer:
         Each pack is judged once, so a read that fails elsewhere in the meantime changes nothing about what goes.
         """
         async with self._one_at_a_time:
+            if is_cramped := self._piece_bytes() < MANY_BYTES:
+                wanted = {copy.digest for copy in kept}
+                for pack in self._disk.copies().between(PACK, lane, slots):
+                    if pack.digest not in self._disk.copies().unreadable:
+                        await self._shed(pack, lambda copy: copy.digest not in wanted)
             files, unplaced = self._disk.copies(), {copy.digest for copy in kept}
             unread, spoilt, small = list[Copy](), dict[Copy, set[str]](), dict[Copy, set[str]]()
             for pack in files.between(PACK, lane, slots):
@@ -85,7 +97,7 @@ class Packer:
                         spoilt[pack] = digests
                         continue
                     unplaced -= digests
-                    if members[-1].stop < SMALL_PACK_BYTES:
+                    if members[-1].stop < SMALL_PACK_BYTES and not is_cramped:
                         small[pack] = digests
             loose, made = [copy.digest for copy in kept if copy.digest in files], dict[Copy, set[str]]()
             moving = set(filter(self._disk.has, unplaced)).union(*spoilt.values()) & unplaced
@@ -101,9 +113,28 @@ class Packer:
         """Rewrites those of the lane's packs that have such a member, one at a time."""
         async with self._one_at_a_time:
             for pack in self._disk.copies().between(PACK, lane, range(sys.maxsize)):
-                copies = [each.copy for each in await self._disk.members(pack)]
-                if len(kept := list(filterfalse(is_unwanted, copies))) < len(copies):
-                    await self._move(kept, {pack: {copy.digest for copy in kept}}, set())
+                await self._shed(pack, is_unwanted)
+
+    def _piece_bytes(self) -> int:
+        try:
+            return piece_within(self._disk.spare_bytes())
+        except OSError as error:
+            raise RetryLater(f"the disk failed: {error}") from error
+
+    async def _shed(self, pack: Copy, is_unwanted: Callable[[Copy], bool]) -> None:
+        """Cuts it back to before its first unwanted member, a piece at a time. Each piece's others are moved first."""
+        members, damaged = await self._disk.members(pack), set[Copy]()
+        staying = next((place for place, each in enumerate(members) if is_unwanted(each.copy)), len(members))
+        while len(members) > staying:
+            start = members[-1].stop - self._piece_bytes()
+            cut = bisect_left(members, start, staying, len(members) - 1, key=lambda each: each.start)
+            await self._move([each.copy for each in members[cut:] if not is_unwanted(each.copy)], {}, damaged)
+            if damaged:
+                for file in damaged:
+                    await (self._mend(file) if file.kind == PACK else self._remove([file.digest], damaged))
+                raise RetryLater("an object that was to be moved is damaged")
+            members = members[:cut]
+            await (self._disk.truncate(pack, members[-1].stop) if members else self._disk.remove(pack.digest))
 
     async def _cut_short(self, pack: Copy, wanted: set[str]) -> list[PackMember]:
         """Cuts off the members after the last that is wanted, and returns the rest."""
@@ -130,6 +161,7 @@ class Packer:
                 return made
             if None in (blobs := await self._disk.get_many(digests)):
                 raise RetryLater("an object could not be read")
+            blobs = blobs[: bisect_left([*accumulate(len(blob or b"") for blob in blobs)], self._piece_bytes()) + 1]
             sound = await sound_among(digests, blobs)
             damaged.update(filter(None, (self._disk.file_with(d) for d in digests[: len(blobs)] if d not in sound)))
             if sound:
