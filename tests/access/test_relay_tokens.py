@@ -18,7 +18,6 @@ def test_only_an_admin_ends_a_source(cluster):
     assert [cluster.call("POST", "/v1/watermarks", said, role=role).status for role in ("relay", "admin")] == [403, 200]
 
 
-@known("No token is bound to a relay.")
 def test_a_token_cannot_vouch_for_a_relay_that_sends_with_another(cluster):
     own = shoal_json("token", "add", "r2", "--role", "relay", "--cluster", cluster.directory)["token"]
     lines = json_lines([sighting("first", START + 1) | {"relay": "r2"}]).encode()
@@ -27,3 +26,20 @@ def test_a_token_cannot_vouch_for_a_relay_that_sends_with_another(cluster):
     cluster.close_through(END)
     states = {each["relay"]: each["state"] for each in cluster.query(START, END)["coverage"]["delivery"]}
     assert states["r2"] != "complete"
+
+
+@known("Both relays show the same token.")
+def test_a_relay_cannot_vouch_for_another_that_shares_its_token(cluster):
+    said = {"watermarks": [{"relay": "r4", "before": END}]}
+    assert cluster.call("POST", "/v1/watermarks", said, role="relay").status == 403
+
+
+def test_a_token_sees_no_source_of_a_relay_that_has_its_own(cluster):
+    def post(token, **body):
+        return call(cluster.url("n0"), "POST", "/v1/watermarks", token=token, body={"watermarks": []} | body)
+
+    own = shoal_json("token", "add", "R3", "--role", "relay", "--cluster", cluster.directory)["token"]
+    marks = [{"relay": "r3", "source": "secret.log", "since": END + at, "before": END + at + 9} for at in (0, 50)]
+    tokens = own, cluster.local.tokens["admin"], cluster.local.tokens["relay"]
+    assert [post(each, watermarks=marks).status for each in tokens] == [200, 200, 403]
+    assert [b"secret.log" in post(each, wants_gaps=True).body for each in tokens] == [True, True, False]

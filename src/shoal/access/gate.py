@@ -34,7 +34,7 @@ class Gate:
         self._has_failed = False
         self._tokens: dict[str, Token] = {}
         self._revoked_names: dict[str, str] = {}
-        self.revoked_certificates = frozenset[str]()
+        self.revoked_certificates = self._relay_tokens = frozenset[str]()
         self._confirming, self._looking_up = Once[None, None](), Once[None, None]()
         self._looked_up_at = -math.inf
         self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
@@ -70,6 +70,10 @@ class Gate:
         while sha256 not in self._tokens and sha256 not in self._revoked_names and self._confirmed_at < asked_at:
             await self._looking_up.run(None, self._look_up_unknown)
         return self._tokens.get(sha256)
+
+    def may_speak_for(self, name: str, relay: str) -> bool:
+        """Whether the relay token of this name may. A relay that has a token named after it takes no other's word."""
+        return relay.lower() == name.lower() or relay.lower() not in self._relay_tokens
 
     def honours(self, token: Token) -> bool:
         return token.sha256 in self._tokens
@@ -116,6 +120,9 @@ class Gate:
             table, self._revision = await read_table(self._ledger)
             self._tokens = {token.sha256: token for token in table.tokens}
             self._revoked_names = {token.sha256: token.name for token in table.revoked_tokens}
+            self._relay_tokens = frozenset(
+                token.name.lower() for token in table.tokens if token.role == "relay" and token.by
+            )
             self.revoked_certificates = frozenset(table.revoked_certificates)
             if self._barred_from_ledger:
                 self._barred_from_ledger.set(table.barred_from_ledger)

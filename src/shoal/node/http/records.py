@@ -264,8 +264,16 @@ async def take_watermarks(request: web.Request) -> web.Response:
     settings, board = parts.keeper.calendar.settings, parts.refresher.watermarks
     now = parts.keeper.liveness.now() if settings.clock is None else math.inf
     restored_at = await parts.refresher.last_restore.at()
-    await board.vouch([_vouched(each, said, now, restored_at) for each in said.watermarks])
-    return json(WatermarksTaken(settings.window_s, restored_at or None, await board.gaps() if said.wants_gaps else []))
+
+    def is_ours(relay: str) -> bool:
+        return request[ROLE] == "admin" or parts.access.gate.may_speak_for(caller(request), relay)
+
+    vouched = [_vouched(each, said, now, restored_at) for each in said.watermarks]
+    await board.vouch([each for each in vouched if is_ours(each[0])])
+    if others := [relay for relay, _ in vouched if not is_ours(relay)]:
+        raise Refusal(403, f"relay {others[0]} has a token of its own, so no other relay's token can vouch for it")
+    gaps = [each for each in await board.gaps() if is_ours(each.relay)] if said.wants_gaps else []
+    return json(WatermarksTaken(settings.window_s, restored_at or None, gaps))
 
 
 def _vouched(watermark: Watermark, said: Watermarks, now: float, restored_at: float) -> tuple[str, Vouched]:
