@@ -142,7 +142,7 @@ async def test_two_drains_never_take_the_ledgers_quorum(site):
     site.start(5)
     assert (await site.nodes("add", site.address(5)))[0] == 0
     for name in ("n0", "n1"):
-        await site.request("admin", "DELETE", f"/v1/nodes/{name}")
+        await site.request("admin", "DELETE", f"/v1/nodes/{name}?keep_etcd=true")
     await eventually(members_up, 3)
     ends = await asyncio.gather(*(site.nodes("drain", name) for name in ("n0", "n1")))
     assert sorted(status for status, _ in ends) == [0, 1], ends

@@ -5,7 +5,7 @@ from shoal.node.rpc.dialler import MOST_REDIALS, Dialler
 
 
 async def test_failed_links_dial_in_turn_and_a_new_link_does_not_wait_for_them():
-    dialler, accepted = Dialler("a", "secret", None, Gate(None)), asyncio.Queue()
+    dialler, accepted = Dialler("a", lambda: "secret", None, Gate(None)), asyncio.Queue()
 
     async def dial(has_failed):
         async with dialler.dial("b", url, has_failed):

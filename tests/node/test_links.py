@@ -49,7 +49,7 @@ class Peer:
         self.flowing, self.writers = asyncio.Event(), []
         self.flowing.set()
         self.dispatcher = Dispatcher()
-        self.links = links.Links(self.urls.get, self.dispatcher, Dialler(name, "secret", None, OpenGate(None)))
+        self.links = links.Links(self.urls.get, self.dispatcher, Dialler(name, lambda: "secret", None, OpenGate(None)))
         self.dispatcher.open({Echo: self.echo, Act: self.act, Wait: self.act} | self.links.handlers)
         self.dispatcher.accept_note = self.notes.put_nowait
 
@@ -87,7 +87,7 @@ class Peer:
 @contextlib.asynccontextmanager
 async def serving(name):
     peer, app = Peer(name), web.Application(middlewares=[errors_as_json])
-    app[api_peers.PEER_TOKEN] = "secret"
+    app[api_peers.PEER_TOKEN] = lambda: "secret"
     keeper = SimpleNamespace(name=name, calendar=SimpleNamespace(urls={"a": "http://a", "third": "http://third"}))
     app[READINESS] = Readiness(
         SimpleNamespace(keeper=keeper, dispatcher=peer.dispatcher, access=SimpleNamespace(gate=OpenGate(None)))
@@ -126,7 +126,7 @@ async def connect(peer):
 
     def connect(token="secret", name="a", third=None, corners=()):
         urls = {"b": peer.url, "c": peer.url} | ({"third": third.url} if third else {})
-        dialler = Dialler(name, token, None, OpenGate(None))
+        dialler = Dialler(name, lambda: token, None, OpenGate(None))
         network = links.Links(urls.get, Dispatcher(), dialler, lambda _: ["third"] if third else [], lambda *_: corners)
         watches.append(asyncio.create_task(network.watch()))
         return network

@@ -168,7 +168,7 @@ class Rig:
         for name, port in zip(names, self.local.ports.take_free(len(names)), strict=True):
             folder = str(self.directory / f"{name}-{port}")
             configs[name] = msgspec.structs.replace(
-                self.local.configs["n0"], name=name, port=port, url=f"http://127.0.0.1:{port}", dir=folder
+                self.local.layout.read()[0], name=name, port=port, url=f"http://127.0.0.1:{port}", dir=folder
             )
             write_private(self.local.layout.config_file(name), configs[name])
         self.request("POST", "/v1/nodes", json=[{"name": name, "url": url_of(configs[name])} for name in names])

@@ -1,17 +1,20 @@
 """One node's part in access, wired together."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from shoal.access.audit import Audit
 from shoal.access.audit_parts import AuditLog
 from shoal.access.gate import Gate
 from shoal.access.leavers import revoke_leavers
+from shoal.access.leaving_members import LeavingMembers
 from shoal.runtime.duties import Duties
 from shoal.windows.keeper import Keeper
 
 
 class Access:
-    def __init__(self, keeper: Keeper, gate: Gate, audit: Audit) -> None:
+    def __init__(self, keeper: Keeper, gate: Gate, audit: Audit, etcd_urls: Sequence[str]) -> None:
+        self.leaving_members = LeavingMembers(keeper.ledger, keeper.calendar, etcd_urls)
         self.gate, self.audit, self._keeper = gate, audit, keeper
         gate.after_lapse = keeper.calendar.refresh  # a node that was paused or cut off may have missed an erasure
         gate.on_cut_off, keeper.calendar.lacks_ledger = keeper.rerouting.end_saves, lambda: gate.is_cut_off
@@ -26,4 +29,5 @@ class Access:
             "count repeated requests": self.audit.keep_counting,
             "pack the audit log": self.log.keep_packing,
             "revoke leavers' certificates": partial(revoke_leavers, keeper.ledger, keeper.calendar, keeper.name),
+            "revoke leavers' etcd members": partial(self.leaving_members.run, keeper.name),
         }

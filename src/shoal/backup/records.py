@@ -23,11 +23,13 @@ from shoal.backup.withdrawals import Withdrawals
 from shoal.client import manifest
 from shoal.client.cluster import Cluster
 from shoal.client.erasing import erase
+from shoal.deploy.deployment import HOSTS, NODE_FILE, ORIGIN_FILE, Deployment
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.revoking import issued_in
 from shoal.erasure.service import ErasedPerson
 from shoal.erasure.withdrawn import WITHDRAWN_FILE, WITHDRAWN_KEYS, WithdrawnEntries
 from shoal.ledger.sqlite.database import entries_at_rest
+from shoal.node.config import read_node_config
 from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
 from shoal.runtime.configs import read_config
@@ -84,12 +86,21 @@ def keep(withdrawals: Withdrawals, directory: Path) -> None:
     keep_in(directory, withdrawals)
 
 
-def follow_nodes(directory: Path) -> NoReturn:
-    """Keeps whatever the nodes in a cluster's folder note, so that it reaches the backups however it was asked for."""
+def follow_host(folder: Path) -> None:
+    """Follows a host's node, if the operator's folder is on this machine. Another user could not read what it wrote."""
+    with contextlib.suppress(CommandError, OSError):
+        directory = path_of(read_config(folder / ORIGIN_FILE, str, "the place of the operator's folder"))
+        node = read_node_config(folder / NODE_FILE)
+        if directory.stat().st_uid == os.geteuid() and Deployment.read(directory).first_tokens == node.first_tokens:
+            follow_nodes(directory, Path(node.dir))
+
+
+def follow_nodes(directory: Path, data: Path | None = None) -> NoReturn:
+    """Keeps whatever the nodes in a cluster's folder or in `data` note, so that it reaches the backups."""
     seen = dict[Path, tuple[int, int]]()
     while True:
         time.sleep(LOOK_EVERY_S)
-        for file in _nodes_files(directory) if os.path.isdir(directory / WITHDRAWN / BACKUPS) else ():
+        for file in _nodes_files(data or directory) if os.path.isdir(directory / WITHDRAWN / BACKUPS) else ():
             with contextlib.suppress(OSError):
                 if seen.get(file) != (now := ((status := file.stat()).st_ino, status.st_mtime_ns)):
                     seen[file] = now
@@ -98,9 +109,9 @@ def follow_nodes(directory: Path) -> NoReturn:
 
 
 def _nodes_files(folder: Path) -> list[Path]:
-    """The folder may be a node's own, or have some."""
+    """The folder may be a node's own, have some, be a host's, or have the folders that hosts run from."""
     with contextlib.suppress(OSError):
-        return [*folder.glob(WITHDRAWN_FILE), *folder.glob(f"*/{WITHDRAWN_FILE}")]
+        return [file for at in ("", "*/", "data/*/", f"{HOSTS}/*/*/*/") for file in folder.glob(at + WITHDRAWN_FILE)]
     return []
 
 

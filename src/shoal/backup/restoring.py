@@ -18,7 +18,7 @@ from shoal.backup.withdrawals import Withdrawals
 from shoal.client.manifest import write_private
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES, Authority
 from shoal.deploy.clients import list_revoked
-from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment
+from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, note_origin
 from shoal.deploy.founding import Placed, drafting, write_cluster
 from shoal.deploy.hosts import Host
 from shoal.deploy.local.cluster import make
@@ -67,6 +67,7 @@ def restore_on_hosts(
     with drafting(directory) as draft:
         authority = _authority(backup, draft)
         etcd = write_cluster(draft, hosts, members, data or "data", backup.page.settings, backup.secrets, authority)
+        note_origin(draft, directory)
         list_revoked(draft, sorted(known.certificates))
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}

@@ -26,6 +26,7 @@ from shoal.windows.settings import Member, Settings
 NODE_FILE = "node.json"
 ETCD_FILE = "etcd.json"
 HOSTS = "hosts"
+ORIGIN_FILE = "origin.json"
 
 
 class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -93,9 +94,17 @@ def editing(directory: Path) -> Iterator[tuple[Deployment, Authority]]:
         fcntl.flock(lock, fcntl.LOCK_EX)
         deployment, authority = Deployment.read(directory), Authority.load(directory)
         yield deployment, authority
+        note_origin(directory, directory)
         sync_tree(directory / HOSTS, "*", "*/*")
         deployment.write(directory)
         list_nodes(directory, deployment.listed)
+
+
+def note_origin(draft: Path, directory: Path) -> None:
+    """Tells each host's folder where the operator's is, since a host on that machine can record withdrawals there."""
+    for node_file in draft.glob(f"{HOSTS}/*/{NODE_FILE}"):
+        if not (file := node_file.with_name(ORIGIN_FILE)).exists():
+            _write_unsynced(file, directory.resolve().as_uri())
 
 
 def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) -> Path:
@@ -107,7 +116,7 @@ def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) 
     return folder
 
 
-def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig) -> None:
+def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig | str) -> None:
     """A thousand hosts' syncs would take most of the time in turn, so they are made together afterwards."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(msgspec.json.format(msgspec.json.encode(config), indent=1) + b"\n")

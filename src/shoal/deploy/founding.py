@@ -6,10 +6,11 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from shoal.access.leaving_members import member_name
 from shoal.access.table import Role, first_secrets, first_tokens
 from shoal.deploy.certificates import Authority
 from shoal.deploy.clients import write_clients
-from shoal.deploy.deployment import Deployment
+from shoal.deploy.deployment import Deployment, note_origin
 from shoal.deploy.etcd_config import EtcdMember
 from shoal.deploy.hosts import LAST_PORT, NODE_PORT, Host, require_distinct
 from shoal.runtime.errors import CommandError
@@ -31,7 +32,9 @@ def found(
     directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str, settings: Settings
 ) -> list[Placed]:
     with drafting(directory) as draft:
-        return write_cluster(draft, hosts, members, data, settings, first_secrets(), Authority.create())
+        etcd = write_cluster(draft, hosts, members, data, settings, first_secrets(), Authority.create())
+        note_origin(draft, directory)
+        return etcd
 
 
 def write_cluster(
@@ -93,7 +96,7 @@ def _place_etcd(wanted: Sequence[Host], hosts: Sequence[Host]) -> list[Placed]:
         if not client_url or not peer_url:
             raise CommandError(f"etcd needs two free ports above that of {home.url()}")
         taken |= {client_url, peer_url}
-        placed.append(Placed(EtcdMember(f"etcd{index}", client_url, peer_url), home))
+        placed.append(Placed(EtcdMember(member_name(index), client_url, peer_url), home))
     return placed
 
 

@@ -15,7 +15,7 @@ from shoal.client.cluster import Cluster, Refused
 from shoal.deploy.certificates import FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, editing
 from shoal.deploy.hosts import Host, require_distinct
-from shoal.deploy.local.layout import LocalFolder
+from shoal.deploy.local.layout import LocalFolder, Staying
 from shoal.deploy.revoking import (
     address_of,
     folder_of,
@@ -34,6 +34,7 @@ POLL_S = 0.5
 ANSWER_S = 5.0
 MOST_PROBES = 100
 MOST_NAMED = 5
+KEEPING = "?keep_etcd=true"
 
 
 class _Nodes(msgspec.Struct):
@@ -53,7 +54,7 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
         await retire_folders(directory, cluster, staying, lambda name, at: at.name in given and name != replaced, True)
         revoked = set((await cluster.get("/v1/revocations", Revocation)).serials)
         folders = _prepare(directory, hosts, replaced, roster, revoked)
-        waiting = await _join_those_up(directory, cluster, folders)
+        waiting = await _join_those_up(directory, cluster, folders, keep_etcd)
         for node, folder in waiting.items():
             note(f"Copy {folder} to {address_of(node.url)}, and there run: shoal host FOLDER")
         names = some([node.name for node in waiting], MOST_NAMED)
@@ -63,7 +64,7 @@ async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait
             note(f"Waiting for {names}. It is safe to stop this command and run it again later.")
         while waiting and wait:
             await asyncio.sleep(POLL_S)
-            waiting = await _join_those_up(directory, cluster, waiting)
+            waiting = await _join_those_up(directory, cluster, waiting, keep_etcd)
         if replaced is not None and not waiting:
             roster |= {node.name: node for node in folders}
             staying = [*_at_their_addresses(directory, roster), *roster.values()]
@@ -112,7 +113,9 @@ def _new_name(deployment: Deployment, roster: dict[str, Member]) -> str:
             return name
 
 
-async def _join_those_up(directory: Path, cluster: Cluster, folders: dict[Member, Path]) -> dict[Member, Path]:
+async def _join_those_up(
+    directory: Path, cluster: Cluster, folders: dict[Member, Path], keep_etcd: bool
+) -> dict[Member, Path]:
     """They join in one change of the roster. Returns the rest."""
     context, room = ssl.create_default_context(cafile=directory / FILES.ca), asyncio.Semaphore(MOST_PROBES)
 
@@ -130,7 +133,7 @@ async def _join_those_up(directory: Path, cluster: Cluster, folders: dict[Member
 
     up = [node for node, answer in zip(folders, await asyncio.gather(*map(is_up, folders)), strict=True) if answer]
     if up:
-        await cluster.request("POST", "/v1/nodes", json=up)
+        await cluster.request("POST", "/v1/nodes" + KEEPING * keep_etcd, json=up)
     for node in up:
         note(f"{node.name} is in the cluster, at {node.url}.")
     return {node: folder for node, folder in folders.items() if node not in up}
@@ -146,7 +149,7 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
         if not keep_etcd:
             await _require_spare_members(directory, cluster, names, roster)
         for name in [name for name in names if name in roster]:
-            await _start_draining(cluster, name)
+            await _start_draining(cluster, name, keep_etcd)
         while roster.keys() & names:
             if not wait:
                 return
@@ -157,16 +160,16 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
                 deployment.nodes = [node for node in deployment.nodes if node.name not in names]
             staying = [*deployment.nodes, *roster.values()]
             await retire_folders(directory, cluster, staying, lambda name, _: name in names, keep_etcd)
+        else:
+            LocalFolder(directory).retire(names, (await cluster.get("/v1/status", Staying)).nodes)
     for name in names:
-        if not is_deployed:  # `shoal up` would start it again when it resumes, and wait for it in vain
-            LocalFolder(directory).config_file(name).unlink(missing_ok=True)
         note(f"{name} has left the cluster.")
 
 
-async def _start_draining(cluster: Cluster, name: str) -> None:
+async def _start_draining(cluster: Cluster, name: str, keep_etcd: bool) -> None:
     """A node that was draining already can leave at any moment, also between two tries of this call."""
     try:
-        await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}")
+        await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}" + KEEPING * keep_etcd)
     except Refused as refusal:
         if refusal.status != HTTPStatus.NOT_FOUND:
             raise

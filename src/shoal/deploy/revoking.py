@@ -14,7 +14,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME, read_manifest, write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_revoked
-from shoal.deploy.deployment import ETCD_FILE, HOSTS, NODE_FILE, editing
+from shoal.deploy.deployment import ETCD_FILE, HOSTS, NODE_FILE, ORIGIN_FILE, editing
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, read_etcd_config
 from shoal.deploy.hosts import Host
 from shoal.ledger.etcd.gateway import SURVEY_LASTS_S
@@ -204,7 +204,7 @@ def _retire(folder: Path) -> None:
 
 def remove_node(folder: Path) -> None:
     _give_member_own_files(folder)
-    for name in (FILES.key, FILES.cert, NODE_FILE):
+    for name in (FILES.key, FILES.cert, ORIGIN_FILE, NODE_FILE):
         (folder / name).unlink(missing_ok=True)
 
 

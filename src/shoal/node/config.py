@@ -1,5 +1,7 @@
 """A node's configuration file. It lives outside the node's folder, so a node can start on an empty disk."""
 
+import contextlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -8,6 +10,7 @@ from msgspec.structs import astuple, replace
 
 from shoal.access.table import Role, Token
 from shoal.runtime.configs import read_config
+from shoal.runtime.errors import CommandError
 from shoal.windows.settings import Member, Settings
 
 SEED_SUFFIX = ".seed"
@@ -54,6 +57,18 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def me(self) -> Member | None:
         url = self.url or next((member.url for member in self.founders if member.name == self.name), None)
         return Member(self.name, url) if url else None
+
+
+def peer_token_in(path: Path, token: str) -> Callable[[], str]:
+    """Gives what the file has now, or else what it had last. It changes when a node leaves."""
+
+    def current() -> str:
+        nonlocal token
+        with contextlib.suppress(OSError, CommandError):
+            token = read_node_config(path).peer_token
+        return token
+
+    return current
 
 
 def read_node_config(path: Path) -> NodeConfig:

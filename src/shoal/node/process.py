@@ -5,6 +5,7 @@ import contextlib
 import logging
 import signal
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -77,7 +78,7 @@ from shoal.windows.store.disk import Store
 log = logging.getLogger(__name__)
 
 
-async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
+async def run(config: NodeConfig, me: Member, forker: Forker, peer_token: Callable[[], str]) -> bool:
     """True if a signal ends it, and False if the node is retired. An `Unsafe` error ends it too."""
     stop, stop_now, folder = asyncio.Event(), asyncio.Event(), Path(config.dir)
     loop = asyncio.get_running_loop()
@@ -95,13 +96,15 @@ async def run(config: NodeConfig, me: Member, forker: Forker) -> bool:
         stack.push_async_callback(ledger.close)
         readiness, connections = Readiness(), Connections(server_context(config.tls) if config.tls else None)
         fronts = Fronts(config.tls, connections)
-        runner = runner_of(_application(config, readiness, connections, fronts))
+        runner = runner_of(_application(peer_token, readiness, connections, fronts))
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         assert runner.server
         stack.enter_context(connections.listening(runner.server, config.host, config.port))
         async with Audit(ledger).writing() as audit:
-            life = _live(config, me, marked, keyring, Gate(ledger, barred), store, audit, forker, fronts, readiness)
+            life = _live(
+                config, me, marked, keyring, Gate(ledger, barred), store, audit, forker, fronts, readiness, peer_token
+            )
             await first_done(stop_now.wait(), _finish_after(stop, readiness), life)
     return stop.is_set() or stop_now.is_set()
 
@@ -112,12 +115,14 @@ async def _finish_after(stop: asyncio.Event, readiness: Readiness) -> None:
         await readiness.parts.refresher.churn.finish()
 
 
-def _application(config: NodeConfig, readiness: Readiness, connections: Connections, fronts: Fronts) -> web.Application:
+def _application(
+    peer_token: Callable[[], str], readiness: Readiness, connections: Connections, fronts: Fronts
+) -> web.Application:
     around = connections.in_use, fronts.moving_senders, errors_as_json, showing_progress, audited, unless_aside
     app = web.Application(middlewares=around)
     app[ROOMS] = RequestRooms()
     app[READINESS] = readiness
-    app[api_peers.PEER_TOKEN] = config.peer_token
+    app[api_peers.PEER_TOKEN] = peer_token
     for api in (
         api_records,
         api_results,
@@ -152,6 +157,7 @@ async def _live(
     forker: Forker,
     fronts: Fronts,
     readiness: Readiness,
+    peer_token: Callable[[], str],
 ) -> None:
     ledger = EncryptedLedger(marked, keyring)
     calendar, tls = Calendar(ledger), client_context(config.tls) if config.tls else None
@@ -167,7 +173,7 @@ async def _live(
         await asyncio.sleep(0.5)
         await keep_trying(calendar.refresh, "read the ledger")
     await keep_trying(lambda: _open_gate(gate, config, me, ledger, calendar), "read the tokens")
-    dialler, dispatcher = Dialler(me.name, config.peer_token, tls, gate), Dispatcher()
+    dialler, dispatcher = Dialler(me.name, peer_token, tls, gate), Dispatcher()
     last_holder = LastHolder(Path(config.dir, "lock"))
     may_run_elsewhere = partial(lineage.may_run_elsewhere, me.name, ledger, store, last_holder.was_elsewhere())
     if await keep_trying(may_run_elsewhere, "read the ledger"):
@@ -198,7 +204,7 @@ async def _live(
         lambda: keeper.load.is_shedding or keeper.backlog_queue.is_in_use,
         disk_watch.sync_s,
     )
-    access = Access(keeper, gate, audit)
+    access = Access(keeper, gate, audit, config.ledger if config.tls and isinstance(config.ledger, list) else ())
     relays = RelayWatch(Path(config.dir, "relays.json"), keeper.liveness.clock.roughly)
     eraser = Eraser(keeper, store, refresher, casework, audit, keyring, Path(config.dir))
     search = MessageSearch(keeper, refresher, casework)

@@ -23,6 +23,7 @@ KEYS = (
     Stock("key plain-history purged", "rewritten", "names nobody", "bounded"),
     Stock("roster/* past/*", "dropped", "names nobody", "when no retained slot needs it"),
     Stock("life/* roll* mark/* wrote/* history access/certificate/*", "dropped", "names nobody", "a few for a node"),
+    Stock("access/leaving/*", "dropped", "names nobody", "once its node has left"),
     Stock("heartbeat", "kept", "names nobody", "bounded"),
     Stock("seal/* manifests/* folded/*", "rewritten", "names nobody", "at the aliases' floor"),
     Stock("result/* range/* casualties/*", "rewritten", "names nobody", "with its version"),
@@ -37,6 +38,7 @@ KEYS = (
     Stock("access/table access/stamp", "rewritten", "names nobody", "bounded"),
     Stock("audit/loose/* audit/part/*", "rewritten", "rewritten", "after a million events"),
     Stock("erasure/* late-names/* late-freeings/* leftovers", "kept", "hashes stay", "once its times have expired"),
+    Stock("owed/*", "kept", "hashes stay", "once its object is back or gone"),
 )
 """The ledger's. It sees to their copies, so draining and repair do not concern them."""
 

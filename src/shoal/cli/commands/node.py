@@ -8,7 +8,7 @@ import uvloop
 
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node import process
-from shoal.node.config import NodeConfig, read_node_config
+from shoal.node.config import NodeConfig, peer_token_in, read_node_config
 from shoal.node.tuning import tune_process
 from shoal.refresh.work.cores import own_cores
 from shoal.runtime.errors import CommandError
@@ -36,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
     (forker := Forker()).copy_this_process()
     allocate_on(own_cores(me.name, {each.name: each.url for each in (*config.founders, me)}))
     try:
-        was_stopped = uvloop.run(_serve(config, me, forker, arguments.heartbeat))
+        was_stopped = uvloop.run(_serve(arguments.config, config, me, forker, arguments.heartbeat))
     except LedgerWentBack as error:
         raise CommandError(f"stopped, because the ledger has gone backwards: {error}") from error
     except ReleaseTooOld as error:
@@ -44,7 +44,7 @@ def run(arguments: argparse.Namespace) -> int:
     return START_ME_AGAIN if was_stopped and arguments.hosted else 0
 
 
-async def _serve(config: NodeConfig, me: Member, forker: Forker, heartbeat: int | None) -> bool:
+async def _serve(file: Path, config: NodeConfig, me: Member, forker: Forker, heartbeat: int | None) -> bool:
     if heartbeat is not None:
         spawn(keep_beating(heartbeat))
-    return await process.run(config, me, forker)
+    return await process.run(config, me, forker, peer_token_in(file, config.peer_token))

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import json
 import random
 import subprocess
 import tempfile
@@ -15,7 +14,7 @@ import msgspec
 
 from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, write_private
 from shoal.deploy.local.etcd import PORTS_NEEDED, LocalMember, local_members, local_ports
-from shoal.deploy.local.layout import LocalFolder, url_of
+from shoal.deploy.local.layout import LocalFolder, Staying, url_of
 from shoal.deploy.local.ports import HOST, Ports
 from shoal.deploy.settings import DEFAULT_NODES, SETTING_FLAGS, settings_for
 from shoal.node.config import NodeConfig
@@ -93,11 +92,10 @@ class LocalCluster:
     def _await_ready(self, name: str, starting: Sequence[str], deadline: float) -> None:
         """A node that has been drained would wait for ever to be listed again, so it is left out."""
         ask_at = time.monotonic() + ROSTER_POLL_S
-        while _get(self.configs[name], "/healthz", "") is None:
+        while not self.answers(name):
             if time.monotonic() > ask_at:
-                if self._has_left(name):
+                if self.retire_if_gone(name):
                     note(f"{name} has left the cluster, so it stays stopped")
-                    del self.configs[name]
                     self.processes.pop(name).kill()
                     return
                 ask_at = time.monotonic() + ROSTER_POLL_S
@@ -106,9 +104,17 @@ class LocalCluster:
                 raise CommandError(f"{name} did not become ready; {self._last_words(name)}")
             time.sleep(0.05)
 
-    def _has_left(self, name: str) -> bool:
+    def answers(self, name: str) -> bool:
+        return _get(self.configs[name], "/healthz", "") is not None
+
+    def retire_if_gone(self, name: str) -> bool:
+        """Whether the node has left the cluster."""
         status = _get(random.choice(list(self.configs.values())), "/v1/status", self.tokens["admin"])
-        return status is not None and name not in [node["name"] for node in json.loads(status)["nodes"]]
+        nodes = msgspec.json.decode(status, type=Staying).nodes if status else []
+        if is_gone := bool(nodes) and all(each.name != name for each in nodes):
+            self.layout.retire([name], nodes)
+            del self.configs[name]
+        return is_gone
 
     def require_alive(self, *names: str) -> None:
         for name in names:

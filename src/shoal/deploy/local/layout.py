@@ -1,11 +1,13 @@
 """A local cluster's folder: `config/NAME.json`, `logs/NAME.log` and `NAME/` for each node; tokens; the ledger."""
 
+import fcntl
+import os
 import shutil
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from msgspec import UNSET
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from shoal.access.table import Role, first_secrets, first_tokens, new_secret
@@ -17,6 +19,19 @@ from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import sync
 from shoal.windows.settings import Member, Settings
+
+NEW_SECRET_LEVEL = 6  # a node of release 0.5.0 reads the secret only as it starts
+
+
+class _StayingNode(Struct):
+    name: str
+    level: int | None = None
+
+
+class Staying(Struct):
+    """What status says of the cluster's nodes."""
+
+    nodes: list[_StayingNode]
 
 
 class LocalFolder:
@@ -51,6 +66,26 @@ class LocalFolder:
             write_private(self.tokens_file, secrets)
             stored = read_config(self.config_file(name), NodeConfig, "a node's configuration")
             write_private(self.config_file(name), replace(stored, tokens=UNSET, first_tokens=first_tokens(secrets)))
+
+    def retire(self, names: Iterable[str], staying: Sequence[_StayingNode]) -> None:
+        """Removes the configuration of nodes that have left, and gives the others a secret that those never had.
+
+        The secret stays if a node would not follow, since it has an earlier release or a configuration elsewhere.
+        """
+        if not (gone := [file for file in map(self.config_file, names) if file.exists()]):
+            return
+        fcntl.flock(lock := os.open(self._configs, os.O_RDONLY), fcntl.LOCK_EX)
+        try:
+            files = (each for each in self._configs.glob("*.json") if each not in gone)
+            configs = {file: read_config(file, NodeConfig, "a node's configuration") for file in files}
+            here, secret = {each.name for each in configs.values()}, new_secret()
+            if all(each.name in here and (each.level or NEW_SECRET_LEVEL) >= NEW_SECRET_LEVEL for each in staying):
+                for file, config in configs.items():
+                    write_private(file, replace(config, peer_token=secret))
+            for file in gone:
+                file.unlink(missing_ok=True)
+        finally:
+            os.close(lock)
 
     def create(self, ports: Sequence[int], settings: Settings, etcd_urls: Sequence[str] = ()) -> list[NodeConfig]:
         """Writes a new cluster's configuration, all of it or none. Its paths are relative, so the folder can move."""

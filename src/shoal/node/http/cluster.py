@@ -99,6 +99,12 @@ async def list_nodes(request: web.Request) -> web.Response:
     return json(Addresses.of(parts_of(request).keeper.calendar.roster, read_parameters(request, Unless).unless))
 
 
+class WhenLeaving(msgspec.Struct, forbid_unknown_fields=True):
+    """A host that loses its last node loses its etcd member too, unless it is to `keep_etcd`."""
+
+    keep_etcd: bool = False
+
+
 @routes.post("/v1/nodes")
 @allow("admin")
 async def add_node(request: web.Request) -> web.Response:
@@ -115,6 +121,9 @@ async def add_node(request: web.Request) -> web.Response:
             roster = roster.joined_by(member)
         return roster
 
+    keep_etcd, _ = read_parameters(request, WhenLeaving).keep_etcd, await calendar.refresh()
+    for moved in [each for each in members if calendar.urls.get(each.name, each.url) != each.url]:
+        await parts_of(request).access.leaving_members.note(moved.name, keep_etcd)
     return await _change_roster(calendar, add)
 
 
@@ -128,6 +137,7 @@ async def drain_node(request: web.Request) -> web.Response:
             raise Refusal(404, f"there is no node named {name}")
         return roster.drained_of(name)
 
+    await parts_of(request).access.leaving_members.note(name, read_parameters(request, WhenLeaving).keep_etcd)
     return await _change_roster(calendar, drain)
 
 

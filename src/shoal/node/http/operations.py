@@ -34,7 +34,7 @@ from shoal.node.http.casework import (
     VerdictAsked,
     VersionsAsked,
 )
-from shoal.node.http.cluster import Newcomers, Unless
+from shoal.node.http.cluster import Newcomers, Unless, WhenLeaving
 from shoal.node.http.erasing import WhomToErase
 from shoal.node.http.expiry import GiveUp
 from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked, ReachAsked
@@ -185,9 +185,9 @@ OPERATIONS = [
     Operation("listNodes", "GET /v1/nodes", "List the nodes' addresses, unless they still have this digest",
               ("relay", *MONITORS), Addresses, query=Unless),
     Operation("addNode", "POST /v1/nodes", "Add nodes, or move a node's name to a new address",
-              ADMIN, Roster, body=Newcomers),
+              ADMIN, Roster, body=Newcomers, query=WhenLeaving),
     Operation("drainNode", "DELETE /v1/nodes/{name}", "Drain a node",
-              ADMIN, Roster, errors=(400, 404)),
+              ADMIN, Roster, query=WhenLeaving, errors=(400, 404)),
     Operation("readSettings", "GET /v1/settings", "Read the settings, and what they were for earlier ranges",
               READERS, ShownSettings),
     Operation("changeSettings", "PATCH /v1/settings", "Change the retention, period or horizon from a later period on",

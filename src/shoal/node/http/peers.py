@@ -1,6 +1,7 @@
 """Takes links from other nodes, and only while the roster lists them."""
 
 import hmac
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -12,7 +13,7 @@ from shoal.node.rpc.channel import UPGRADE
 from shoal.node.rpc.dialler import PATH
 from shoal.node.tls import Shown
 
-PEER_TOKEN = web.AppKey("peer_token", str)
+PEER_TOKEN = web.AppKey[Callable[[], str]]("peer_token")
 
 routes = web.RouteTableDef()
 
@@ -50,6 +51,6 @@ def _credentials(request: web.Request) -> Shown | None:
         if not certificate:
             raise Refusal(403, "a node must show a certificate from the cluster's authority")
         return Shown.of(certificate)
-    if not (secret := bearer_of(request)) or not hmac.compare_digest(secret, request.app[PEER_TOKEN]):
+    if not (secret := bearer_of(request)) or not hmac.compare_digest(secret, request.app[PEER_TOKEN]()):
         raise Refusal(401, "a node must send the cluster's peer token", {"WWW-Authenticate": "Bearer"})
     return None

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -23,7 +23,7 @@ class Dialler:
     """`name` is this node's. It shows its certificate, or without TLS the peer `token`."""
 
     name: str
-    token: str
+    token: Callable[[], str]
     tls: ssl.SSLContext | None
     gate: Gate
     _redials: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MOST_REDIALS), init=False)
@@ -37,7 +37,7 @@ class Dialler:
         """
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.tls or True),
-            headers={} if self.tls else {"Authorization": f"Bearer {self.token}"},
+            headers={} if self.tls else {"Authorization": f"Bearer {self.token()}"},
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         ) as session:
