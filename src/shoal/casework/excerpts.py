@@ -181,6 +181,7 @@ class Excerpts:
         self.handlers[ReadAlongGrid] = self._read_along_grid
         self._reader, self._tables, self._segments = reader, tables, segments
         self._room, self.chains = asyncio.Semaphore(WINDOWS_AT_ONCE), AliasChains(name, calendar, network, reader)
+        self.heavy_turn = asyncio.Lock()  # for a survey that holds one part of very many messages
 
     async def messages_of(
         self, people: Collection[str], result: Result, rooms: tuple[str, ...] | None, portion: Portion

@@ -14,13 +14,17 @@ from shoal.windows.erasures import Sighting, is_stand_in
 
 
 class Utterance(NamedTuple):
-    """What is needed of a saved sighting. `ts` is its message's time, and a copy may have been `stamped` another."""
+    """What is needed of a saved sighting. `ts` is its message's time, and a copy may have been `stamped` another.
+
+    It also stands for so many messages that are `left_out` of an outline.
+    """
 
     name: str
     ts: float
     nick: str
     id: str
     stamped: float | None = None
+    left_out: int = 0
 
     @property
     def saved_at(self) -> float:
@@ -31,8 +35,12 @@ class Utterance(NamedTuple):
         return stable_hash(self.name), int(self.saved_at), stable_hash(self.id)
 
 
+def message_count(said: Sequence[Utterance]) -> int:
+    return len({each.id for each in said}) + sum(each.left_out for each in said)
+
+
 class WhoSpoke(NameHolders):
-    """Every message of those names from `since` on has been `said`.
+    """Every message of those names from `since` on has been `said`, or if they are very many, their outline has.
 
     The `mistimed` aliases are wrong clocks' copies of the others, and have no effect.
     """

@@ -6,8 +6,10 @@ from collections.abc import Set
 
 import numpy as np
 
-from shoal.casework.excerpts import HOLDER_PATIENCE_S, Excerpt, Excerpts, ReadNames
-from shoal.casework.speakers import WhoSpoke
+from shoal.casework.excerpts import EVERYTHING, HOLDER_PATIENCE_S, Excerpt, Excerpts, Portion, ReadNames
+from shoal.casework.members_messages import MOST_MEMORY
+from shoal.casework.outline import outline
+from shoal.casework.speakers import Utterance, WhoSpoke
 from shoal.casework.timing import TrueTiming
 from shoal.identity.events import contested
 from shoal.identity.holders import Identity
@@ -15,12 +17,14 @@ from shoal.records.record import Alias, Stamp, stable_hash
 from shoal.records.reported import plain
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.archive.entries import Head
+from shoal.refresh.listing_memory import Load
 from shoal.refresh.queries import lead_measured_to
 from shoal.refresh.work.scope import Scope
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.open_windows import OpenSlots
 
 CREW_PATIENCE_S = 30.0  # for messages, which may be in every window
+MOST_SIGHTED = 50_000  # of the newest records, whose notes an erasure takes out; 530 kB of its entry
 
 
 class Survey:
@@ -40,28 +44,69 @@ class Survey:
         measured_to = max(lead_measured_to(head, 0, self._scope.end, page.settings), self.since)
         self._timing, self._heard = TrueTiming(head.clocks, measured_to, self._scope.end, page.settings), set[str]()
         self._speakers: WhoSpoke | None = None
+        self._weight = 0  # of the messages of the names that it has heard; past MOST_MEMORY it holds no records
 
     async def including(self, names: Set[str], with_messages: bool = True) -> WhoSpoke:
         """And the aliases of every name that theirs lead to."""
         aliases = await self._search.including(names)
         aliases.update(each for each in self.expired if each.ts < self.aliases_since)
-        unheard, records = contested(aliases).union(names if with_messages else ()) - self._heard, len(self._records)
-        for excerpt in await self._ask(unheard, "own", with_messages=True):
-            self._records.update(excerpt.messages)
-            self._stamps.update(excerpt.stamps)
-        self._heard |= unheard
-        if self._speakers is None or aliases != self.aliases or len(self._records) > records:
-            self.aliases = aliases
-            self._speakers = await asyncio.to_thread(self._resolved)
+        weight = self._weight
+        await self._hear(contested(aliases).union(names if with_messages else ()) - self._heard)
+        if self._speakers is None or aliases != self.aliases or self._weight > weight:
+            self.aliases, self._speakers = aliases, None
+            is_heavy = self._weight > MOST_MEMORY
+            self._speakers = await (self._outlined() if is_heavy else asyncio.to_thread(self._resolved))
         return self._speakers
 
+    async def _hear(self, names: Set[str]) -> None:
+        excerpts = await self._ask(names, "own", with_messages=True, portion=Portion(MOST_MEMORY))
+        weight = self._weight + sum(map(_weight_of, excerpts))
+        if weight > MOST_MEMORY:
+            self._records, self._stamps, excerpts = set(), set(), []
+        elif any(each.weights for each in excerpts):  # a lane had more than its share
+            excerpts = await self._ask(names, "own", with_messages=True)
+        for excerpt in excerpts:
+            self._records.update(excerpt.messages)
+            self._stamps.update(excerpt.stamps)
+        self._weight = weight
+        self._heard |= names
+
     def _resolved(self) -> WhoSpoke:
-        records, stamps, life = list(self._records), list(self._stamps), self._calendar.settings.alias_life
-        timing = self._timing.measured(records, stamps, self.aliases) if records else self._timing
-        aliases, said = (
-            timing.aliases(self.aliases),
-            timing.utterances(records, stamps, self.aliases) if records else [],
-        )
+        return self._speakers_of(*self._timed(self._timing, list(self._records), list(self._stamps)))
+
+    async def _outlined(self) -> WhoSpoke:
+        """Reads the messages in parts, by their ids, which copies share. All go by the same clocks in the end."""
+        parts, settings = -(-self._weight // MOST_MEMORY), self._calendar.settings
+
+        def outlined(timing: TrueTiming, excerpts: list[Excerpt]) -> tuple[TrueTiming, list[Utterance]]:
+            records = {record for each in excerpts for record in each.messages}
+            timing, said = self._timed(timing, list(records), list({it for each in excerpts for it in each.stamps}))
+            return timing, outline(
+                said, {*self.aliases, *timing.aliases(self.aliases)}, settings, MOST_SIGHTED // parts
+            )
+
+        async def read(part: int, timing: TrueTiming) -> tuple[TrueTiming, list[Utterance]]:
+            async with self._excerpts.heavy_turn:
+                excerpts = await self._ask(self._heard, "own", with_messages=True, portion=Portion(None, part, parts))
+                return await asyncio.to_thread(outlined, timing, excerpts)
+
+        timing, found = self._timing, list[tuple[TrueTiming, list[Utterance]]]()
+        for part in range(parts):
+            found.append(await read(part, timing))
+            timing = found[-1][0]
+        found = [each if each[0] == timing else await read(part, timing) for part, each in enumerate(found)]
+        return await asyncio.to_thread(self._speakers_of, timing, [each for _, said in found for each in said])
+
+    def _timed(
+        self, timing: TrueTiming, records: list[bytes], stamps: list[Stamp]
+    ) -> tuple[TrueTiming, list[Utterance]]:
+        if not records:
+            return timing, []
+        timing = timing.measured(records, stamps, self.aliases)
+        return timing, timing.utterances(records, stamps, self.aliases)
+
+    def _speakers_of(self, timing: TrueTiming, said: list[Utterance]) -> WhoSpoke:
+        aliases, life = timing.aliases(self.aliases), self._calendar.settings.alias_life
         mistimed = set(plain(self.aliases)).difference(aliases)
         return WhoSpoke(aliases, said, life, self._scope.since, mistimed, self._scope.end)
 
@@ -86,11 +131,18 @@ class Survey:
     async def _read_aliases(self, names: Set[str], reach: Reach) -> list[Alias]:
         return [each for some in await self._ask(names, reach, with_messages=False) for each in some.reported_aliases]
 
-    async def _ask(self, names: Set[str], reach: Reach, with_messages: bool) -> list[Excerpt]:
+    async def _ask(
+        self, names: Set[str], reach: Reach, with_messages: bool, portion: Portion = EVERYTHING
+    ) -> list[Excerpt]:
         by_lane = lanes_to_ask(names, reach, self._alias_floor, self._calendar.settings)
-        call = ReadNames(0, self._scope, [], [] if reach == "own" else list(names), with_messages, None, reach != "own")
+        share, is_wide = portion._replace(most=portion.most and portion.most // max(len(by_lane), 1)), reach != "own"
+        call = ReadNames(0, self._scope, [], list(names) if is_wide else [], with_messages, None, is_wide, share)
         patience_s = CREW_PATIENCE_S if with_messages else HOLDER_PATIENCE_S
         return await self._excerpts.ask_crews(call, by_lane, patience_s) if by_lane else []
+
+
+def _weight_of(excerpt: Excerpt) -> int:
+    return sum(excerpt.weights.values()) + Load(len(excerpt.messages), sum(map(len, excerpt.messages))).memory
 
 
 def all_retained(page: Page) -> Scope:

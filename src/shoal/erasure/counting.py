@@ -7,7 +7,8 @@ from bisect import bisect_left
 from collections.abc import Iterable
 
 from shoal import __version__
-from shoal.casework.excerpts import Excerpts
+from shoal.casework.excerpts import Excerpts, Portion, TooHeavy
+from shoal.casework.members_messages import MOST_MEMORY
 from shoal.casework.speakers import Utterance
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
@@ -30,7 +31,7 @@ class VersionCounter:
         self._times = sorted(ts for each in said for ts in (each.ts, each.saved_at))
 
     async def by_version(self, since: int) -> dict[int, Counts]:
-        """For the ranges from that time on, newest first. One that cannot be counted in time is left out."""
+        """For the ranges from that time on, newest first. One that takes too much time or memory is left out."""
         counts, head, counted = dict[int, Counts](), self._archive.head, list[Pointer]()
         for run in head.runs:
             for first in run[::POINTERS_AT_ONCE]:
@@ -46,7 +47,7 @@ class VersionCounter:
                 for number, pointer in enumerate(reversed(counted)):
                     if number >= LEAST_COUNTED and time.monotonic() > until:
                         break
-                    with contextlib.suppress(RetryLater, NotRetained):
+                    with contextlib.suppress(RetryLater, NotRetained, TooHeavy):
                         if found := await self._in(pointer):
                             counts[pointer.version] = found
         return counts
@@ -60,7 +61,7 @@ class VersionCounter:
         if (result := await self._archive.result(pointer.version)) is None or result.release != __version__:
             return None
         await self._excerpts.require_retained(result)
-        table, count = await self._excerpts.to_count(self._names, result, None)
+        table, count = await self._excerpts.to_count(self._names, result, None, Portion(MOST_MEMORY))
 
         def lost() -> Counts:
             before, after = count(table), count(self._erased.from_table(table))

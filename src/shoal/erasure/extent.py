@@ -6,11 +6,12 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from shoal.casework.speakers import WhoSpoke
+from shoal.casework.speakers import WhoSpoke, message_count
 from shoal.identity.clocks import AGREE_S
 from shoal.identity.events import SAME_EVENT_S
 from shoal.identity.holders import Identity
 from shoal.identity.names import former_holder
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
 from shoal.windows.erasures import FAR, Erasure, Stretch
 
@@ -46,7 +47,7 @@ def extent_of(
     erasure = Erasure(
         number=number,
         until=max(now, math.nextafter(max(times, default=0), math.inf)),
-        messages=len({each.id for each in said}),
+        messages=message_count(said),
         own=frozenset(map(stable_hash, own)),
         left={stable_hash(name): last_named[name] + SAME_EVENT_S for name in own if _has_left(parts, name, holders)},
         gaps={stable_hash(name): gaps for name in own if (gaps := _gaps(held[name]))},
@@ -65,6 +66,13 @@ def extent_of(
         erasure,
         also=frozenset(each for each in theirs if False in erasure.held_in(*each[:2])),
         but=frozenset(each for each in others if True in erasure.held_in(*each[:2])),
+    )
+
+
+def of_nobody(number: int, now: float) -> Erasure:
+    """No name has a capital."""
+    return replace(
+        extent_of(Identity("Nobody"), WhoSpoke([], [], Lifetime(0), 0), set(), number, now), found_nobody=True
     )
 
 

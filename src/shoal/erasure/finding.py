@@ -11,8 +11,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.casework.service import Casework
-from shoal.casework.speakers import Utterance
-from shoal.casework.survey import Survey
+from shoal.casework.speakers import Utterance, message_count
+from shoal.casework.survey import MOST_SIGHTED, Survey
 from shoal.erasure.counting import VersionCounter
 from shoal.erasure.extent import joined
 from shoal.erasure.mentions import MentionReader
@@ -28,7 +28,6 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import FAR, Erasure, Stretch, is_stand_in
 from shoal.windows.restores import LastRestore
 
-MOST_SIGHTED = 50_000  # of their newest records; 530 kB of the ledger's entry
 MOST_NAMED = 50
 
 
@@ -241,10 +240,10 @@ class Finder:
 
 def _doubting(erasure: Erasure, said: Iterable[Utterance]) -> Erasure:
     """With a note of those of the messages that are under other names than its own."""
-    times, names = defaultdict[int, dict[str, float]](dict), set(erasure.names)
+    by_name, names = defaultdict[int, list[Utterance]](list), set(erasure.names)
     for each in said:
-        times[stable_hash(each.name)][each.id] = each.ts
-    left = {name: (len(own), max(own.values())) for name, own in times.items() if name not in names}
+        by_name[stable_hash(each.name)].append(each)
+    left = {name: (message_count(own), max(it.ts for it in own)) for name, own in by_name.items() if name not in names}
     return replace(erasure, in_doubt=erasure.in_doubt | left)
 
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable
 
 import msgspec
 
+from shoal.casework.speakers import message_count
 from shoal.casework.survey import Survey
 from shoal.erasure.late_names import read_late_names
 from shoal.identity.holders import Identity
@@ -72,5 +73,5 @@ class LeftoverSearch:
             if holders.givings_to(who):
                 old = [each for each in (await survey.all_of(who)).said_by(who) if each.ts < erasure.until]
                 if old:
-                    found.append(Leftover(who.name, len({each.id for each in old}), max(each.ts for each in old)))
+                    found.append(Leftover(who.name, message_count(old), max(each.ts for each in old)))
         return found
