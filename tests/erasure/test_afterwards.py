@@ -85,3 +85,22 @@ def test_an_earlier_long_result_still_describes_its_windows_and_says_what_they_l
         assert sums(first["coverage"]["short"]["runs"]) == sums(windows)
         assert first["erased"]["records"] == 2 + 5
         assert shoal_json("verify", "--version", versions[0], "--cluster", cluster.directory)["ok"]
+
+
+def test_status_soon_tells_of_a_line_that_comes_long_after_a_rename_that_may_be_a_copy():
+    def spell(start, person):
+        return [{"ts": start, "user": "desk", "same_as": person}, {"ts": start + 90, "user": "desk", "same_as": "desk"}]
+
+    with rig(1, clock=START) as cluster:
+        cluster.save([*spell(START + 100, "ann"), *spell(START + 300, "bob"), sighting("his", START + 310, "desk")])
+        cluster.close_through(END)
+        shoal("erase", "ann", "--cluster", cluster.directory)
+        cluster.save(spell(START + 600, "ann"))
+        for end in (END + 900, END + 18_000):
+            cluster.close_through(end - 900)
+            cluster.save([sighting(f"m{end}", end - 899)])
+            cluster.close_through(end)
+            cluster.latest(lambda result, end=end: result["to"] == end)
+        assert cluster.save([sighting("hers", START + 650, "desk")])["saved"] == 1
+        cluster.close_through(end + 900)
+        wait_for(lambda: "erasure_incomplete" in str(cluster.status()["troubles"]), "status", 30)

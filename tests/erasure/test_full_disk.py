@@ -3,7 +3,7 @@
 import os
 
 from tests.support.cluster import rig, shoal_json, wait_for
-from tests.support.scripted import END, START, chatter
+from tests.support.scripted import END, START, chatter, sighting
 from tests.support.traces import files_with
 
 NO_ROOM = """
@@ -22,6 +22,9 @@ def statvfs(path, real=os.statvfs):
 
 if any(each.endswith("n1.json") for each in sys.orig_argv):
     os.fsync, os.fdatasync, os.statvfs = failing(os.fsync), failing(os.fdatasync), statvfs
+"""
+NO_DELETING = """
+    os.unlink = failing(os.unlink)
 """
 
 
@@ -45,3 +48,27 @@ def test_erasures_pass_a_full_disk_which_follows_them_once_it_has_room(tmp_path,
 
         switch.unlink()
         wait_for(lambda: not files_with(cluster.directory, *people), "the disk to be erased")
+
+
+def test_no_node_gives_the_old_objects_that_a_disk_cannot_delete(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text((NO_ROOM + NO_DELETING).format(switch=str(switch := tmp_path / "full")))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+    def givers():
+        asked = {"lane": 0, "holders": ["n1"], "digests": [digest := old.name.rpartition("-")[2]]}
+        one = {
+            at for at in cluster.names if cluster.call("GET", f"/v1/objects/{digest}?holders=n1", node=at).status == 200
+        }
+        return one, {at for at in cluster.names if content in cluster.call("POST", "/v1/objects", asked, node=at).body}
+
+    with rig(3, lanes=1, clock=START) as cluster:
+        cluster.save([sighting("hers", START + 1, "ann"), sighting("his", START + 1, "bob")])
+        cluster.close_through(END)
+        cluster.latest()
+        (old,) = wait_for(lambda: list(cluster.directory.glob("n1/objects/messages-*")), "the window")
+        content = old.read_bytes()
+        assert givers() == ({"n0", "n1", "n2"},) * 2
+        switch.touch()
+        wait_for(lambda: "disks_full" in [each["cause"] for each in cluster.status()["troubles"]], "the disk to fill")
+        assert shoal_json("erase", "ann", "--cluster", cluster.directory)["away"] == ["n1"]
+        assert old.exists() and givers() == (set(), set())

@@ -7,6 +7,7 @@ from tests.cluster.test_backup import restored
 from tests.erasure.test_finding import BOT, acting, much_later, publish, rename
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
+from tests.test_known_issues import known
 
 
 def test_it_follows_aliases_that_had_expired_when_it_was_made_but_not_those_of_an_earlier_holder(tmp_path):
@@ -93,3 +94,17 @@ def test_a_stranger_is_spared_although_slots_close_before_the_erasure_has_its_tu
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1) as new:
         assert [each["id"] for each in new.messages(began, began + 1)] == ["hers"]
+
+
+@known("The entry is the same if it found a later holder of the name in results alone, so status asks.")
+def test_an_entry_that_does_not_say_whether_it_found_anybody_takes_the_backups_other_names(tmp_path):
+    with rig(1, clock=START, retain_s=1800) as old:
+        publish(old, START, [sighting("hers", START + 50, "alice"), *rename(START + 100, "alice", "ann")])
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        much_later(old, START + 7200)
+        shoal("erase", "ann", "--cluster", old.directory)
+    for file in tmp_path.glob("backup/objects/withdrawn/*.json"):  # as release 0.5.0 wrote it
+        file.write_text(file.read_text().replace('"found_nobody": true,', ""))
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        wait_for(lambda: "erasure_incomplete" in str(new.status()["troubles"]), "status to ask")
+        assert new.messages(START, END) == []

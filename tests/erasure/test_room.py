@@ -84,7 +84,10 @@ def test_an_erasure_frees_old_objects_as_it_goes(tmp_path, monkeypatch, is_folde
 
 def test_an_erasure_does_not_fill_disks_that_have_less_room_than_one_lot(tmp_path, monkeypatch):
     overflowed = tmp_path / "overflowed"
-    with ThreadPoolExecutor(1) as thread, nearly_full(tmp_path, monkeypatch, True, 4 * ROOM) as (cluster, others, end, _):
+    with (
+        ThreadPoolExecutor(1) as thread,
+        nearly_full(tmp_path, monkeypatch, True, 4 * ROOM) as (cluster, others, end, _),
+    ):
         erasing = thread.submit(cluster.call, "POST", "/v1/erasures", {"name": "zebulon"})
         wait_for(lambda: overflowed.exists() or erasing.done(), "the erasure to end or to fill a disk")
         assert not overflowed.exists()

@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from shoal.erasure.steps import HasFollowed
-from shoal.refresh.everyone import ask_the_rest
+from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.duties import Streak, streak_of
 from shoal.runtime.network import Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import PASSING, Signal, keep_trying, together
+from shoal.runtime.tasks import PASSING, Signal, keep_trying, or_none, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased
 
 PATIENCE_S = 2.0
+BEHIND_FOR_S = 10.0  # then a node is asked again
 
 
 class ErasureFollower:
@@ -43,6 +45,22 @@ class ErasureFollower:
         self.step = self._forgotten = self._cleared
         self._is_in_step = False  # whether it has caught up with the erasures that it was away for
         self.due_step: int | None = None  # the last of the erasures that a restore has brought along
+        self._has_cleared, self._behind_until = dict[str, int](), dict[str, float]()
+
+    async def is_clear(self, name: str) -> bool:
+        """Whether that node says that every ended erasure has left its disk. A full one keeps the old objects.
+
+        Raises RetryLater if it is at work on that.
+        """
+        step = self._calendar.page.erasure_step // STEPS * STEPS
+        if self._has_cleared.get(name, 0) < step and time.monotonic() >= self._behind_until.get(name, 0):
+            if followed := await or_none(self._network.call(name, HasFollowed(Route.from_root([name], 0), step))):
+                self._has_cleared[name] = step
+            elif followed is not None:
+                if name not in self._calendar.page.unusable:
+                    raise RetryLater(f"{name} is still erasing its disk")
+                self._behind_until[name] = time.monotonic() + BEHIND_FOR_S
+        return self._has_cleared.get(name, 0) >= step
 
     def require_caught_up(self) -> None:
         """A node must answer no client while an erasure has ended without it, or a restore has undone one."""

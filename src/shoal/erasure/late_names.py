@@ -48,6 +48,7 @@ class LateNames:
         """The places of the rows to refuse. Only records from before some erasure cost a call to the ledger.
 
         While it cannot be read whose a message is, it is saved, since a relay that waited would hold up everybody's.
+        So is one under a rename that may be a copy. Either has leftovers sought again.
         """
         if not (self._calendar.erased and len(parsed.rows)):
             return []
@@ -60,23 +61,27 @@ class LateNames:
         aliases = [each for place, each in by_place.items() if place not in others]
         names = np.array(list(await self._listed(erased, aliases)), np.uint64)
         is_old = parsed.ts < max(each.until for each in erased.each)
+        is_in_doubt = (np.isin(~parsed.name_hash, names) & is_old & parsed.is_message).any()
         places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & parsed.is_message)
         if said := dict(zip(places.tolist(), map(decode_message, parsed.only(places).records), strict=True)):
             with contextlib.suppress(RetryLater, TimeoutError):
                 async with asyncio.timeout(PATIENCE_S):
                     survey = await self._survey(aliases, erased)
                     holders = await survey.including({each.user for each in said.values()}, with_messages=False)
-                return [*others, *(place for place, each in said.items() if _is_erased(each, holders, erased))]
+                others.update(place for place, each in said.items() if _is_erased(each, holders, erased))
+                said = {}
+        if said or is_in_doubt:
+            await self._listed(erased, [], {stable_hash(f"S{self._calendar.page.closed}")})  # no name has a capital
         return [*others]
 
-    async def _listed(self, erased: Erased, aliases: list[Alias]) -> set[int]:
-        """With those that the aliases add, which are listed before the aliases are saved."""
+    async def _listed(self, erased: Erased, aliases: list[Alias], marks: Set[int] = frozenset()) -> set[int]:
+        """With the marks, and the names that the aliases add, which are listed before the aliases are saved."""
         key = late_names_key(erased.each[-1].number)
         while True:
             entries = await self._ledger.scan(LATE_NAMES, LATE_NAMES + "~")
             lists = {each: _decode_names(entry.value) for each, entry in entries.items()}
             names, own = set[int]().union(*lists.values()), lists.get(key, set())
-            new = _given(aliases, names, erased)
+            new = _given(aliases, names, erased) | (marks - names)
             if not new or len(own) + len(new) > MOST_NAMES:
                 return names
             given = {each.user for each in aliases if stable_hash(each.user) in new}
@@ -119,7 +124,8 @@ def _is_new_rename(alias: Alias, erasure: Erasure) -> bool:
 def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[int]:
     """The further names that they may give an erased person.
 
-    A rename that may be a copy is listed by its name and time. That refuses nothing, but has leftovers sought again.
+    A rename that may be a copy is listed by its name and time, and by the complement of its name's hash. That refuses
+    nothing, but has leftovers sought again, now and whenever a message comes under the name.
     """
     new, until = set[int](), max((each.until for each in erased.each), default=-math.inf)
     for alias in sorted(aliases, key=lambda each: each.ts):
@@ -129,4 +135,5 @@ def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[in
             new.add(stable_hash(alias.user))
         elif alias.user != alias.same_as and any(each.is_news(alias) for each in erased.each):
             new.add(stable_hash(f"T{alias.ts} {alias.user}"))  # no name has a capital
+            new.add(int(~np.uint64(stable_hash(alias.user))))
     return new - listed

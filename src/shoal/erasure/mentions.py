@@ -154,6 +154,7 @@ class MentionReader:
     def __init__(self, archive: Archive, cases: CaseStore) -> None:
         self._archive, self._cases, self.mentions = archive, cases, Mentions()
         self._words, self._versions, self._has_cases = set[int](), set[int](), False
+        self._unread_cases = dict[int, str]()  # each one's group, by its number
 
     async def including(self, words: Set[str]) -> Mentions:
         """Raises RetryLater, with the reason, if one cannot be read: it could be the one that matters."""
@@ -178,6 +179,9 @@ class MentionReader:
                 await reads.pop()()
 
         await together(read_on() for _ in range(READS_AT_ONCE))
+        unread = self._unread_cases
+        if new and unread and (needed := unread.keys() & await archive.groups.cases_naming(max(unread), new)):
+            raise RetryLater(f"a kept case of group {unread[min(needed)]} cannot be read, and may name the person")
         self._words, self._has_cases = self._words | new, True
         return self.mentions
 
@@ -195,7 +199,7 @@ class MentionReader:
         elif not pointer.member_list and (case := await or_none(self._cases.read(pointer))):
             self.mentions.add(case.report, await asyncio.to_thread(members_in, case.report, case))
         else:
-            raise RetryLater(f"a kept case of group {group} cannot be read, and may name the person")
+            self._unread_cases[pointer.number] = group
 
 
 def _named_in(published: Published) -> tuple[Result, list[Mentioned]]:

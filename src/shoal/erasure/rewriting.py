@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from shoal.access.audit_parts import Part
 from shoal.casework.case_store import CasePointer
 from shoal.erasure import contents
+from shoal.erasure.debts import DEBTS_LEVEL, Debt, owe, read_debts, settle
 from shoal.erasure.room import ErasureRoom
 from shoal.erasure.suspects import Suspects
 from shoal.ledger.interface import Ledger
@@ -25,7 +26,7 @@ from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import STEPS, Erased
+from shoal.windows.erasures import STEPS, Erased, Erasure
 from shoal.windows.placement import quorum
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
@@ -48,6 +49,18 @@ GIVE_WAY_S = 0.25
 
 WindowNow = tuple[int, int, Resealed]  # with its lane and start
 _Lot = tuple[dict[Copy, contents.Thinned], set[int]]  # with the slots that have objects in later lots
+
+
+class NoNodeHasIt(RetryLater):
+    """No node can give an object just now."""
+
+
+class CheckWindows(Call[list[WindowNow]]):
+    """Fails unless the lane's objects that may have the person's records can be read. The answer is empty."""
+
+    is_patient = True
+    lane: int
+    erasure: bytes
 
 
 class RewriteWindows(Call[list[WindowNow]]):
@@ -94,6 +107,7 @@ class Rewriter:
         is_refreshing: Callable[[], bool],
     ) -> None:
         self.handlers: Handlers = {RewriteWindows: self._rewrite_windows, RewriteRest: self._rewrite_rest}
+        self.handlers[CheckWindows] = self._check_windows
         self._calendar, self._ledger, self._objects, self._room = calendar, ledger, objects, room
         self._seals, self._sealer, self._catalogs, self._suspects = seals, sealer, catalogs, suspects
         self._pool, self._is_refreshing, self._one_at_a_time = pool, is_refreshing, asyncio.Lock()
@@ -103,6 +117,20 @@ class Rewriter:
         if self._calendar.page.erasure_step != step:
             raise RetryLater("the erasure has moved on")
         return Erased(self._calendar.erased.each[-1:])
+
+    async def _check_windows(self, call: CheckWindows) -> list[WindowNow]:
+        page, erasure = await self._calendar.refresh(), msgspec.json.decode(call.erasure, type=Erasure)
+        suspects = await self._suspects.objects(
+            call.lane, retained := range(page.alias_floor, page.closed + 1), erasure
+        )
+        if slots := suspects.slots:
+            manifests, seals = await self._seals.entries(call.lane, retained)
+            some = [[each] for each in seals if each.slot in slots]
+            some += [await self._seals.unfold(each) for each in manifests if not slots.isdisjoint(each.slots)]
+            for alike in filter(None, some):
+                async for _ in self._read(alike, suspects.include):
+                    pass
+        return []
 
     async def _rewrite_windows(self, call: RewriteWindows) -> list[WindowNow]:
         """A slot that closes later is sealed by a node that knows of the erasure."""
@@ -192,11 +220,16 @@ class Rewriter:
         self, seals: list[Seal], erased: Erased, may_have_them: Callable[[Copy], bool]
     ) -> AsyncIterator[_Lot]:
         """What is left of those objects of these windows that had their records, a few megabytes at a time."""
+        async for blobs, later_slots in self._read(seals, may_have_them):
+            yield await self._in_child(partial(_of_windows, blobs, erased)), later_slots
+
+    async def _read(
+        self, seals: list[Seal], may_have_them: Callable[[Copy], bool]
+    ) -> AsyncIterator[tuple[dict[Copy, bytes], set[int]]]:
         in_order = sorted(retained_objects(seals, self._calendar.page), key=lambda copy: -copy.serial)
         unread = {copy.digest: copy for copy in in_order if may_have_them(copy)}
         async for blobs in self._objects.fetch_many(list(unread), seals[0].holders, seals[0].lane):
-            some = await self._in_child(partial(_of_windows, {unread.pop(each): blobs[each] for each in blobs}, erased))
-            yield some, {copy.serial for copy in unread.values()}
+            yield {unread.pop(each): blobs[each] for each in blobs}, {copy.serial for copy in unread.values()}
         if unread and (lacked := set(unread.values()) & set(retained_objects(seals, await self._calendar.refresh()))):
             copy = min(lacked)  # it may be on a disk that comes back
             raise RetryLater(f"no node can give object {copy.digest}, of lane {copy.lane} and slot {copy.serial}")
@@ -204,11 +237,30 @@ class Rewriter:
     async def _rewrite_rest(self, call: RewriteRest) -> list[WindowNow]:
         erased, resealed = await self._erased_at(call.step), {(lane, start): now for lane, start, now in call.resealed}
         is_suspect = await self._suspects.versions(erased.each[0], resealed)
+        debts = await read_debts(self._ledger)
         for catalog in (each for each in self._catalogs if not isinstance(each, SealCatalog | GroupStorage)):
             for item in await catalog.scan(call.lane):
-                if not isinstance(item, Pointer) or is_suspect(item):
-                    await self._rewrite_item(item, erased, resealed)
+                is_due = not isinstance(item, Pointer) or is_suspect(item)
+                try:
+                    if (paid := await self._paid(item, debts.get(item.key, []))) and is_due:
+                        await self._rewrite_item(paid, erased, resealed)
+                except NoNodeHasIt:
+                    if self._calendar.page.level < DEBTS_LEVEL:
+                        raise
+                    if is_due:
+                        await owe(self._ledger, item.key, erased.each[0], {} if isinstance(item, Part) else resealed)
         return []
+
+    async def _paid(self, item: Stored, debts: list[Debt]) -> Stored | None:
+        """The item once earlier erasures have been applied to it, if anything is left of it."""
+        for debt in debts:
+            await self._rewrite_item(item, Erased([debt.erasure]), dict(debt.resealed))
+            await settle(self._ledger, debt)
+            if (entry := await self._ledger.get(item.key)) is None:
+                return None
+            if isinstance(item := msgspec.json.decode(entry.value, type=type(item)), CasePointer) and not item.case:
+                return None
+        return item
 
     async def _rewrite_item(self, item: Stored, erased: Erased, resealed: ResealedWindows) -> None:
         (copy,) = item.copies
@@ -251,7 +303,7 @@ class Rewriter:
             return None if copy.digest == LOST else await self._objects.fetch(copy.digest, item.holders, item.lane)
         except RetryLater as error:
             if copy in item.retained(await self._calendar.refresh()) and await self._ledger.get(item.key):
-                raise RetryLater(f"no node can give object {copy.digest}, of {item.key}") from error
+                raise NoNodeHasIt(f"no node can give object {copy.digest}, of {item.key}") from error
             return None
 
     async def _replace(self, old: Stored, new: Stored, made: list[bytes]) -> None:

@@ -8,8 +8,10 @@ from pathlib import Path
 import msgspec
 
 from shoal.access.audit import Audit
+from shoal.access.audit_parts import PARTS
 from shoal.casework.service import Casework
 from shoal.erasure.contents import predates
+from shoal.erasure.debts import keep_collecting, read_debts
 from shoal.erasure.finding import Finder, InDoubt, Request, Subject
 from shoal.erasure.following import ErasureFollower
 from shoal.erasure.keyring import Keyring
@@ -102,9 +104,15 @@ class Eraser:
             "follow erasures": self.follower.keep_memory_clear,
             "erase its disk": self.follower.keep_disk_clear,
             "look for what an erasure has missed": self._look_for_leftovers,
+            "erase from objects that have come back": partial(keep_collecting, self._keeper, self._may_begin_one),
             "note what has been withdrawn": self._keep_withdrawn_file,
             "keep the ledger's key": self.keyring.run,
         }
+
+    def _may_begin_one(self) -> bool:
+        """Those that a restore has brought along have the next numbers."""
+        due = self.follower.due_step
+        return self._steps.is_ours and due is not None and self._calendar.page.erasure_step >= due
 
     async def _take_steps(self) -> None:
         self.follower.due_step = step = await due_step(self._keeper.ledger)
@@ -140,6 +148,12 @@ class Eraser:
             ) from None
         if left := await self._finder.what_is_left(found):
             raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
+        for entry, debts in (await read_debts(self._keeper.ledger)).items():
+            if entry.startswith(PARTS) and any(each.erasure.number == erasure.number for each in debts):
+                raise CannotErase(
+                    f"erasure {erasure.number} has ended, but a part of the audit log ({entry}) cannot be read, "
+                    "and may name the person; the cluster takes them out of it if it comes back"
+                )
         counts = erasure.messages, len(erasure.names), len(erasure.shared)
         others = found.spared, found.nicks_unlisted, found.still_listed
         return ErasedPerson(erasure.number, erasure.until, *counts, away, *others, *await self._orders_with(erasure))
@@ -179,6 +193,7 @@ class Eraser:
                 return CannotErase(doubt)
             if len(found.erasure.encoded) > MOST_ENTRY_BYTES:
                 return CannotErase(f"nothing was erased: {len(found.names):,} names are too many for one erasure")
+            await self._steps.require_readable(found.erasure)
             if await self._calendar.begin_erasure(found.erasure):
                 return found
 

@@ -9,9 +9,10 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.erasure import keyring
+from shoal.erasure.debts import DEBTS_LEVEL
 from shoal.erasure.late_freeings import late_freeings_key
 from shoal.erasure.late_names import late_names_key
-from shoal.erasure.rewriting import RewriteRest, RewriteWindows, WindowNow
+from shoal.erasure.rewriting import CheckWindows, RewriteRest, RewriteWindows, WindowNow
 from shoal.ledger.encrypted import PLAIN_HISTORY
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.series import Replaced
@@ -100,6 +101,11 @@ class Steps:
             ):
                 return sorted(on_disk)
             await asyncio.sleep(POLL_S)
+
+    async def require_readable(self, erasure: Erasure) -> None:
+        """One that could not get past its first step must not begin, since all later ones would wait for it."""
+        if self._calendar.page.level >= DEBTS_LEVEL:
+            await self._on_every_lane(partial(CheckWindows, erasure=replace(erasure, sightings={}, counted={}).encoded))
 
     async def _take_step(self) -> None:
         step, erased = self._calendar.page.erasure_step, Erased(self._calendar.erased.each[-1:])

@@ -158,10 +158,10 @@ async def list_seals(request: web.Request) -> web.Response:
 @allow("admin")
 async def read_object(request: web.Request) -> web.Response:
     """Repair may have moved the object since its holders were listed, so their neighbours are asked too."""
-    keeper = parts_of(request).keeper
+    keeper, is_clear = parts_of(request).keeper, parts_of(request).eraser.follower.is_clear
     holders = request.query.get("holders", "").split(",")
     mates = [name for crew in keeper.calendar.placement().crews if set(crew) & set(holders) for name in crew]
-    blob = await keeper.objects.fetch(request.match_info["digest"], holders + mates)
+    blob = await keeper.objects.fetch(request.match_info["digest"], holders + mates, may_give=is_clear)
     return web.Response(body=blob, content_type="application/octet-stream")
 
 
@@ -169,6 +169,7 @@ async def read_object(request: web.Request) -> web.Response:
 @allow("admin")
 async def read_objects(request: web.Request) -> web.Response:
     asked, objects = await read_json(request, ObjectsAsked), parts_of(request).keeper.objects
-    async with aclosing(objects.fetch_many(asked.digests, asked.holders, asked.lane)) as answers:
+    is_clear = parts_of(request).eraser.follower.is_clear
+    async with aclosing(objects.fetch_many(asked.digests, asked.holders, asked.lane, is_clear)) as answers:
         found = await anext(answers, dict[str, bytes]())
     return web.Response(body=msgspec.msgpack.encode(found), content_type="application/vnd.msgpack")

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import ChainMap
-from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -21,6 +21,8 @@ FETCH_PATIENCE_S = 0.5
 PUTS_AT_ONCE, GETS_AT_ONCE = 4, 16
 MOST_ASKED = 2_048  # objects in one read
 GET_MANY_LEVEL = 5
+
+MayGive = Callable[[str], Awaitable[bool]]  # whether to ask a node; it raises RetryLater if that will soon change
 
 log = logging.getLogger(__name__)
 
@@ -150,19 +152,29 @@ class Objects:
                 return holders()
         raise RetryLater(f"only {len(holders())} of {', '.join(nodes)} could store an object")
 
-    async def fetch(self, digest: str, holders: Sequence[str], lane: int | None = None) -> bytes:
+    async def fetch(
+        self, digest: str, holders: Sequence[str], lane: int | None = None, may_give: MayGive | None = None
+    ) -> bytes:
         """From this node if it can, else from a holder or the lane's present crew."""
+
+        async def ask(name: str) -> bytes:
+            if may_give and not await may_give(name):
+                raise RetryLater(f"{name} has yet to erase its disk")
+            return await self._network.call(name, Get(digest))
+
         if digest in self._borrowed:
             return self._borrowed[digest]
-        sources = (partial(self._network.call, name, Get(digest)) for name in self._sources(holders, lane))
-        return await first_answer(sources, FETCH_PATIENCE_S)
+        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
 
     async def fetch_many(
-        self, digests: Sequence[str], holders: Sequence[str], lane: int | None = None
+        self, digests: Sequence[str], holders: Sequence[str], lane: int | None = None, may_give: MayGive | None = None
     ) -> AsyncGenerator[dict[str, bytes], None]:
         """The objects by digest, a few megabytes at a time. Those that no node can give are left out."""
-        lacked = list(digests)
+        lacked, awaited = list(digests), ""
         for name in sorted(self._sources(holders, lane), key=self._network.is_down):
+            if lacked and may_give and not (may := await or_none(may_give(name))):
+                awaited = name if may is None else awaited
+                continue
             unasked, lacked = lacked, []
             while unasked and (blobs := await or_none(self._get_many(name, unasked[:MOST_ASKED]))):
                 asked, unasked = unasked[: len(blobs)], unasked[len(blobs) :]
@@ -173,6 +185,8 @@ class Objects:
                 if sound:
                     yield sound
             lacked += unasked
+        if lacked and awaited:
+            raise RetryLater(f"{awaited} cannot be asked yet")
 
     async def _get_many(self, name: str, digests: list[str]) -> list[bytes | None]:
         if name == self._name or self._calendar.page.level >= GET_MANY_LEVEL:
