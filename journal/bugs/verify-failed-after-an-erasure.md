@@ -32,4 +32,9 @@ be told from the second.
 
 **Cost.** An erasure reads the person's lanes about twice more.
 
-**Test.** The last two tests of `tests/erasure/test_verifying.py`, and an expected failure in `tests/test_known_issues.py`.
+**Test.** The tests of counts in `tests/erasure/test_verifying.py`, and an expected failure in `tests/test_known_issues.py`.
+
+## Counting stopped after four seconds
+
+A model that compared the manuals of two releases found that counting had come to stop after 4 seconds and 16 versions, so `verify` only bounded the rest.
+It has its 30 seconds again. Erasing somebody who spoke all month takes that much longer. The last test of `tests/erasure/test_verifying.py` shows it.

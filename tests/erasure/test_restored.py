@@ -96,6 +96,19 @@ def test_a_stranger_is_spared_although_slots_close_before_the_erasure_has_its_tu
         assert [each["id"] for each in new.messages(began, began + 1)] == ["hers"]
 
 
+def test_a_nick_that_only_the_backup_knows_takes_its_person_unless_several_have_shown_it(tmp_path):
+    nicks = {"key1": "Annie", "key2": "Alex", "key3": "Alex", "key4": "Bo"}
+    with rig(1, clock=START, retain_s=1800) as old:
+        publish(old, START, [sighting(user, START + 50, user) | {"nick": nicks[user]} for user in nicks])
+        shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
+        much_later(old, START + 7200)
+        for nick in ("Annie", "Alex"):
+            shoal("erase", nick, "--cluster", old.directory)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        assert sorted(each["id"] for each in new.messages(START, END)) == ["key2", "key3", "key4"]
+        assert "2 restored messages" in str(new.status()["troubles"])
+
+
 @known("The entry is the same if it found a later holder of the name in results alone, so status asks.")
 def test_an_entry_that_does_not_say_whether_it_found_anybody_takes_the_backups_other_names(tmp_path):
     with rig(1, clock=START, retain_s=1800) as old:

@@ -1,10 +1,15 @@
 """Which differences `verify` excuses in a version that somebody has been erased from."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from shoal import __version__
+from shoal.casework.speakers import Utterance
 from shoal.central.check import Central, report_on
 from shoal.detector.findings import Findings, Group, Rejected
+from shoal.erasure.counting import VersionCounter
 from shoal.refresh.result import Coverage, Erasures, Result
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, sighting
@@ -91,3 +96,16 @@ def test_it_says_what_an_erasure_has_left_it_unable_to_check(taken, unchecked):
     result.erased = Erasures(3, ["whole"], *taken)
     report = report_on(result, Central(*((97, 19) if unchecked else (100, 20)), Findings([WHOLE], 0.5, [])))
     assert (report.ok, [each.partition(",")[0] for each in report.not_checked]) == (bool(unchecked), unchecked)
+
+
+async def test_versions_are_counted_for_longer_than_a_few_seconds():
+    class Slow(VersionCounter):
+        async def _in(self, pointer):
+            return await asyncio.sleep(0.1, (1, 1))
+
+    async def pointers(versions):
+        return [SimpleNamespace(version=each, start=START, end=END, failure=None) for each in versions]
+
+    archive = SimpleNamespace(head=SimpleNamespace(runs=[range(45)]), pointers=pointers)
+    counter = Slow(archive, None, None, {"ann"}, [Utterance("ann", START, "", "m")])
+    assert await counter.by_version(0) == dict.fromkeys(range(45), (1, 1))

@@ -1,5 +1,7 @@
 """Versions expire although some numbers among them have no pointer."""
 
+import os
+
 from msgspec.structs import replace
 
 from shoal.refresh.archive.head import VersionNumbers
@@ -68,6 +70,20 @@ def test_long_results_expire_after_a_restore_from_a_time_when_none_was_left(tmp_
         for hour in range(8, 14):
             hour_passes(*new, hour)
         wait_for(lambda: first not in long_ends(*new), "it to expire")
+
+
+def test_status_fails_if_expiry_has_stopped(tmp_path, monkeypatch):
+    stuck = "from shoal.refresh.lead import retention; retention.floor = lambda head, page: 0"
+    (tmp_path / "sitecustomize.py").write_text(stuck)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=START, retain_s=RETAIN_S) as cluster:
+        for end in (START + 900, *range(START + 2 * KEPT_S, START + 3 * KEPT_S, 900)):
+            cluster.close_through(end - 900)
+            cluster.save([sighting(f"m{end}", end - 890)])
+            cluster.close_through(end)
+            cluster.latest(lambda result, end=end: result["to"] == end)
+        troubles = {each["cause"]: each["text"] for each in cluster.status()["troubles"]}
+        assert "messages and results" in troubles.get("expiry_overdue", "")
 
 
 def test_a_second_restore_still_skips_the_numbers_among_which_the_oldest_lies():

@@ -9,6 +9,7 @@ import os
 import sqlite3
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 from urllib.parse import unquote_to_bytes, urlsplit
@@ -21,7 +22,7 @@ from shoal.access.table import sha256_of
 from shoal.backup.folder import FILE_NAME, Backup, BackupFolder
 from shoal.backup.withdrawals import Withdrawals
 from shoal.client import manifest
-from shoal.client.cluster import Cluster
+from shoal.client.cluster import Cluster, Refused
 from shoal.client.erasing import erase
 from shoal.deploy.deployment import HOSTS, NODE_FILE, ORIGIN_FILE, Deployment
 from shoal.deploy.local.layout import LocalFolder
@@ -39,7 +40,7 @@ from shoal.runtime.terminal import note
 
 WITHDRAWN = "withdrawn"  # in a backup, it is among the objects
 BACKUPS = "backups"
-LOOK_EVERY_S = 0.25
+LOOK_EVERY_S, RECORD_EVERY_S = 0.25, 10.0
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
 
@@ -59,9 +60,17 @@ def _or_say_so(where: Path) -> Iterator[None]:
 
 
 async def erase_for_good(cluster: Cluster, directory: Path, name: str, at: float | None) -> ErasedPerson:
-    erased = await erase(cluster, name, at)
-    await record(cluster, directory)
-    return erased
+    """An erasure that has begun goes on without its caller, so it is also recorded meanwhile, and if the wait ends."""
+    erasing = asyncio.create_task(erase(cluster, name, at))
+    try:
+        while not (await asyncio.wait([erasing], timeout=RECORD_EVERY_S))[0]:
+            with contextlib.suppress(CommandError, TimeoutError):
+                keep(await asyncio.wait_for(_of_cluster(cluster), RECORD_EVERY_S), directory)
+    finally:
+        failure = None if erasing.cancel() else erasing.exception()
+        if failure is None or (isinstance(failure, Refused) and failure.status == HTTPStatus.CONFLICT):
+            await record(cluster, directory)
+    return erasing.result()
 
 
 async def record(cluster: Cluster, directory: Path) -> None:

@@ -31,6 +31,8 @@ from shoal.windows.store.objects import Objects
 PATIENCE_S, MATE_PATIENCE_S = 5.0, 1.0
 IN_LANE_LEVEL = 5
 
+Nick = str | int  # folded, or its stable hash, which only a restored cluster asks for
+
 
 class _Searched(msgspec.Struct, array_like=True):
     """The names that showed the nick in one node's copy of an open slot, or else in all the lane's closed ones."""
@@ -45,7 +47,7 @@ class WhoShowed(Call[list[_Searched]]):
 
     traffic = "casework"
     route: Route
-    nick: str
+    nick: Nick
     closed: int
 
 
@@ -54,22 +56,25 @@ class WhoShowedInLane(Call[_Searched]):
 
     traffic = "casework"
     lane: int
-    nick: str
+    nick: Nick
     closed: int
 
 
-def _showing(nick: str, parts: Iterable[bytes]) -> list[str]:
-    return list({name for blob in parts for name, shown in blobs.nicks(blob) if fold(shown) == nick})
+def _hashed(nick: Nick) -> int:
+    return stable_hash(nick) if isinstance(nick, str) else nick
 
 
-def _showing_in_objects(nick: str, objects: Iterable[bytes]) -> list[str]:
+def _showing(nick: Nick, parts: Iterable[bytes]) -> list[str]:
+    wanted, pairs = _hashed(nick), {pair for blob in parts for pair in blobs.nicks(blob)}
+    return list({name for name, shown in pairs if stable_hash(fold(shown)) == wanted})
+
+
+def _showing_in_objects(nick: Nick, objects: Iterable[bytes]) -> list[str]:
     def records(stored: bytes) -> bytes:
         blob, columns, _ = Opened.of(stored)
         if columns is None:
             return blob
-        return columns.records(
-            (columns.nick.folded_hashes() == np.uint64(stable_hash(nick)))[columns.nick.entries], blob
-        )
+        return columns.records((columns.nick.folded_hashes() == np.uint64(_hashed(nick)))[columns.nick.entries], blob)
 
     return _showing(nick, map(records, objects))
 
@@ -92,7 +97,7 @@ class Nicks:
         }
         self._one_at_a_time = asyncio.Lock()
 
-    async def names_showing(self, nick: str) -> set[str]:
+    async def names_showing(self, nick: Nick) -> set[str]:
         """In every retained message that has been acknowledged. Raises RetryLater if some could not be searched."""
         page = await self._calendar.refresh()
         found = await self._search_share(WhoShowed(Route.from_node(self._name, self._calendar), nick, page.closed))
@@ -128,10 +133,10 @@ class Nicks:
         mine, theirs = await asyncio.gather(_in_time(searches), rest)
         return [*mine, *theirs]
 
-    async def _search_closed(self, nick: str, lane: int, closed: int) -> _Searched:
+    async def _search_closed(self, nick: Nick, lane: int, closed: int) -> _Searched:
         return _Searched(lane, None, await self._search_sealed(nick, lane, range(closed + 1)))
 
-    async def _search_open(self, nick: str, window: Window) -> _Searched:
+    async def _search_open(self, nick: Nick, window: Window) -> _Searched:
         names, after = list[str](), START
         async with self._one_at_a_time:
             while True:
@@ -146,9 +151,9 @@ class Nicks:
             raise RetryLater("this node cannot vouch for the window")
         return _Searched(*window, list(set(names)))
 
-    async def _search_sealed(self, nick: str, lane: int, slots: range) -> list[str]:
+    async def _search_sealed(self, nick: Nick, lane: int, slots: range) -> list[str]:
         names = set[str]()
-        async for some in self._segments.objects_with(lane, Terms(nicks=[nick]), slots, once=True):
+        async for some in self._segments.objects_with(lane, Terms(nick_hashes=[_hashed(nick)]), slots, once=True):
             async for stored in fetched(self._objects, some):
                 names.update(await asyncio.to_thread(_showing_in_objects, nick, stored.values()))
         return list(names)

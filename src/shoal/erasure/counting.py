@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from bisect import bisect_left
 from collections.abc import Iterable
 
@@ -18,7 +17,6 @@ from shoal.windows.erasures import Counts, Erased, Erasure
 
 POINTERS_AT_ONCE = 1_000
 PATIENCE_S = 30.0
-BUDGET_S, LEAST_COUNTED = 4.0, 16  # somebody who spoke all month is in thousands of versions
 
 
 class VersionCounter:
@@ -43,10 +41,7 @@ class VersionCounter:
                             counts[each.version] = 0, 0
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S):
-                until = time.monotonic() + BUDGET_S
-                for number, pointer in enumerate(reversed(counted)):
-                    if number >= LEAST_COUNTED and time.monotonic() > until:
-                        break
+                for pointer in reversed(counted):
                     with contextlib.suppress(RetryLater, NotRetained, TooHeavy):
                         if found := await self._in(pointer):
                             counts[pointer.version] = found

@@ -151,6 +151,21 @@ class Finder:
                     return joined(erasure, more, backup_end)
                 who = people.holders.at(asked.name, asked.at or 0.0)
                 erasure = _doubting(erasure, (await survey.all_of(who)).said_by(who))
+        is_one_word = not erasure.messages and erasure.words == {erasure.founder}
+        return await self._by_nick(erasure, names) if is_one_word and not any(map(people.named, names)) else erasure
+
+    async def _by_nick(self, erasure: Erasure, in_results: set[str]) -> Erasure:
+        """What was typed is nobody's name in the backup, so it may be a nick there."""
+        survey = self.new_survey()
+        holders = await survey.including(await self._casework.nicks.names_showing(erasure.founder))
+        for nick in in_results | {each.nick for each in holders.said if stable_hash(each.nick) == erasure.founder}:
+            if erasure.found_nobody:
+                with contextlib.suppress(InDoubt, TooLarge):
+                    return joined(
+                        erasure, (await self.find(Request(nick, None), erasure.number, erasure.until)).erasure, 0
+                    )
+            for who in {who for who, _ in holders.showing(nick)}:
+                erasure = _doubting(erasure, holders.said_by(who))
         return erasure
 
     async def _meant(self, asked: Request, search: _Search) -> tuple[Identity, int]:

@@ -36,6 +36,7 @@ class Signs(NamedTuple):
     silent_since: int | None = None
     failed: Sequence[FailedRange] = ()
     leftovers: Sequence[Leftover] = ()
+    overdue_stores: Sequence[str] = ()
     members_down: Sequence[str] = ()
     stopped_relays: Sequence[str] = ()
     far_clocks: Sequence[FarClock] = ()
@@ -155,6 +156,8 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
     if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
+    if signs.overdue_stores and not (signs.failed or signs.missing_windows):  # those are named, and hold expiry up
+        yield Trouble("expiry_overdue", f"the oldest {' and '.join(signs.overdue_stores)} should have expired long ago")
     if doubted := [each for each in signs.leftovers if each.is_in_doubt]:
         messages = _count(sum(each.messages for each in doubted), "restored message", "restored messages")
         times = _some([repr(each.through) for each in doubted])

@@ -30,6 +30,7 @@ Cause = Literal[
     "copies_short",
     "webhooks_failing",
     "erasure_incomplete",
+    "expiry_overdue",
 ]
 
 

@@ -11,6 +11,7 @@ from shoal.erasure.leftovers import read_leftovers
 from shoal.ledger.interface import Ledger
 from shoal.node.comparisons import Marks
 from shoal.node.health import Signs, lately_stopped, silent_since, summary, troubles, unclosed_since, zones_caution
+from shoal.node.overdue import overdue_stores
 from shoal.node.parts import Parts
 from shoal.node.relays import LastHeard, last_heard, silent
 from shoal.node.status import FailedRange, LongStatus, NodeStatus, Slot, Status
@@ -201,6 +202,7 @@ async def survey(parts: Parts) -> Surveyed:
         far_clocks=head.far_clocks(page.timing.horizon_s),
         failed=failed,
         leftovers=await read_leftovers(keeper.ledger, keeper.calendar),
+        overdue_stores=await overdue_stores(parts.refresher.archive, keeper.calendar.page),
         missing_windows=missing,
         overdue_s=parts.refresher.lead.overdue_s,
         unpublished=await _unpublished(parts, head, now),

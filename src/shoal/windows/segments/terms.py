@@ -43,12 +43,14 @@ class Terms(NamedTuple):
     hosts: Collection[int] = ()
     name_hashes: Collection[int] = ()
     keys: Numbers = np.empty(0, np.uint64)
+    nick_hashes: Collection[int] = ()
 
     def fingerprints(self) -> Numbers:
         """Distinct and ascending."""
         names = np.concatenate([stable_hashes(self.names), _numbers(self.name_hashes)])
         plain = _plain(names, stable_hashes(self.rooms), _numbers(self.words), _numbers(self.hosts), self.keys)
-        return np.union1d(plain, _fingerprints(stable_hashes(self.nicks) + _NICK))
+        nicks = np.concatenate([stable_hashes(self.nicks), _numbers(self.nick_hashes)])
+        return np.union1d(plain, _fingerprints(nicks + _NICK))
 
 
 class ObjectTerms(NamedTuple):
