@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token, sha256_of
 from shoal.backup.catching_up import caught_up
 from shoal.backup.folder import BackupFolder
-from shoal.backup.records import WITHDRAWN, surviving
+from shoal.backup.places import WITHDRAWN
+from shoal.backup.records import surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
 from shoal.deploy.local import cluster as local

@@ -12,7 +12,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, NoReturn
-from urllib.parse import unquote_to_bytes, urlsplit
 
 import msgspec
 import xxhash
@@ -20,17 +19,17 @@ from msgspec.structs import replace
 
 from shoal.access.table import sha256_of
 from shoal.backup.folder import FILE_NAME, Backup, BackupFolder
+from shoal.backup.places import BACKUPS, WITHDRAWN, path_of
 from shoal.backup.withdrawals import Withdrawals
 from shoal.client import manifest
 from shoal.client.cluster import Cluster, Refused
 from shoal.client.erasing import erase
-from shoal.deploy.deployment import HOSTS, NODE_FILE, ORIGIN_FILE, Deployment
+from shoal.deploy.deployment import HOSTS
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.revoking import issued_in
 from shoal.erasure.service import ErasedPerson
 from shoal.erasure.withdrawn import WITHDRAWN_FILE, WITHDRAWN_KEYS, WithdrawnEntries
 from shoal.ledger.sqlite.database import entries_at_rest
-from shoal.node.config import read_node_config
 from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
 from shoal.runtime.configs import read_config
@@ -38,8 +37,6 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import note
 
-WITHDRAWN = "withdrawn"  # in a backup, it is among the objects
-BACKUPS = "backups"
 LOOK_EVERY_S, RECORD_EVERY_S = 0.25, 10.0
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
@@ -93,15 +90,6 @@ def keep(withdrawals: Withdrawals, directory: Path) -> None:
         for backup in set(_backups_of(directory)):
             keep_in(backup / OBJECTS, withdrawals)
     keep_in(directory, withdrawals)
-
-
-def follow_host(folder: Path) -> None:
-    """Follows a host's node, if the operator's folder is on this machine. Another user could not read what it wrote."""
-    with contextlib.suppress(CommandError, OSError):
-        directory = path_of(read_config(folder / ORIGIN_FILE, str, "the place of the operator's folder"))
-        node = read_node_config(folder / NODE_FILE)
-        if directory.stat().st_uid == os.geteuid() and Deployment.read(directory).first_tokens == node.first_tokens:
-            follow_nodes(directory, Path(node.dir))
 
 
 def follow_nodes(directory: Path, data: Path | None = None) -> NoReturn:
@@ -212,8 +200,3 @@ def _found_in(folder: Path) -> list[Surviving]:
     except (CommandError, OSError, sqlite3.Error, msgspec.DecodeError, KeyError) as error:
         note(f"Not all that {folder} knows of revocations and erasures could be read: {error}")
     return [*(Surviving(each, False) for each in found), *(Surviving(each, True) for each in ledgers)]
-
-
-def path_of(uri: str) -> Path:
-    """A path is stored as a URI, since it need not be text."""
-    return Path(os.fsdecode(unquote_to_bytes(urlsplit(uri).path)))
