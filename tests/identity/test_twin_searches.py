@@ -71,6 +71,21 @@ def test_twins_are_found_though_other_nodes_have_an_old_calendar_or_they_lie_far
         wait_until_each_counts_once(cluster)
 
 
+def test_a_query_finds_twins_far_back_before_the_lead_has_searched_so_deep(patched):
+    patched("""
+import shoal.refresh.twin_search as s, shoal.refresh.lead.twin_review as r
+s.SEARCHED_SLOTS, r.TwinReview.has_work = 1, lambda *_: False
+""")
+    with rig(1, clock=float(NOON), lanes=2) as cluster:
+        say(cluster, later := NOON + 3600)
+        cluster.save(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(TALK))
+        cluster.close_through(later + 150)
+        assert cluster.query(later, later + 150)["messages"] == 0
+        cluster.close_through(later + 900)
+        wait_for_review(cluster, later + 900)
+        assert (cluster.query(later, later + 900)["messages"], ask(cluster, "search")["total"]) == (0, len(TALK))
+
+
 def test_a_search_that_an_earlier_release_answered_is_made_again(patched, tmp_path):
     (mark := tmp_path / "old").touch()
     patched(FINDS_NOTHING.format(mark=str(mark)))

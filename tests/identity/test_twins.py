@@ -15,7 +15,7 @@ from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 from tests.identity.scenes import Saved, listed
 from tests.identity.test_far_clocks import NOON, newest
-from tests.search.test_equals_scan import wait_for_review
+from tests.search.test_equals_scan import ask, wait_for_review
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, chatter, sighting
 
@@ -66,19 +66,16 @@ def test_a_link_that_goes_on_gains_only_its_new_times_unless_its_gaps_have_widen
     assert list(gained((link,), wider)) == [TwinLink(9000, 10_050, 3600, 3750)]
 
 
-def test_twins_that_find_no_room_are_reported():
+def test_twins_that_find_no_room_take_turns_and_are_reported():
     few = joined(links_for(Counter({(100, 10): 9, (101, 50): 1}), 150, {10: 500}, 500, lambda _: 6), 150)
-    assert (few[0], are_capped(few, 15_000, 15_150), are_capped(few, 15_150, 15_300)) == (
-        TwinLink(15_000, 15_150, 13_500, 13_500),
-        False,
-        True,
-    )
-    many = joined((TwinLink(9000 + 300 * n, 9150 + 300 * n, 900, 900) for n in range(2 * MOST_LINKS)), 150)
-    assert (len(many), are_capped(many, 9000, 9150), are_capped(many, many[-1].since, many[-1].until)) == (
-        MOST_LINKS,
-        True,
-        False,
-    )
+    assert few == (TwinLink(15_000, 15_150, 13_500, 13_500), TwinLink(15_150, 15_300, in_turns=(7650, 7650)))
+    assert (are_capped(few, 15_000, 15_150), are_capped(few, 15_150, 15_300)) == (False, True)
+    links = [TwinLink(9000 + 300 * n, 9150 + 300 * n, *[900 + n % 7 * 450] * 2) for n in range(3 * MOST_LINKS // 2)]
+    many = joined(links, 150)
+    assert len(many) == MOST_LINKS and joined(many, 150) == many
+    for link in links:
+        (around,) = (each for each in many if each.overlaps(link.since, link.until))
+        assert around.covers(link) and are_capped((around,), link.since, link.until) == (around != link)
 
 
 def test_the_cap_goes_by_the_records_that_each_range_has_to_read():
@@ -148,36 +145,44 @@ def test_there_may_be_more_far_errors_than_the_world_has_zones():
         assert not any(each["coverage"]["clocks_capped"] for each in newest(cluster).values())
 
 
-@pytest.fixture(scope="module")
-def beyond_a_cap(tmp_path_factory):
-    """What a query, a search and the newest version say of a backlog whose twins are too many."""
-    (folder := tmp_path_factory.mktemp("capped")).joinpath("sitecustomize.py").write_text(
-        "import shoal.refresh.twin_search as s; s.MOST_FAR_RECORDS = 0"
-    )
-    talk, later = chatter(4, NOON, NOON + 900), NOON + 3600
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
-        with rig(1, clock=float(NOON), lanes=2) as cluster:
-            cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
-            cluster.close_through(later)
-            wait_for_review(cluster, later)  # or that might find the twins before the range has its first version
-            cluster.save(each | {"relay": "held", "ts": later + n / 100} for n, each in enumerate(talk))
-            cluster.close_through(later + 150)
-            query, search = cluster.query(later, later + 150), cluster.when_sealed("GET", "/v1/search").json()
-            cluster.close_through(later + 900)
-            version = cluster.latest(lambda it: it["from"] == later and it["coverage"]["clocks_capped"])
-    return query, search, version
+CAPS = {
+    "records": "import shoal.refresh.twin_search as s; s.MOST_FAR_RECORDS = 0",
+    "links": "import shoal.identity.twins as t; t.MOST_LINKS = 1",
+}
 
 
-def test_an_answer_beyond_a_cap_on_far_copies_says_so(beyond_a_cap):
-    query, search, version = beyond_a_cap
-    assert [each["coverage"]["clocks_capped"] for each in (query, search, version)] == [True] * 3
-    assert query["coverage"]["unmeasured"] == version["coverage"]["unmeasured"] == ["held"]
+@pytest.mark.parametrize("cap", CAPS)
+def test_far_copies_beyond_a_cap_count_nowhere(cap, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(f"{CAPS[cap]}\nimport shoal.refresh.unread_twins as u; u.TURN_S = 900")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    talk = [sighting(n, NOON + 300 * (n % 5) + n, f"user{n}", f"word{n}") for n in range(20)]
+    held = [each | {"relay": "held", "ts": NOON + 5400 + n / 100} for n, each in enumerate(talk)]
+    held[0]["user"], later, end = "guest", NOON + 5400, NOON + 7200
+    with rig(1, clock=float(NOON), lanes=2) as cluster:
+        cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+        cluster.close_through(later)
+        wait_for_review(cluster, later)
+        cluster.save([*held, {"ts": later, "user": "guest", "same_as": "user0"}, sighting("own", later, relay="held")])
+        cluster.close_through(later + 150)
 
+        def totals(until):
+            asked = cluster.query(later, until)["messages"], len(cluster.messages(later, until))
+            return *asked, cluster.query(NOON, until)["messages"], ask(cluster, "search")["total"]
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their twins are not read.")
-def test_far_copies_beyond_a_cap_count_nowhere(beyond_a_cap):
-    assert beyond_a_cap[-1]["messages"] == 0
+        assert totals(later + 150) == (1, 1, 21, 21), "before the lead has looked"
+        cluster.close_through(end)
+        wait_for(lambda: counts(cluster) == {NOON: 12, NOON + 900: 8, later: 1}, "each message to count once")
+        assert totals(end) == (1, 1, 21, 21)
+        answers = newest(cluster)[later], cluster.query(later, end), ask(cluster, "search")
+        assert [each["coverage"]["clocks_capped"] for each in answers] == [True] * 3
+
+        def long_totals():
+            long = cluster.call("GET", "/v1/results/long").json()
+            return long.get("to"), long.get("messages")
+
+        wait_for(lambda: long_totals() == (end, 21), "the long result")
+        for which in ["--long"], ["--version", answers[0]["version"]]:
+            assert shoal_json("verify", "--cluster", cluster.directory, *which)["ok"]
 
 
 @pytest.mark.parametrize("more", [0, 50_000])

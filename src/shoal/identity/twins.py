@@ -6,7 +6,7 @@ What the rows there are copies of is left to the other rules.
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from itertools import chain, groupby, islice
+from itertools import chain, groupby, islice, pairwise, starmap
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, ranges
-from shoal.identity.clocks import AGREE_S, Clocks
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
 from shoal.native.sightings import outermost
 from shoal.records.marks import NO_RELAY
 from shoal.records.record import mixed, stable_hashes
@@ -164,28 +164,49 @@ def taking_part(
 class TwinLink(msgspec.Struct, frozen=True, order=True, array_like=True):
     """Messages from `since` to `until` have twins `least` to `most` seconds earlier.
 
-    With no such gap, it says that they have twins which found no room.
+    If those lie among too many records to be read at once, the two gaps are `in_turns` instead. A link with no gap at
+    all says only that there may be twins.
     """
 
     since: int
     until: int
     least: int = 0
     most: int = 0
+    in_turns: tuple[int, ...] = ()
+
+    @property
+    def plain(self) -> "TwinLink":
+        return TwinLink(self.since, self.until, self.in_turns[0], self.in_turns[1]) if self.in_turns else self
+
+    def taking_turns(self) -> "TwinLink":
+        return TwinLink(self.since, self.until, in_turns=self.in_turns or (self.least, self.most))
+
+    def overlaps(self, start: int, end: int) -> bool:
+        return start < self.until and self.since < end
 
     def across(self, start: int, end: int) -> Iterator[tuple[int, int]]:
         """Where the twins of the messages from `start` to `end` are."""
-        earlier = max(start, self.since) - self.most, min(end, self.until) - self.least
-        later = max(start + self.least, self.since), min(end + self.most, self.until)
-        if self.most and start < self.until and self.since < end:
-            yield earlier
-        if self.most and later[0] < later[1]:
-            yield later
+        yield from self.earlier(start, end)
+        yield from self.later(start, end)
+
+    def earlier(self, start: int, end: int) -> Iterator[tuple[int, int]]:
+        if (link := self.plain).most and link.overlaps(start, end):
+            yield max(start, link.since) - link.most, min(end, link.until) - link.least
+
+    def later(self, start: int, end: int) -> Iterator[tuple[int, int]]:
+        link = self.plain
+        since, until = max(start + link.least, link.since), min(end + link.most, link.until)
+        if link.most and since < until:
+            yield since, until
 
     def covers(self, other: "TwinLink") -> bool:
-        return (
-            self.since <= other.since < other.until <= self.until
-            and self.least <= other.least <= other.most <= self.most
-        )
+        return _around(self, other) == self.plain
+
+
+def _around(one: TwinLink, other: TwinLink) -> TwinLink:
+    one, other = one.plain, other.plain
+    times = min(one.since, other.since), max(one.until, other.until)
+    return TwinLink(*times, min(one.least, other.least), max(one.most, other.most))
 
 
 TwinLinks = tuple[TwinLink, ...]
@@ -198,7 +219,7 @@ def links_for(
     most_records: int,
     horizon_at: Callable[[int], int],
 ) -> list[TwinLink]:
-    """Those with the most twins come first, until a horizon's slots have `most_records` to read beyond their look-back.
+    """Once a horizon's slots have `most_records` to read beyond their look-back, those with fewer twins take turns.
 
     Each slot has so many `records` in its largest lane, and `horizon_at` gives its horizon in slots.
     """
@@ -208,19 +229,43 @@ def links_for(
         if not is_near and (reader, earlier) not in read and spent[reader] < most_records:
             read.add((reader, earlier))
             spent[reader] += records.get(earlier, 0)
-        gap = (later - earlier) * window_s if is_near or (reader, earlier) in read else 0
-        links.append(TwinLink(later * window_s, (later + 1) * window_s, gap, gap))
+        gap = (later - earlier) * window_s
+        link = TwinLink(later * window_s, (later + 1) * window_s, gap, gap)
+        links.append(link if is_near or (reader, earlier) in read else link.taking_turns())
     return links
 
 
 def uncapped_in(links: Iterable[TwinLink], since: int, until: int) -> Iterator[TwinLink]:
-    """They no longer say that any twins from this time found no room."""
+    """Without the marks by which release 0.5.0 said that twins from this time had found no room."""
     for link in links:
         parts = replace(link, until=min(link.until, since)), replace(link, since=max(link.since, until))
-        yield from [link] if link.most else (each for each in parts if each.since < each.until)
+        yield from [link] if link.plain.most else (each for each in parts if each.since < each.until)
 
 
 def joined(links: Iterable[TwinLink], window_s: int) -> TwinLinks:
+    """At most `MOST_LINKS`, which cover all of these."""
+    links = set(links)
+    turning = _runs((each.plain for each in links if each.in_turns), window_s)
+    kept = [*_runs((each for each in links if not each.in_turns), window_s), *map(TwinLink.taking_turns, turning)]
+    marks, kept = [each for each in kept if not each.plain.most], [each for each in kept if each.plain.most]
+    while (excess := min(len(marks) + len(kept) - MOST_LINKS, len(kept) // 2)) > 0:
+        kept = _fewer(kept, excess, window_s)
+    return tuple(sorted(chain(marks, kept), key=lambda each: (each.until, each)))
+
+
+def _fewer(links: list[TwinLink], by: int, window_s: int) -> list[TwinLink]:
+    """Joins the neighbours that leave the least to read. Nobody knows how many records that is, so they take turns."""
+    links = sorted(links, key=attrgetter("plain"))
+    both, taken, wide = list(starmap(_around, pairwise(links))), set[int](), list[TwinLink]()
+    areas = [(each.until - each.since) * (each.most - each.least + window_s) for each in both]
+    for at in np.argsort(areas, kind="stable")[:by].tolist():
+        if taken.isdisjoint((at, at + 1)):
+            taken.update((at, at + 1))
+            wide.append(both[at].taking_turns())
+    return [*wide, *(each for at, each in enumerate(links) if at not in taken)]
+
+
+def _runs(links: Iterable[TwinLink], window_s: int) -> list[TwinLink]:
     """A steady error's are one, and so are those of a backlog that was stamped in one slot."""
     wide, long = list[TwinLink](), list[TwinLink]()
     for each in sorted(set(links)):
@@ -234,18 +279,13 @@ def joined(links: Iterable[TwinLink], window_s: int) -> TwinLinks:
         long += (other for other in ongoing if other.until < each.since)
         ongoing = [other for other in ongoing if other.until >= each.since]
         for at, other in enumerate(ongoing):
-            both = TwinLink(
-                other.since, max(other.until, each.until), min(other.least, each.least), max(other.most, each.most)
-            )
+            both = _around(other, each)
             if other.covers(each) or (both.most - both.least <= window_s and bool(both.least) == bool(both.most)):
                 ongoing[at] = both
                 break
         else:
             ongoing.append(each)
-    long = sorted(chain(long, ongoing), key=lambda each: (each.until, each))
-    if lost := long[: -MOST_LINKS + 1] * (len(long) > MOST_LINKS):
-        long[: len(lost)] = [TwinLink(min(each.since - each.most for each in lost), lost[-1].until)]
-    return tuple(long)
+    return [*long, *ongoing]
 
 
 def gained(before: TwinLinks, after: TwinLinks) -> Iterator[TwinLink]:
@@ -257,17 +297,21 @@ def gained(before: TwinLinks, after: TwinLinks) -> Iterator[TwinLink]:
 
 
 def are_capped(links: TwinLinks, start: int, end: int, kept_from: int = 0) -> bool:
-    """Whether the range has twins that cannot be read, since they found no room or lie before `kept_from`."""
+    """Whether the range has twins that it does not read: they take turns, are unknown, or lie before `kept_from`."""
     has_expired = any(since < kept_from for each in links for since, _ in each.across(start, end))
-    return has_expired or any(not each.most and each.since < end and start < each.until for each in links)
+    return has_expired or any(not each.most and each.overlaps(start, end) for each in links)
 
 
 def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s: int) -> Iterator[tuple[int, int]]:
     """Where a range's far copies are: across its links, and where a far clock's known error points.
 
     That also finds the copies under another of a person's names, and those in windows that are still open.
+    Of the twins that take turns, it has only those which another range may have had in its look-back.
     """
-    yield from chain.from_iterable(each.across(start, end) for each in links)
+    for link in links:
+        first = max(start, link.since) - 2 * horizon_s if link.in_turns else -FOREVER
+        yield from ((max(since, first), until) for since, until in link.earlier(start, end) if first < until)
+        yield from link.later(start, end)
     for each in clocks:
         since, until = max(start, each.since), min(end, each.holds_until)
         is_shown = each.is_steady and not (each.against and each.at_times)

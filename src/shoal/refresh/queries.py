@@ -12,7 +12,7 @@ from shoal.identity.twins import TwinLink, TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.expired_twins import twinned_in
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
@@ -20,7 +20,7 @@ from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
 from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.short_coverage import with_short_coverage
-from shoal.refresh.twin_search import FoundLinks, TwinSearch
+from shoal.refresh.twin_search import FoundLinks, TwinSearch, needs_depth
 from shoal.refresh.watermarks import AskDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
@@ -28,7 +28,7 @@ from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import counted, moment
-from shoal.windows.calendar import Calendar
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import Erased
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.open_windows import OpenSlots
@@ -36,6 +36,7 @@ from shoal.windows.settings import Settings
 
 MISSING_RETRY_S = 5
 MOST_KEPT = 4
+MOST_OWED = 1024  # slots that a reader searches for the lead. It owes more only after an upgrade or a quick replay
 MOST_TRIED = 8  # of the windows that may have a range's twins
 
 
@@ -159,23 +160,42 @@ class Queries:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
         open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
-        searched_to = head.reviewed if head.unsearched is None else head.unsearched
-        unsearched = page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1)
-        found = await self._twins.links(list(unsearched), True, lambda: True)
-        links = (*head.links, *found.links)
-        if await self._may_lack_twins(start, end, head, found, allow_missing):
-            links = (*links, TwinLink(start, end))
+        found, doubts = await self._new_links(start, end, head, page, allow_missing)
+        links = (*head.links, *found, *doubts)
         elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
-        twinned = await twinned_in(start, end, head.links, page, self._archive)
-        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to, twinned)
+        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
+        twinned = await UnreadTwins(head, page, self._archive, self._run_job).of(_job_for(scope, (), None), found)
+        scope = replace(scope, twinned=twinned.rows, gaps=twinned.gaps)
         return scope, tuple(link for link in links if any(link.across(start, end)) or are_capped((link,), start, end))
 
-    async def _may_lack_twins(self, start: int, end: int, head: Head, found: FoundLinks, allow_missing: bool) -> bool:
+    async def _new_links(
+        self, start: int, end: int, head: Head, page: Page, allow_missing: bool
+    ) -> tuple[TwinLinks, TwinLinks]:
+        """Those that the lead has yet to find, and those that say where there may be more.
+
+        If more is retained than its reviews search, that includes what it owes the range and the time since.
+        """
+        settings, searched_to = page.settings, head.reviewed if head.unsearched is None else head.unsearched
+        slots, doubts = list(page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1)), []
+        if (is_deep := needs_depth(page)) and head.owed:
+            owed = settings.slots(max(head.owed[0], start), head.owed[1])
+            opened = list(page.opened_in(owed.start, owed.stop))
+            slots += opened[:MOST_OWED]
+            doubts += (TwinLink(slot * settings.window_s, head.owed[1]) for slot in opened[MOST_OWED:][:1])
+        found = await self._twins.links(slots, True, lambda: True, is_deep)
+        since = min(slots, default=0) * settings.window_s
+        if await self._may_lack_twins(start, end, head, found, since, allow_missing):
+            doubts.append(TwinLink(start, end))
+        return tuple(found.links), tuple(doubts)
+
+    async def _may_lack_twins(
+        self, start: int, end: int, head: Head, found: FoundLinks, searched_from: int, allow_missing: bool
+    ) -> bool:
         """Unless that is allowed, it refuses the range for as long as they may yet be found."""
-        page, searched_to = self._calendar.page, head.reviewed if head.unsearched is None else head.unsearched
-        doubts = (head.doubted_from, head.unread), (found.doubted_from(searched_to, page), found.unread)
+        page = self._calendar.page
+        doubts = (head.doubted_from, head.unread), (found.doubted_from(searched_from, page), found.unread)
         own = page.settings.slots(start, end)  # which the range itself lists as missing
         unread = {e for since, some in doubts if since is not None and since < end for e in some if e.slot < own.start}
         if not (allow_missing or found.has_ended):

@@ -33,7 +33,7 @@ T = TypeVar("T")
 PATIENCE_S = 2.0
 SEARCHED_SLOTS = 1024  # the newest that took any record, which is 42 hours by default. Only a deep search goes further
 LONGEST_APART_S = 900  # twins further apart are linked under any horizon, since that may yet be shortened
-MOST_FAR_RECORDS = 2_000_000  # of one lane, that a range may read beyond its horizon
+MOST_FAR_RECORDS = 2_000_000  # of one lane, that a range reads at once beyond its horizon
 LANES_STRAYS, STRAYS_OBJECTS = 64, 32  # the strays of so many of the newest objects are sought again
 KEYS_AT_ONCE = 1 << 19
 SEARCHES_KEPT = 8  # for each lane
@@ -96,6 +96,11 @@ def least_apart_s(page: Page) -> int:
     return min(LONGEST_APART_S, settings.horizon_s, *earlier)
 
 
+def needs_depth(page: Page) -> bool:
+    """Whether only a deep search goes through all that is retained."""
+    return len(_newest_slots(page, page.closed)) == SEARCHED_SLOTS
+
+
 class TwinSearch:
     def __init__(
         self,
@@ -134,7 +139,7 @@ class TwinSearch:
         def horizon_at(slot: int) -> int:
             return settings.at((slot + 1) * settings.window_s).horizon_s // settings.window_s
 
-        is_shallow = not is_deep and len(_newest_slots(page, page.closed)) == SEARCHED_SLOTS
+        is_shallow = not is_deep and needs_depth(page)
         return FoundLinks(
             links_for(twins, settings.window_s, sizes, MOST_FAR_RECORDS, horizon_at),
             has_ended and are_all,

@@ -176,6 +176,11 @@ class ClockFindings(ReviewProgress, frozen=True, kw_only=True):
     searched_apart_s: int = 0
 
     @property
+    def plain_links(self) -> TwinLinks:
+        """As if none took turns."""
+        return tuple(each.plain for each in self.links)
+
+    @property
     def links_and_doubts(self) -> TwinLinks:
         """With one that says `clocks_capped` for the ranges whose twins may be in an unread window."""
         return self.links if self.doubted_from is None else (*self.links, TwinLink(self.doubted_from, FOREVER))

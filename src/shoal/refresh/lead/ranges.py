@@ -11,7 +11,7 @@ from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.expired_twins import twinned_in
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
@@ -150,8 +150,7 @@ class Ranges:
 
     async def _examine(self, job: Job) -> Result | None:
         started = asyncio.get_running_loop().time()
-        asked, links = (job.question.start, job.question.end), self._archive.head.links if job.kind == "reissue" else ()
-        job = replace(job, twinned=await twinned_in(*asked, links, self._calendar.page, self._archive))
+        job = await UnreadTwins(self._archive.head, self._calendar.page, self._archive, self._run_job).added_to(job)
         if result := await without_its_gaps(self._run_job, job, self._calendar.settings):
             doubt_gaps(self._liveness, result.coverage, started)
             result.coverage.outages = self._calendar.page.outages_in(result.start, result.end)

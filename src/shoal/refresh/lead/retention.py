@@ -63,7 +63,7 @@ def usual_floor(head: Head, page: Page) -> int:
 def _first_twins(ends: list[int], head: Head, page: Page) -> Iterator[int]:
     """For each link, the first slot in which these ranges have twins, unless all of those have expired."""
     settings = page.settings
-    for link in (each for each in head.links if each.most):
+    for link in (each for each in head.plain_links if each.most):
         since = max(link.since, page.kept_from(ends[0] - 1) + link.least)
         for end in ends[(place := bisect.bisect_right(ends, since)) : place + 1]:
             if (start := max(settings.start_of(end), since)) < link.until:
@@ -76,7 +76,7 @@ def _read_by(ends: Iterable[int], head: Head, page: Page) -> Iterator[Stretch]:
     firsts = [place for place, end in enumerate(ends) if not place or settings.start_of(end) > ends[place - 1]]
     for run in (ends[first:stop] for first, stop in pairwise([*firsts, len(ends)])):
         horizon_s = max(settings.at(end).horizon_s for end in run)
-        far = far_spans(min(map(settings.start_of, run)), run[-1], head.links, head.clocks, horizon_s)
+        far = far_spans(min(map(settings.start_of, run)), run[-1], head.plain_links, head.clocks, horizon_s)
         until = max([run[-1] + horizon_s, *(until for _, until in far)])
         yield min([*map(settings.floor_for, run), *_first_twins(run, head, page)]), settings.slots(0, until).stop
 
@@ -93,7 +93,7 @@ def _for_uncounted(head: Head, page: Page) -> Iterator[Stretch]:
     for first, last in filter(None, {head.unsealed_slots, *((each.slot, each.slot) for each in head.unsealed)}):
         floor, until = settings.floor_at(settings.period_of(first)), settings.end_after(last * settings.window_s)
         until += (horizon_s := settings.longest_horizon_s)
-        far = far_spans(floor * settings.window_s, until, head.links, head.clocks, horizon_s)
+        far = far_spans(floor * settings.window_s, until, head.plain_links, head.clocks, horizon_s)
         yield floor, settings.slots(0, max([until + horizon_s, *(each for _, each in far)])).stop
 
 

@@ -21,7 +21,7 @@ from shoal.refresh.archive.entries import Head, LongHead
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.series import Replaced
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.expired_twins import twinned_in
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.lead.publishing import Publisher
@@ -193,9 +193,9 @@ class LongLead:
             clocks=head.clocks,
             links=tuple(link for link in head.links if any(link.across(start, end))),
             unless_inputs=long.inputs if is_reissue else None,
-            twinned=await twinned_in(start, end, head.links, page, self._archive),
             erasure_step=page.erasure_step,
         )
+        job = await UnreadTwins(head, page, self._archive, self._run_job).added_to(job)
         return replace(job, awaits_until=awaits_until(job, page))
 
     async def _until_outdated(self, question: Question, began: Page) -> Result | None:

@@ -213,9 +213,11 @@ class LongSeat:
         return key_of([msgspec.json.encode([MAKER, self._plan.lanes, read, clocks, marks]).decode()])
 
     def _may_be_twinned(self, hour: Scope) -> bool:
-        """Whether it may hold copies of messages that have expired. Only a range's first hours do."""
-        reach_s = max((link.most for link in self._job.links), default=0) + self._settings.longest_horizon_s
-        return hour.since <= self._job.scope.start + reach_s
+        """Whether it may have twins that take turns, or expired ones, which only a range's first hours have."""
+        links = self._job.links
+        reach_s = max((link.plain.most for link in links), default=0) + self._settings.longest_horizon_s
+        takes_turns = any(link.in_turns and link.overlaps(hour.start, hour.end) for link in links)
+        return takes_turns or hour.since <= self._job.scope.start + reach_s
 
     def _kept_by_all(self, names: list[DerivedName], keys: int) -> list[CountedHour]:
         """These hours, up to the first that some seat lacks, or cannot search beside the `keys` that it has."""

@@ -1,6 +1,6 @@
 """What a range reads: its own slots, the later ones with its late records, and those that may hold copies."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from itertools import groupby
 
 import msgspec
@@ -116,7 +116,12 @@ def far_slots(scope: Scope, links: TwinLinks, settings: Settings, is_readable: C
     spans = [settings.slots(*span) for span in far_spans(scope.start, scope.end, links, scope.clocks, horizon_s)]
     if slow_s := min(reach_of_clocks(scope.end, scope.clocks)[0], horizon_s):  # the right copies may be in open windows
         spans.append(settings.slots(scope.end, scope.end + slow_s))
-    slots = sorted({slot for span in spans for slot in span if slot not in usual and is_readable(slot)})
+    slots = {slot for span in spans for slot in span if slot not in usual and is_readable(slot)}
+    return spans_of(sorted(slots), settings)
+
+
+def spans_of(slots: Sequence[int], settings: Settings) -> Spans:
+    """The slots must ascend."""
     runs = ([slot for _, slot in run] for _, run in groupby(enumerate(slots), lambda each: each[1] - each[0]))
     return tuple((run[0] * settings.window_s, (run[-1] + 1) * settings.window_s) for run in runs)
 
