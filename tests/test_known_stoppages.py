@@ -5,7 +5,7 @@ import pytest
 from tests.node.test_bounds import node_with
 from tests.refresh.test_churn import NODES, OTHER, begin_refresh, folder  # noqa: F401
 from tests.support.cluster import rig
-from tests.support.scripted import START, sighting
+from tests.support.scripted import START
 from tests.test_known_issues import known
 
 
@@ -27,19 +27,6 @@ def test_an_attempt_outlasts_a_killed_seat(folder):  # noqa: F811
             return cluster.latest(node=min(set(cluster.names) - {OTHER}))["cost"]["attempts"]
 
     assert scene(attempts) == 1
-
-
-@known("Any message may show the wrong clock that decides whose a renamed user's line is.")
-def test_a_search_for_a_renamed_users_line_starts_no_analysis():
-    def payloads():
-        with rig(3, clock=START) as cluster:
-            cluster.save([sighting(1, START + 400, "bob_away", "okapi")])
-            cluster.save([{"ts": START + 300, "user": "bob_away", "same_as": "bob"}])
-            cluster.close_through(START + 600)
-            assert cluster.when_sealed("GET", "/v1/search?q=okapi").json()["people"] == {"bob": 1}
-            return sum(node["messages_received"].get("analysis", 0) for node in cluster.status()["nodes"])
-
-    assert scene(payloads) == 0
 
 
 @known("The room is looked at before each batch, and not for each alias.")

@@ -16,7 +16,6 @@ from tests.support.cluster import call, rig, shoal, shoal_json, wait_for
 from tests.support.crews import posting, publish
 from tests.support.scripted import END, START, sighting
 from tests.support.traces import files_with
-from tests.test_known_issues import known
 
 ESCAPING = "look \x1b[2J\u202e here"
 
@@ -75,9 +74,7 @@ def test_the_commands_turn_pages_and_keep_users_text_from_the_terminal(cluster):
     assert shoal_json("search", "here look", *at)["total"] == 0 < shoal_json("search", "here", "look", *at)["total"]
 
 
-@pytest.mark.parametrize(
-    "start", [START, START + 200, pytest.param(START - 1000, marks=known("It leaves out slots that never opened."))]
-)
+@pytest.mark.parametrize("start", [START, START + 200, START - 1000])
 def test_its_coverage_is_a_querys(cluster, start):
     ours = ask(cluster, "search", q="absent", **{"from": start, "to": END - 200})["coverage"]
     assert ours["short"]["runs"] == cluster.query(start, END - 200, coverage="short")["coverage"]["short"]["runs"]
@@ -206,16 +203,34 @@ def test_a_copy_that_was_cut_inside_a_word_and_has_another_name_does_not_match()
             wait_for(lambda: len(list(cluster.directory.rglob(f"{SEGMENT}*"))) >= 3, "the segments")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too many keys match to send them to every lane.")
 def test_such_a_copy_does_not_match_among_very_many_matches(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text("import shoal.search.searchers as s; s.MOST_SOUGHT = 1")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     with rig(1, clock=float(START)) as cluster:
-        publish(cluster, 0, cut_and_misnamed())
+        publish(cluster, 0, [*cut_and_misnamed(), *(sighting(f"s{n}", START + n, f"s{n}", "scam") for n in range(9))])
         found = ask(cluster, "search", q="scam")
-    if found["total"] and not found["coverage"]["copies_capped"]:
-        pytest.fail("the answer does not say that it may be wrong")
-    assert found["total"] == 0
+    assert (found["total"], found["coverage"]["copies_capped"]) == (9, False)
+
+
+def test_a_search_starts_no_analysis_until_some_message_has_two_times():
+    """The slow relay knows the talkers by other names, so no lane can see its error alone."""
+
+    def found():
+        people = ask(cluster, "search", q="okapi")["people"]
+        return people, any(node["messages_received"].get("analysis") for node in cluster.status()["nodes"])
+
+    talk = [sighting(n, START + 330 + n, f"u{n}") for n in range(4)]
+    names = [("bob_away", "bob", START + 300), *((f"guest{n}", f"u{n}", START) for n in range(4))]
+    with rig(3, clock=float(START)) as cluster:
+        cluster.save({"ts": ts, "user": name, "same_as": person, "relay": "a"} for name, person, ts in names)
+        cluster.save([sighting("o", START + 280, "bob_away", "okapi", relay="slow")])
+        cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+        cluster.close_through(START + 600)
+        assert found() == ({"bob_away": 1}, False)
+        cluster.save(each | {"relay": "c", "ts": each["ts"] + 1} for each in talk)
+        assert found() == ({"bob_away": 1}, False)
+        cluster.save(e | {"relay": "slow", "ts": e["ts"] - 25, "user": f"guest{n}"} for n, e in enumerate(talk))
+        assert found() == ({"bob": 1}, True)
 
 
 def test_it_measures_a_clock_that_no_refresh_has_seen():

@@ -41,11 +41,6 @@ def ask_and_show(
         note("Some aliases cannot be read, so people may be shown under the names that they spoke under.")
     if found.coverage.clocks_capped:
         note("Some copies from a clock that was far off may count twice.")
-    if found.coverage.copies_capped:
-        note(
-            "With so many matches, a copy that a relay cut and gave another name may count as a message. "
-            "Add a term, or shorten the range."
-        )
     return 0
 
 

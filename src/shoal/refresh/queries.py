@@ -12,7 +12,6 @@ from shoal.identity.twins import TwinLink, TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
@@ -21,6 +20,7 @@ from shoal.refresh.result import Result
 from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.refresh.twin_search import FoundLinks, TwinSearch, needs_depth
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.watermarks import AskDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
@@ -178,7 +178,8 @@ class Queries:
         If more is retained than its reviews search, that includes what it owes the range and the time since.
         """
         settings, searched_to = page.settings, head.reviewed if head.unsearched is None else head.unsearched
-        slots, doubts = list(page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1)), []
+        slots = list(page.opened_in(max(settings.slot(searched_to), page.floor), page.closed + 1))
+        doubts = list[TwinLink]()
         if (is_deep := needs_depth(page)) and head.owed:
             owed = settings.slots(max(head.owed[0], start), head.owed[1])
             opened = list(page.opened_in(owed.start, owed.stop))

@@ -32,9 +32,8 @@ class SearchCoverage(msgspec.Struct):
     """The short form of a result's coverage, without relays. `windows` has only those that are missing.
 
     Late records were taken from the windows up to `read_through`, and from the open ones. Refreshes had measured the
-    clocks up to `measured_to`, and the search saw to the rest. `clocks_capped` is as in a result. With `copies_capped`,
-    there were too many matches for every lane to seek their cut copies. With `aliases_unread`, people have the names
-    that they spoke under.
+    clocks up to `measured_to`, and the search saw to the rest. `clocks_capped` is as in a result. With
+    `aliases_unread`, people have the names that they spoke under. `copies_capped` is always false.
     """
 
     short: SearchedRuns

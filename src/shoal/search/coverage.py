@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable, Sequence
-from functools import reduce
+from functools import lru_cache, reduce
 from itertools import pairwise
 from operator import xor
 from typing import NamedTuple
@@ -16,12 +16,13 @@ from shoal.search.answers import SearchCoverage, SearchedRuns
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.keeper import Keeper
 from shoal.windows.seal.manifests import Manifest
-from shoal.windows.seal.seals import Seal
+from shoal.windows.seal.seals import Seal, unopened_digest
 from shoal.windows.seal.sources import Source, sources_in
 from shoal.windows.settings import Window
 from shoal.windows.store.lost import LOST
 
 SEALED_AT_ONCE = 16
+BLOCK_SLOTS = 256  # unopened ones, whose digest is worked out once
 
 
 class SlotRun(NamedTuple):
@@ -168,7 +169,7 @@ class LaneWindows:
 
     async def _sum(self, slots: range) -> RunSum:
         history = await self._keeper.seals.history(self._lane, slots)
-        whole, seals = RunSum(), history.seals
+        whole, seals = await self._of_unopened(slots), history.seals
         for each in history.manifests:
             is_whole = each.first in slots and each.stop <= slots.stop and not self.missing
             if is_whole and each.digest in self._known:
@@ -176,6 +177,23 @@ class LaneWindows:
             else:
                 seals += await self._unfolded(each)
         return whole.plus(RunSum.of([e for e in seals if e.slot in slots and e.slot not in self.missing]))
+
+    async def _of_unopened(self, slots: range) -> RunSum:
+        """Their windows have no entries, but have digests as in a query. All the slots must have the same lanes."""
+        page, digest = self._keeper.calendar.page, 0
+        opened = [slots.start - 1, *page.opened_in(slots.start, slots.stop), slots.stop]
+        for before, stop in pairwise(opened) if self._lane in page.settings.lanes_in(slots.start).all else ():
+            first = before + 1
+            while first < stop:
+                until = min(stop, first - first % BLOCK_SLOTS + BLOCK_SLOTS)
+                digest, first = digest ^ _unopened_xor(self._lane, first, until), until
+                await asyncio.sleep(0)
+        return RunSum(0, 0, *divmod(digest, 2**64))
+
+
+@lru_cache(1 << 14)
+def _unopened_xor(lane: int, first: int, stop: int) -> int:
+    return reduce(xor, (int(unopened_digest(Window(lane, slot)), 16) for slot in range(first, stop)))
 
 
 def _has_lost(seal: Seal) -> bool:

@@ -31,6 +31,7 @@ from shoal.runtime.tasks import few_at_a_time
 from shoal.search.clocks import Unmeasured
 from shoal.search.counting import RangeNames, TallyAsked, tally_of
 from shoal.search.coverage import LaneWindows, SlotRun
+from shoal.search.disputes import RECORD_TIMES, RecordTimes, aliased_unless_disputed, are_disputed, times_in
 from shoal.search.scanning import Extract, ObjectHits, Sought, WantedKeys, hits_in, hits_under, records_under
 from shoal.search.shared_keys import named_keys
 from shoal.search.steps import SearchSteps
@@ -83,6 +84,10 @@ class KeysAt(NamedTuple):
         alike = groupby(sorted(parts), lambda each: each[:2])
         return [cls(first, last, b"".join(each.keys for each in some)) for (first, last), some in alike]
 
+    def share(self, number: int, shares: int) -> "KeysAt":
+        keys = np.frombuffer(self.keys, np.uint64)
+        return self._replace(keys=keys[keys % np.uint64(shares) == number].tobytes())
+
 
 class SourceHits(NamedTuple):
     source: Source
@@ -110,12 +115,14 @@ class LaneSearch:
         segments: SegmentSearch,
         steps: SearchSteps,
     ) -> None:
-        self._plan, self._lane, self._windows, self._reader = plan, lane, windows, reader
+        self._plan, self.lane, self._windows, self._reader = plan, lane, windows, reader
         self._segments, self._steps, self._settings = segments, steps, reader.calendar.settings
         self._hits, self._open, self._in_open = list[SourceHits](), list[Source](), dict[str, bytes]()
         self._names = RangeNames(NameTable(plan.aliases or ()), plan.scope, self._settings, plan.speeches)
+        self._late_aliases = NameTable()
+        self._aliases: NameTable | None = None
         self._copies, self.may_share, self.unmeasured = list[SourceHits](), False, Unmeasured()
-        self._extracts = dict[Source, Mapped[Extract]]()
+        self._extracts, self._times = dict[Source, Mapped[Extract]](), list[RecordTimes]()
 
     @property
     def keys(self) -> list[KeysAt]:
@@ -125,14 +132,14 @@ class LaneSearch:
         """Scans for the matches, and returns their `named_keys`. `take_room` is told of each few, and may raise."""
         sought, windows = self._plan.sought, self._windows
         await windows.find()
-        await self._reader.add_open(late := Reading[None, None](), self._lane, self._plan.scope)
+        await self._reader.add_open(late := Reading[None, None](), self.lane, self._plan.scope)
         self._open += self._open_sources(late)
-        self.unmeasured = await self._unmeasured(late)
+        self.unmeasured, self._late_aliases = await self._unmeasured(late), NameTable(late.aliases)
         if self._lacks_the_names():
             return np.empty(0, np.uint64)
         if terms := sought.terms():
             among_them = windows.slots, [windows.slots], windows.missing, terms[1:]
-            sources = await self._segments.sources_with(self._lane, terms[0], *among_them)
+            sources = await self._segments.sources_with(self.lane, terms[0], *among_them)
         else:
             sources = await windows.sources(windows.stretches)
 
@@ -146,7 +153,7 @@ class LaneSearch:
 
         await self._read(_within([*sources, *self._open], windows.stretches), scan, keep)
         if self._plan.aliases is None and (self._hits or sought.phrases):
-            self._names.table = NameTable.joined([await self._own_aliases(), NameTable(late.aliases)])
+            self._names = await self._own_names()
         self.may_share = self._has_grown() or self._names.has_any
         return await self._named(self._hits)
 
@@ -159,8 +166,40 @@ class LaneSearch:
         copies = list[SourceHits]()
         if not self._lacks_the_names():
             await self._read_under(_all_of(matches), await self._holding(matches, self._hits), hits_under, keep)
-        self._copies = copies
+        self._copies += await asyncio.to_thread(_but_for, self._hits, copies)
         return (await self._named(copies)).tobytes(), self._windows.lacked
+
+    async def aliased_times(self, slots: list[range], kept: dict[str, RecordTimes], most_bytes: int) -> bytes | None:
+        """As `aliased_unless_disputed`, or None if these slots have too many records.
+
+        The times of their objects replace those that were `kept`, so that the next search reads only new ones.
+        """
+        sources = [*await self._windows.sources(slots), *_within(self._open, slots)]
+        if _records(sources) * RECORD_TIMES.itemsize > most_bytes:
+            return None
+        times = {digest: kept[digest] for each in sources if (digest := each.objects[0].digest) in kept}
+
+        def keep(some: list[Source], found: list[RecordTimes]) -> None:
+            times.update(zip((each.objects[0].digest for each in some), found, strict=True))
+
+        await self._read([each for each in sources if each.objects[0].digest not in times], lambda _: times_in, keep)
+        kept.clear()
+        kept.update(times)
+        self._times, names = list(times.values()), await self._own_names()
+        work = partial(aliased_unless_disputed, self._times, None if self._has_grown() else names)
+        return None if self._windows.lacked else await self._steps.run_in_turn(work, self._times_as_records())
+
+    async def disputes(self, aliased: bytes) -> bool:
+        records = self._times_as_records() + len(aliased) // RECORD_TIMES.itemsize // KEYS_FOR_A_RECORD
+        return await self._steps.run_in_turn(partial(are_disputed, self._times, aliased), records)
+
+    def _times_as_records(self) -> int:
+        return sum(map(len, self._times)) // KEYS_FOR_A_RECORD
+
+    async def _own_names(self) -> RangeNames:
+        if self._aliases is None:
+            self._aliases = NameTable.joined([await self._own_aliases(), self._late_aliases])
+        return RangeNames(self._aliases, self._plan.scope, self._settings, self._plan.speeches)
 
     async def _unmeasured(self, late: Reading[None, None]) -> Unmeasured:
         window_s, windows = self._settings.window_s, self._windows
@@ -172,7 +211,7 @@ class LaneSearch:
 
     def _lacks_the_names(self) -> bool:
         names = self._plan.sought.names
-        return bool(names and self._lane not in self._settings.names_by_lane(names, self._windows.slots.start))
+        return bool(names and self.lane not in self._settings.names_by_lane(names, self._windows.slots.start))
 
     def _has_grown(self) -> bool:
         return len(self._settings.lanes_between(self._windows.slots.start)) > 1
@@ -189,9 +228,9 @@ class LaneSearch:
         self._windows.missing.update(settings.slot(each.start) for each in late.windows if each.state == "missing")
         records = b"".join(part for each in late.late for part in (*map(encode, each.stamps), each.blob))
         for slot, blob in by_slot(records, settings.window_s).items() if records else ():
-            sealed = stored(Window(self._lane, -slot), blobs.ordered(blob), is_kept=False)
+            sealed = stored(Window(self.lane, -slot), blobs.ordered(blob), is_kept=False)
             self._in_open[digest := digest_of(sealed)] = sealed
-            yield Source(self._lane, slot, slot, slot, blobs.count([blob]), (StoredObject(digest, ()),))
+            yield Source(self.lane, slot, slot, slot, blobs.count([blob]), (StoredObject(digest, ()),))
 
     async def _own_aliases(self) -> NameTable:
         """Where the lanes have grown, some of its names' are in other lanes."""
@@ -199,10 +238,10 @@ class LaneSearch:
         slots = range(settings.first_alias_slot(self._plan.scope.since), windows.slots.stop)
         cuts = {settings.lanes_in(each.source.slot): each.source.slot for each in self._hits}.values()
         for lane in {
-            lane for slot in (*cuts, slots[-1]) for lane in lanes_with_names_of(self._lane, slot, slots, settings)
+            lane for slot in (*cuts, slots[-1]) for lane in lanes_with_names_of(self.lane, slot, slots, settings)
         }:
             table, gaps = await self._reader.aliases.unless_lost(
-                lane, slots, windows.missing if lane == self._lane else ()
+                lane, slots, windows.missing if lane == self.lane else ()
             )
             windows.lack(Window(lane, settings.slot(gap.start)) for gap in gaps)
             tables.append(table)
@@ -259,7 +298,7 @@ class LaneSearch:
             times = {run for each in sources for run in _runs_in(range(each.first, each.last + 1))}
             if len(keys := _all_of(each for time in times for each in by_run[time])) <= MOST_LOOKED_UP:
                 others = set(run).difference(each.slot for each in sources)
-                having = self._segments.objects_with(self._lane, Terms(keys=keys), run, others)
+                having = self._segments.objects_with(self.lane, Terms(keys=keys), run, others)
                 digests = {each.digest async for some in having for each in some}
                 sources = {each for each in sources if each.objects[0].digest in digests}
             found |= sources
@@ -306,7 +345,7 @@ class LaneSearch:
             unread, (first,) = {each.objects[0].digest: each for each in some}, some[0].objects
             found = {unread.pop(digest): self._in_open[digest] for digest in unread.keys() & self._in_open.keys()}
             async with self._steps.turn(_records(some)):
-                async for more in self._reader.objects.fetch_many(list(unread), first.holders, self._lane):
+                async for more in self._reader.objects.fetch_many(list(unread), first.holders, self.lane):
                     found.update((unread.pop(digest), blob) for digest, blob in more.items())
                     if sum(map(_unpacked_bytes, found.values())) >= STEP_BYTES:
                         await scan(found)
@@ -341,6 +380,13 @@ def _all_of(matches: Iterable[KeysAt]) -> Numbers:
 def _under(keys: Numbers, hits: list[SourceHits]) -> list[SourceHits]:
     wanted = WantedKeys(keys)
     return [some for each in hits if len((some := each.under(wanted)).found.keys)]
+
+
+def _but_for(hits: list[SourceHits], copies: list[SourceHits]) -> list[SourceHits]:
+    """The copies whose keys do not match in their own objects."""
+    known = {source: found.keys for source, found in hits}
+    unknown = ((each, np.setdiff1d(each.found.keys, known.get(each.source, each.found.keys[:0]))) for each in copies)
+    return [each.under(WantedKeys(keys)) for each, keys in unknown if len(keys)]
 
 
 def _in_parts(hits: list[SourceHits]) -> Iterator[list[SourceHits]]:

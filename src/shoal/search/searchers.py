@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -20,8 +20,9 @@ from shoal.runtime.errors import described
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, few_at_a_time, together
-from shoal.search.clocks import Unmeasured
+from shoal.search.clocks import Span, Unmeasured
 from shoal.search.coverage import Covered, LaneWindows, RunSum
+from shoal.search.disputes import RecordTimes
 from shoal.search.lane_search import KeysAt, LaneSearch, SearchPlan
 from shoal.search.shared_keys import has_aliased, share_of, shared_among
 from shoal.search.steps import SearchSteps, StepFailed
@@ -36,7 +37,8 @@ MOST_HITS = memory_limit() // 160  # of all a node's searches. Each takes 24 byt
 LANES_AT_ONCE = max(min(memory_limit() >> 28, open_file_limit() // 64), 2)  # each holds objects, records and files
 MOST_BUSIEST = 2_000  # people and rooms in one answer
 SHARE_KEYS = 1 << 20
-MOST_SOUGHT = 1 << 18  # keys that every lane is sent, which take 2 MB
+MOST_SOUGHT = 1 << 18  # keys that every lane is sent, which take 2 MB. Four times as many make a share
+MOST_TIMES_BYTES, MOST_ALIASED_BYTES = memory_limit() // 64, 8 << 20  # that a node keeps, and that every lane is sent
 KEPT_FOR_S = 600.0  # if the node that asked never says that it has finished
 
 log = logging.getLogger(__name__)
@@ -105,6 +107,33 @@ class FindCopies(Call[list[tuple[int, tuple[bytes, list[Window]]]]]):
     matches: list[KeysAt]
 
 
+class GiveMatchKeys(Call[list[tuple[int, list[KeysAt]]]]):
+    """One share of them, if they were too many to come with the lanes' answers."""
+
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    share: int
+    shares: int
+
+
+class GiveAliasedTimes(Call[list[tuple[int, bytes | None]]]):
+    """See disputes.py. A lane gives None if it has a dispute in these spans, or cannot tell within so many bytes."""
+
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    spans: list[Span]
+    most_bytes: int
+
+
+class FindDisputes(Call[list[tuple[int, bool]]]):
+    traffic, is_patient = "casework", True
+    route: Route
+    search: int
+    aliased: bytes
+
+
 class GiveNamedKeys(Call[list[tuple[int, bytes]]]):
     traffic, is_patient = "casework", True
     route: Route
@@ -145,7 +174,7 @@ class Searchers:
     def __init__(self, keeper: Keeper, refresher: Refresher) -> None:
         self._keeper, self._refresher, self._calendar = keeper, refresher, keeper.calendar
         self._kept = dict[int, dict[int, _UnderWay]]()
-        self._sums = dict[int, dict[str, RunSum]]()
+        self._sums, self._times = dict[int, dict[str, RunSum]](), dict[int, dict[str, RecordTimes]]()
         self._cores = own_cores(keeper.name, keeper.calendar.urls)
         self._room, self._at_work = asyncio.Semaphore(self._cores), asyncio.Semaphore(LANES_AT_ONCE)
         self._finishing = asyncio.Semaphore(LANES_AT_ONCE // 2)  # so that no search's last steps queue behind new ones
@@ -153,6 +182,9 @@ class Searchers:
             SearchLanes: self._search_lanes,
             SearchTexts: self._search_lanes,
             FindCopies: self._find_copies,
+            GiveMatchKeys: self._give_matches,
+            GiveAliasedTimes: self._give_times,
+            FindDisputes: self._find_disputes,
             GiveNamedKeys: self._give_keys,
             FindSharedKeys: self._find_shared,
             GiveSharedRecords: self._give_records,
@@ -165,6 +197,7 @@ class Searchers:
     def forget(self) -> None:
         """For an erasure, since a search under way holds names and texts."""
         self._kept.clear()
+        self._times.clear()
 
     async def search(self, plan: SearchPlan) -> LanesSearched:
         """A lane that one of its crew fails at goes to the next. If none can read it, its windows are missing."""
@@ -202,13 +235,35 @@ class Searchers:
             gathering = GiveNamedKeys(self._route(node := nodes[share % len(nodes)]), plan.id, share, shares)
             return await self._keeper.network.call(node, FindSharedKeys(gathering, _with_matches(found)))
 
-        if found.matches and found.may_share:
-            copies = _of_each(found.keys, await self._find_copies(FindCopies(route, plan.id, found.matches)))
+        async def look_up(matches: list[KeysAt]) -> bytes:
+            copies = _of_each(found.keys, await self._find_copies(FindCopies(route, plan.id, matches)))
             found.covered.missing = list(set(found.covered.missing).union(*(missing for _, missing in copies)))
-            shared = [await asyncio.to_thread(shared_among, [named for named, _ in copies])]
+            return await asyncio.to_thread(shared_among, [named for named, _ in copies])
+
+        if found.may_share:
+            shared = [await look_up(some) async for some in self._matches(plan, found, route) if some]
         else:
             shared = await few_at_a_time(compare, range(shares * found.has_aliased), len(nodes))
         return np.sort(np.append(np.frombuffer(b"".join(shared), np.uint64), unsure))
+
+    async def _matches(self, plan: SearchPlan, found: LanesSearched, route: Route) -> AsyncIterator[list[KeysAt]]:
+        if found.are_few:
+            yield found.matches
+            return
+        for share in range(shares := -(-sum(found.keys.values()) // (4 * MOST_SOUGHT))):
+            given = _of_each(found.keys, await self._give_matches(GiveMatchKeys(route, plan.id, share, shares)))
+            yield KeysAt.merged(each for some in given for each in some if each.keys)
+
+    async def may_be_disputed(self, plan: SearchPlan, found: LanesSearched, spans: list[Span]) -> bool:
+        """Whether any message of these spans may have two times. A node of release 0.5.0 cannot tell."""
+        route, lanes = self._route(self._keeper.name), found.keys
+        given = dict(await self._give_times(GiveAliasedTimes(route, plan.id, spans, MOST_ALIASED_BYTES // len(lanes))))
+        if any(given.get(lane) is None for lane in lanes):
+            return True
+        if not (aliased := b"".join(filter(None, given.values()))):
+            return False
+        disputes = dict(await self._find_disputes(FindDisputes(route, plan.id, aliased)))
+        return any(disputes.get(lane, True) for lane in lanes)
 
     async def records_under(
         self, plan: SearchPlan, found: LanesSearched, keys: Numbers
@@ -296,6 +351,26 @@ class Searchers:
 
     async def _find_copies(self, call: FindCopies) -> list[tuple[int, tuple[bytes, list[Window]]]]:
         own = self._from_own(call.search, lambda search, _: search.find_copies(call.matches))
+        return await self._with_the_rest(own, call.route, call)
+
+    async def _give_matches(self, call: GiveMatchKeys) -> list[tuple[int, list[KeysAt]]]:
+        async def give(search: LaneSearch, _: Numbers) -> list[KeysAt]:
+            return await asyncio.to_thread(lambda: [each.share(call.share, call.shares) for each in search.keys])
+
+        return await self._with_the_rest(self._from_own(call.search, give), call.route, call)
+
+    async def _give_times(self, call: GiveAliasedTimes) -> list[tuple[int, bytes | None]]:
+        slots = [self._calendar.settings.slots(*span) for span in call.spans]
+        kept = self._times = {lane: self._times.get(lane, {}) for lane in self._kept.get(call.search, ())}
+
+        async def give(search: LaneSearch, _: Numbers) -> bytes | None:
+            aliased = await search.aliased_times(slots, kept.setdefault(search.lane, {}), MOST_TIMES_BYTES // len(kept))
+            return aliased if len(aliased or b"") <= call.most_bytes else None
+
+        return await self._with_the_rest(self._from_own(call.search, give), call.route, call)
+
+    async def _find_disputes(self, call: FindDisputes) -> list[tuple[int, bool]]:
+        own = self._from_own(call.search, lambda search, _: search.disputes(call.aliased))
         return await self._with_the_rest(own, call.route, call)
 
     async def _give_keys(self, call: GiveNamedKeys) -> list[tuple[int, bytes]]:

@@ -25,7 +25,7 @@ from shoal.refresh.lead import schedule
 from shoal.refresh.queries import NotRetained, waiting_spans
 from shoal.refresh.service import Refresher
 from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained
-from shoal.refresh.work.stretches import STRETCH_RECORDS
+from shoal.refresh.work.stretches import STRETCH_RECORDS, stretch_of
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
@@ -163,10 +163,10 @@ class MessageSearch:
         queries, calendar = self._refresher.queries, self._calendar
         await self._let_refresh_go_first()
         plan, waiting = await self._planned(asked, start, end)
-        found, people, names = await self._with_full_pages(plan, asked)
-        if measured := await self._with_clocks(plan, found, waiting):
+        found, people, names, parts = await self._with_full_pages(plan, asked, waiting)
+        if measured := await self._with_clocks(plan, found, parts, not (waiting or found.unmeasured.quarters)):
             plan = measured
-            found, people, names = await self._with_full_pages(plan, asked)
+            found, people, names, _ = await self._with_full_pages(plan, asked, None)
 
         tally = _with_few_to_resolve(found.tally)
         sides = tally.before.entries[: asked.older], tally.after.entries[: asked.newer]
@@ -187,7 +187,7 @@ class MessageSearch:
             calendar,
             aliases_unread=people.are_unread,
             clocks_capped=is_capped(scope.clocks, *span) or are_capped(plan.links, *span, kept_from),
-            copies_capped=found.may_share and not found.are_few,
+            copies_capped=False,
         )
         older, newer = ([_shown(each, who[each.speaker], asked.names_as_now) for each in side] for side in sides)
         summary = tally, _timeline(tally.bins, plan.asked.bin_s, scope.start), counts
@@ -219,31 +219,51 @@ class MessageSearch:
             return SearchPlan(0, scope, links, *known), []
         return SearchPlan(0, replace(scope, measured_to=before.reviewed), links, *known), waiting
 
-    async def _with_clocks(self, plan: SearchPlan, found: LanesSearched, waiting: list[Span]) -> SearchPlan | None:
-        """A plan with the clocks that no refresh has measured yet, or None if they change nothing that was found."""
-        scope, settings, tally = plan.scope, self._calendar.settings, found.tally
+    async def _to_measure(self, plan: SearchPlan, found: LanesSearched, waiting: list[Span]) -> list[Span]:
+        """The parts of the range whose clocks no refresh has measured, unless that could not change what was found."""
+        scope, settings = plan.scope, self._calendar.settings
         parts = parts_to_measure(scope, [*waiting, *found.unmeasured.spans])
         reach_s = 2 * settings.longest_horizon_s + max((each.most for each in plan.links), default=0)
-        clocks, is_measured = scope.clocks, not parts
-        if parts := [each for each in parts if each[0] < tally.timed_to + reach_s]:
-            parts = [(scope.start, scope.end)] if _is_small(scope, found.covered) else parts
-            clocks = await self._clocks.measured(scope, plan.links, parts, found.unmeasured.inputs, settings)
+        timed_to = max([found.tally.timed_to, *(each.ts for each in plan.aliases or ())])  # they say whose a name is
+        if not (parts := [each for each in parts if each[0] < timed_to + reach_s]):
+            return []
+        parts = [(scope.start, scope.end)] if _is_small(scope, found.covered) else parts
+        stretches = (stretch_of(scope, *each, plan.links, settings).nearby(settings) for each in parts)
+        spans = [span for each in stretches for span in each.spans]
+        may_mend = any(each.since < end and start < each.holds_until for each in scope.clocks for start, end in spans)
+        is_needed = may_mend or found.covered.missing or await self._searchers.may_be_disputed(plan, found, spans)
+        return parts if is_needed else []
+
+    async def _with_clocks(
+        self, plan: SearchPlan, found: LanesSearched, parts: list[Span], is_measured: bool
+    ) -> SearchPlan | None:
+        """A plan with the clocks of these parts, or None if they change nothing that was found."""
+        scope, settings, tally = plan.scope, self._calendar.settings, found.tally
+        clocks = await self._clocks.measured(scope, plan.links, parts, found.unmeasured.inputs, settings)
         if changes(scope.clocks, clocks) or (tally.has_texts_beyond and is_measured != plan.asked.is_measured):
             asked = replace(plan.asked, is_measured=is_measured)
             return replace(plan, scope=replace(scope, clocks=clocks), asked=asked)
         return None
 
     async def _with_full_pages(
-        self, plan: SearchPlan, asked: SearchAsked
-    ) -> tuple[LanesSearched, SearchedPeople, set[str]]:
-        """Also what resolves names, and the names of the people who were asked for."""
+        self, plan: SearchPlan, asked: SearchAsked, waiting: list[Span] | None
+    ) -> tuple[LanesSearched, SearchedPeople, set[str], list[Span]]:
+        """Also what resolves names, the names of the people who were asked for, and the parts `_to_measure`.
+
+        There are none of those if `waiting` is None.
+        """
         head, names = replace(self._refresher.archive.head, clocks=plan.scope.clocks), set[str]()
         survey = Survey(self._calendar, self._casework.excerpts, head, both_ways=bool(asked.people))
         people = SearchedPeople(survey, plan.scope, self._calendar.settings, asked.allow_missing)
         if asked.people:
             plan, names = await _for_people(plan, frozenset(asked.people), people)
         while True:
-            found = await self._counted(replace(plan, id=secrets.randbits(63)), people, asked.allow_missing)
+            plan = replace(plan, id=secrets.randbits(63))
+            try:
+                found = await self._counted(plan, people, asked.allow_missing)
+                parts = [] if waiting is None else await self._to_measure(plan, found, waiting)
+            finally:
+                spawn(self._searchers.end(plan))
             before, after = found.tally.before, found.tally.after
             enough = FULL_PAGE_CHARACTERS if asked.is_paged else MOST_CHARACTERS
             if not (before.lacks(asked.older + 1, enough) or after.lacks(asked.newer, enough)):
@@ -252,27 +272,22 @@ class MessageSearch:
             plan = replace(plan, asked=replace(plan.asked, pages=(4 * older, 4 * newer)))
         if not asked.is_paged and (before.lacks(asked.older) or after.lacks(asked.newer)):
             raise TooLarge(f"these messages have over {MOST_CHARACTERS:,} characters, so ask for fewer")
-        # Clocks also bear on which names are theirs.
-        found.tally.timed_to = max([found.tally.timed_to, *(each.ts for each in plan.aliases or ())])
-        return found, people, names
+        return found, people, names, parts
 
     async def _counted(self, plan: SearchPlan, people: SearchedPeople, allow_missing: bool) -> LanesSearched:
         """The lanes' sum, with the messages that they may share taken out and counted again here."""
         searchers, steps = self._searchers, self._searchers.steps()
-        try:
-            found = await searchers.search(plan)
-            shared = await searchers.shared_keys(plan, found)
-            if found.covered.missing and not allow_missing:
-                await self._refresher.queries.confirm(plan.scope, len(found.covered.missing))
-            for keys in filter(len, (distinct(shared[block]) for block in blocks(shared, 0))):
-                answers = await searchers.records_under(plan, found, keys)
-                blob = b"".join(records for records, _ in answers)
-                names = await people.including(set((await asyncio.to_thread(Columns.of, blob)).names))
-                work = partial(_recounted, found.tally, [tally for _, tally in answers], keys, blob, plan, names)
-                found.tally = await steps.run_in_turn(work, len(blob) // USUAL_RECORD_BYTES)
-            return found
-        finally:
-            spawn(searchers.end(plan))
+        found = await searchers.search(plan)
+        shared = await searchers.shared_keys(plan, found)
+        if found.covered.missing and not allow_missing:
+            await self._refresher.queries.confirm(plan.scope, len(found.covered.missing))
+        for keys in filter(len, (distinct(shared[block]) for block in blocks(shared, 0))):
+            answers = await searchers.records_under(plan, found, keys)
+            blob = b"".join(records for records, _ in answers)
+            names = await people.including(set((await asyncio.to_thread(Columns.of, blob)).names))
+            work = partial(_recounted, found.tally, [tally for _, tally in answers], keys, blob, plan, names)
+            found.tally = await steps.run_in_turn(work, len(blob) // USUAL_RECORD_BYTES)
+        return found
 
 
 def _all_retained(scope: Scope, page: Page) -> Scope:

@@ -86,14 +86,13 @@ export function timelinePlot({ start, bin_s: binS, counts }, range, parameters) 
 }
 
 export function covered(found) {
-  const { short, windows, aliases_unread: areUnread, outages: down, clocks_capped: clocksCapped, copies_capped: copiesCapped } = found.coverage;
+  const { short, windows, aliases_unread: areUnread, outages: down, clocks_capped: clocksCapped } = found.coverage;
   return [
     notesOn(found),
     el("p.note", `This covers ${counted(sum(short.runs.map((run) => run.sealed)), "sealed window")}, for the time from ${span(found)} UTC.`),
     windows.length > 0 && el("p.callout.bad", `It leaves out ${counted(windows.length, "missing window")}.`),
     areUnread && el("p.callout.bad", "Some aliases cannot be read, so people may be shown under the names that they spoke under."),
     clocksCapped && el("p.note", "Some copies from a clock that was far off may count twice."),
-    copiesCapped && el("p.note", "With so many matches, a copy that a relay cut and gave another name may count as a message. Add a term, or shorten the range."),
     outages(down),
   ];
 }

@@ -11,13 +11,13 @@ from shoal.identity.twins import are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, Pointer
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.lead import schedule
 from shoal.refresh.lead.failures import CannotAnalyse, LeadErrors, uncounted, with_failure
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.review import Review
 from shoal.refresh.result import Result
 from shoal.refresh.shared_gaps import without_its_gaps
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job, JobKind
 from shoal.refresh.work.scope import look_ahead, look_elsewhere, reach_of_clocks

@@ -21,13 +21,13 @@ from shoal.refresh.archive.entries import Head, LongHead
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.series import Replaced
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import RunJob, awaits_until
 from shoal.refresh.long import schedule
 from shoal.refresh.result import Result
+from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import look_elsewhere

@@ -247,6 +247,10 @@ class LaneHistory(NamedTuple):
     unsealed: list[int]
 
 
+def unopened_digest(window: Window) -> str:
+    return digest_of(stored(window, b""))
+
+
 class Seals:
     """Reads and writes seals, folded or not.
 
@@ -462,7 +466,7 @@ class Seals:
     def of_unopened(self, window: Window) -> Seal:
         """A slot that closed without being opened is empty, and needs no entry."""
         owners = self._calendar.placement(window.slot).owners(window)
-        digest = digest_of(stored(window, b""))
+        digest = unopened_digest(window)
         return Seal(lane=window.lane, slot=window.slot, owner=owners[0], holders=owners, records=0, digest=digest)
 
     async def delete(self, lane: int, slots: range) -> None:
