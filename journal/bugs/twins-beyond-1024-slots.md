@@ -4,6 +4,6 @@
 
 **Cause.** The search went back only so far.
 
-**Fix.** Reviews and queries still do, to stay quick. Where more is retained, the lead searches the rest once a quarter hour. So the keys of all retained messages stay on disk, and a lane reads them all in each quarter hour. A query that comes before that search can still count such a copy.
+**Fix.** Reviews still do, to stay quick. Where more is retained, the lead searches the rest once a quarter hour. So the keys of all retained messages stay on disk, and a lane reads them all in each quarter hour. A query that comes before that search makes it itself, so the first one after each close reads all those keys too.
 
 **Test.** `tests/identity/test_twin_searches.py`.

@@ -33,6 +33,7 @@ def test_groups_keep_their_ids_in_results_and_queries(shift):
         "compared_with": 1,
         "joined": [JOINER],
         "left": [LEAVER],
+        "left_at": END,
     }
     assert shift.query(END, END + 900)["groups"] == second["groups"]
 

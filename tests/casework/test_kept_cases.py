@@ -156,6 +156,7 @@ def test_a_case_outlasts_its_messages_its_version_and_its_holders_and_the_ring_i
             "compared_with": 1,
             "joined": sorted(heirs.values()),
             "left": [],
+            "left_at": END,
         }
         assert report["verdicts"][id]["reason"] == "spam"
         assert [call["event"] for call in wait_for(lambda: server.calls, "the call")] == ["group.returned"]

@@ -50,6 +50,20 @@ def test_copies_count_once_whatever_their_name_time_or_lane_and_other_texts_coun
             )
 
 
+def test_a_match_names_its_speaker_so_that_their_own_account_opens():
+    with rig(1, clock=float(START), lanes=3) as cluster:
+        id = cluster.call("POST", "/v1/watches", {"text": "scam", "reason": "A test"}).json()["id"]
+        cluster.save([sighting(1, START + 10, "carol", "scam"), sighting(2, START + 20, "guest", "scam")])
+        names = ("guest", 5, "dora"), ("carol", 200, "carol"), ("guest", 200, "emma")
+        cluster.save({"ts": START + ts, "user": name, "same_as": to} for name, ts, to in names)
+        cluster.save([sighting(3, START + 210, "carol"), sighting(4, START + 220, "guest")])
+        cluster.close_through(START + 300)
+        (match,) = wait_for(lambda: get(cluster, f"watches/{id}")["matches"], "the match")
+        accounts = [get(cluster, "account", name=each["user"]) for each in match["messages"]]
+        assert [[each["id"] for each in account["recent"]] for account in accounts] == [["1"], ["2"]]
+        assert [each["name"] for each in match["messages"]] == ["carol", "guest"]
+
+
 async def test_windows_that_expired_before_their_turn_are_given_up():
     stored = []
 

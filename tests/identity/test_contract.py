@@ -3,12 +3,17 @@
 import pytest
 
 import shoal
+from shoal.collectives.team import Team
 from shoal.identity.clocks import WrongClock
-from shoal.records.record import Stamp, encode, stable_hash
+from shoal.identity.nearby import Nearby
+from shoal.identity.people import counted
+from shoal.records.question import Question
+from shoal.records.record import Alias, Stamp, encode, stable_hash
+from shoal.records.sightings import sighted
 from shoal.records.table import Table
 from tests.identity.scenes import Saved, listed
 from tests.identity.test_on_cluster import rename
-from tests.identity.test_people import count, path, rows, said
+from tests.identity.test_people import by, count, path, rows, said
 from tests.identity.test_rules import AT, CUT, LONG, background
 from tests.support.scripted import END, START, sighting
 
@@ -143,6 +148,22 @@ def test_an_alias_without_a_relay_that_recurs_at_a_wrong_clocks_error_is_its_cop
     result = shoal.analyze(lines + twice)
     assert (result.users, result.coverage.doubts.aliases_without_relay) == (3, len(twice))
     assert shoal.analyze(lines + trip(AT) + trip(AT + 46)).users == 2
+
+
+def test_a_freeing_that_only_an_uneven_lag_saw_is_put_in_the_middle_unless_that_relay_saw_the_line_too():
+    def freeings(second, lag):
+        return by("right", [Alias("g", 110.0, "g")]) + by(
+            "relay", [Alias("g", ts, "g") for ts in (130.0, second + lag)]
+        )
+
+    def holders(*seen):
+        lines = [said("g", 105.0, "a"), said("g", 160.0, "c")]
+        table = Table.of([*map(encode, lines), sighted(said("g", 122.0, "b"), [("right", 122.0), *seen])])
+        nearby = Nearby(0, 200, clocks=(WrongClock("relay", 20, 40),))
+        return counted([table], freeings(130.0, 20), Question(100, 200), DAY, Team.solo(), nearby).users
+
+    assert freeings(130.0, 20) == freeings(115.0, 35), "after the line at 122, or before it"
+    assert (holders(), holders(("relay", 142.0))) == (2, 3)
 
 
 def test_two_renames_at_one_instant_part_two_people_once_no_message_can_show_otherwise():

@@ -64,6 +64,14 @@ def test_a_freeing_that_only_the_wrong_relay_saw_applies_beside_its_copy_of_anot
     assert people(messages, aliases, clocks=[20]) == [until("g", 110), until("g", 130), "g", "g"]
 
 
+def test_such_a_freeing_also_applies_if_the_relays_error_is_uneven():
+    """It is somewhere from 110 to 130, and test_contract.py shows that nothing says where."""
+    freeings = [Alias("g", 110.0, "g"), Alias("g", 130.0, "g")]
+    aliases = by("right", freeings[:1]) + by("relay", freeings, 20)
+    messages = [said("g", ts, str(ts)) for ts in (105.0, 115.0, 140.0, 160.0)]
+    assert people(messages, aliases, clocks=[20, 40]) == [until("g", 110), until("g", 120), "g", "g"]
+
+
 def test_a_rename_that_only_a_slow_and_a_fast_relay_saw_is_one_rename():
     lines = []
     for n in range(20):

@@ -62,6 +62,25 @@ def test_a_name_from_an_earlier_range_opens_its_holder_of_that_time(cluster, pag
     assert get(cluster, "account", name="crew00", at=END + 900)["recent"][0]["id"] == "new"
 
 
+def test_those_who_joined_or_left_a_group_are_not_taken_for_the_next_holders_of_their_names():
+    def but(name, period):
+        return [each for each in posting(period, "crew") if each["user"] != name]
+
+    def passed_on(name, ts):
+        return [{"ts": ts, "user": name, "same_as": name}, sighting("new", ts + 60, name, "hello all")]
+
+    with rig(1, clock=float(START)) as cluster, browser_page() as page:
+        id = publish(cluster, 0, but("crew01", 0))["crew"]
+        publish(cluster, 1, but("crew00", 1), passed_on("crew00", END + 5))
+        version = cluster.latest()["version"]
+        publish(cluster, 2, passed_on("crew01", END + 905))
+        for name in "crew00", "crew01":
+            page.goto(f"{cluster.url('n0')}/#/group?version={version}&group={id}&token={cluster.local.tokens['admin']}")
+            page.locator("p", has_text="1 left").get_by_role("link", name=name).click()
+            page.get_by_role("link", name="Open the account").click()
+            expect(page.locator("h1")).to_contain_text(f"Account {name} (until")
+
+
 def test_names_rooms_and_links_are_read_as_people_type_them(cluster):
     for field, typed, meant in ("user", "@crew01", "crew01"), ("room", "Docks", "#docks"), ("q", BROKEN, LINK):
         assert (

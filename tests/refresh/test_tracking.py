@@ -63,7 +63,9 @@ def test_a_group_is_new_then_continues_then_returns():
     shift = Shift()
     [(id, track)] = shift.publish(1, people(0, 10))
     assert track == Track("new", 900, None, [], [])
-    assert shift.publish(2, people(2, 11), words="c d") == [(id, Track("continuing", 900, 1, ["u00010"], people(0, 2)))]
+    assert shift.publish(2, people(2, 11), words="c d") == [
+        (id, Track("continuing", 900, 1, ["u00010"], people(0, 2), left_at=900))
+    ]
     shift.publish(3)
     assert shift.publish(4, people(2, 11)) == [(id, Track("returning", 900, 2, [], []))]
 
@@ -79,7 +81,7 @@ def test_a_reissue_is_compared_with_the_range_before_it_and_does_not_disturb_the
     [(id, _)] = shift.publish(1, people(0, 10))
     shift.publish(2, people(0, 11))
     shift.publish(3, people(0, 12))
-    assert shift.publish(2, people(1, 11)) == [(id, Track("continuing", 900, 1, ["u00010"], ["u00000"]))]
+    assert shift.publish(2, people(1, 11)) == [(id, Track("continuing", 900, 1, ["u00010"], ["u00000"], left_at=900))]
     assert shift.publish(1, people(0, 9)) == [(id, Track("new", 900, None, [], []))]
     assert shift.publish(4, people(0, 12)) == [(id, Track("continuing", 900, 3, [], []))]
 

@@ -125,7 +125,10 @@ def times_said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby:
 
 
 def speakers(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Nearby) -> list[str]:
-    """Each message's person. It needs the aliases of their names, and of all that those lead to."""
+    """Each message's person, named as by the range that is `whole`, if there is one.
+
+    It needs the aliases of their names, and of all that those lead to.
+    """
     (seat, said), names = _said(records, aliases, life, nearby), [decode_stub(each).user for each in records]
     return seat.aliases.behind(names, np.array(said))
 

@@ -195,6 +195,7 @@ class Track(msgspec.Struct):
     """A group's past. `first_seen` is the end of its first range.
 
     `joined` and `left` compare it with version `compared_with`, its last appearance in an earlier range.
+    The names in `left` are as that range had them, which ended at `left_at`.
     A group of a long result that pools others has their ids as `parts`, and so many members `outside_parts`.
     """
 
@@ -205,6 +206,7 @@ class Track(msgspec.Struct):
     left: list[str]
     parts: list[str] | UnsetType = UNSET
     outside_parts: int | UnsetType = UNSET
+    left_at: int | UnsetType = UNSET
 
 
 class Erasures(msgspec.Struct):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.casework.watches.lane_matches import LANE_PATIENCE_S, LaneMatcher
 from shoal.casework.watches.watch import WatchedMessage
 from shoal.native import blobs
-from shoal.records.record import decode_message
+from shoal.records.record import Message, decode_message, encode
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.runtime.network import Call, Handlers
@@ -22,8 +22,15 @@ GIVE_WAY_S, CREW_PATIENCE_S = 0.25, 5.0
 
 
 class LaneMatches(msgspec.Struct, array_like=True):
+    """The first few `messages`, which are also the `saved` records. Release 0.5.0 gives none of those."""
+
     count: int
     messages: list[WatchedMessage]
+    saved: list[bytes] = []
+
+    @property
+    def records(self) -> list[bytes]:
+        return self.saved or [encode(Message(e.user, e.id, e.ts, e.room, e.text, e.nick or "")) for e in self.messages]
 
 
 class CountMatches(Call[list[tuple[int, dict[int, int]]]]):
@@ -92,9 +99,10 @@ class WindowScanner:
     async def _read(self, call: ReadMatches) -> LaneMatches:
         (found,) = await self._matcher.new(Window(call.lane, call.slot), [call.text])
         records = await asyncio.to_thread(blobs.split, found)
-        return LaneMatches(len(records), list(map(watched, records[: call.most])))
+        return LaneMatches(len(records), list(map(watched, records[: call.most])), records[: call.most])
 
 
-def watched(record: bytes) -> WatchedMessage:
+def watched(record: bytes, person: str = "") -> WatchedMessage:
     it = decode_message(record)
-    return WatchedMessage(it.user, it.nick or None, it.id, it.ts, it.room, it.text)
+    name = it.user if person and person != it.user else ""
+    return WatchedMessage(person or it.user, it.nick or None, it.id, it.ts, it.room, it.text, name)

@@ -1,5 +1,6 @@
 """Adds, lists and removes watches, and reads their matches."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
@@ -13,7 +14,7 @@ from shoal.casework.orders import DAY_S, OrderBook, new_id
 from shoal.casework.survey import Survey
 from shoal.casework.watches.lane_matches import LaneMatcher
 from shoal.casework.watches.renamed import RenamedCopies
-from shoal.casework.watches.scanning import LaneMatches, WindowScanner, watched
+from shoal.casework.watches.scanning import WindowScanner, watched
 from shoal.casework.watches.watch import (
     ListedWatch,
     MatchPlace,
@@ -26,6 +27,10 @@ from shoal.casework.watches.watch import (
 )
 from shoal.casework.watches.watcher import Watcher
 from shoal.identity.clocks import Clocks
+from shoal.identity.nearby import Nearby, WholeRange
+from shoal.identity.people import speakers
+from shoal.identity.timeline import Spoken
+from shoal.records.record import decode_stub
 from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
@@ -46,6 +51,7 @@ class Watches:
         def survey() -> Survey:
             return Survey(keeper.calendar, excerpts, refresher.archive.head)
 
+        self._survey, self._clocks = survey, clocks
         matcher = LaneMatcher(keeper, refresher.pool, refresher.segments, clocks)
         self.scanner, self._renamed = WindowScanner(keeper, matcher), RenamedCopies(keeper, matcher, survey, clocks)
         self.handlers = self.scanner.handlers | self._renamed.handlers
@@ -114,14 +120,23 @@ class Watches:
         most = MOST_SHOWN + 1 - len(place.lanes)
         renamed = await self._renamed.among(place.slot, None, [watch.text]) if place.copies else []
 
-        async def read(lane: int) -> LaneMatches:
+        async def read(lane: int) -> tuple[int, list[bytes]]:
             copies = {astuple(watched(each.record)) for each in renamed if each.lane == lane}
             own = await self.scanner.read(lane, place.slot, watch.text, most + len(copies))
-            return LaneMatches(own.count - len(copies), [each for each in own.messages if astuple(each) not in copies])
+            return own.count - len(copies), [each for each in own.records if astuple(watched(each)) not in copies]
 
         found = await together(map(read, place.lanes))
-        in_turns = [each.messages[turn] for turn in range(most) for each in found if turn < len(each.messages)]
-        messages = sorted(in_turns[:MOST_SHOWN], key=lambda each: (each.ts, each.user))
-        return WatchMatch(
-            start=start, end=end, total=place.elsewhere + sum(it.count for it in found), messages=messages
-        )
+        shown = [records[turn] for turn in range(most) for _, records in found if turn < len(records)][:MOST_SHOWN]
+        messages = sorted(map(watched, shown, await self._people(shown)), key=lambda each: (each.ts, each.user))
+        total = place.elsewhere + sum(count for count, _ in found)
+        return WatchMatch(start=start, end=end, total=total, messages=messages)
+
+    async def _people(self, records: list[bytes]) -> list[str]:
+        """By the names that open their accounts. An alias that cannot be read holds up no alert."""
+        survey, page, names = self._survey(), self._calendar.page, {decode_stub(each).user for each in records}
+        if not (names and (holders := await or_none(survey.including(names, with_messages=False))) and survey.aliases):
+            return [""] * len(records)
+        span = survey.since, page.closed_through
+        whole = WholeRange(*span, *span, Spoken.of(survey.since, ((each.name, each.ts) for each in holders.said)))
+        nearby = Nearby.always(self._clocks())._replace(whole=whole)
+        return await asyncio.to_thread(speakers, records, list(survey.aliases), page.settings.alias_life, nearby)

@@ -53,8 +53,11 @@ class TextWatch(StandingOrder, frozen=True, kw_only=True):
         return replace(super().renewing(earlier), since=earlier.since if earlier.until >= self.since else self.since)
 
 
-class WatchedMessage(msgspec.Struct):
-    """A saved message. `user` is the name that it was sent under, and `nick` what its sender showed."""
+class WatchedMessage(msgspec.Struct, omit_defaults=True):
+    """`user` is the person, as results call them now, and `nick` what they showed.
+
+    It has the `name` that it was sent under, if that is another.
+    """
 
     user: str
     nick: str | None
@@ -62,6 +65,7 @@ class WatchedMessage(msgspec.Struct):
     ts: float
     room: str
     text: str
+    name: str = ""
 
 
 class WatchMatch(msgspec.Struct, kw_only=True):

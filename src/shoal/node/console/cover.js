@@ -4,7 +4,7 @@ import { digest } from "./digests.js";
 import { action, el, fill, joined, named, some } from "./dom.js";
 import { retype } from "./drafts.js";
 import { count, counted } from "./format.js";
-import { userLink } from "./report.js";
+import { memberLink } from "./report.js";
 
 /** How much of a group its verdict covers, if that is not all of it. */
 export function share(cover) {
@@ -14,7 +14,7 @@ export function share(cover) {
 
 /** The parts of a group's page that follow the verdict's cover. Whoever has been left out stays out, so the `fields`
  * have only the digests of the names that she has ticked or unticked herself. */
-export function covering(group, first) {
+export function covering(group, first, end) {
   let [cover, ruled, excepted, leftOut, stillOut = []] = [];
   const fields = ["except", "include"].map((name) => el("input", { name, type: "hidden", value: "[]", oninput: redraw }));
   const members = new Map(group.members.map((name) => [digest(name), name]));
@@ -53,7 +53,7 @@ export function covering(group, first) {
     if (!cover?.unruled.length) return null;
     if (!cover.is_known) return el("p.callout.warn", "Whom the verdict covers cannot be read just now, or was never kept. So nobody counts as ruled on.");
     const unseen = cover.unruled.filter((name) => !excepted.has(name));
-    const line = (names, why) => names.length > 0 && [` ${why} (${count(names.length)}): `, some(names, 8, userLink), "."];
+    const line = (names, why) => names.length > 0 && [` ${why} (${count(names.length)}): `, some(names, 8, (name) => memberLink(name, end)), "."];
     const title = el("strong", `The verdict covers ${share(cover)} members.`);
     return el("p.callout.warn", title, line(unseen, "Not shown when it was given"), line(cover.excepted, "Left out of it"));
   }

@@ -11,7 +11,7 @@ import { hiddenByAllowlist } from "./groups.js";
 import { campaigns, keptCases, matchesTable } from "./history.js";
 import { membersPlot } from "./plots.js";
 import { placeInQueue } from "./related.js";
-import { exports, filterOf, isPartial, readReport, successorOf, titleOf, userLink, wholeness } from "./report.js";
+import { exports, filterOf, isPartial, memberLink, readReport, successorOf, titleOf, wholeness } from "./report.js";
 import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
 
@@ -43,7 +43,7 @@ export async function groupPage(parameters, view) {
   }
   const lapse = el("div");
   const drawLapse = ({ outdated }) => fill(lapse, outdated?.[group.id] && saysSomethingElse(outdated[group.id]));
-  const [cover, here] = [covering(group, report.covers[group.id]), location.hash];
+  const [cover, here] = [covering(group, report.covers[group.id], report.to), location.hash];
   let onScreen = report;
   /** The page's own ruling changes what it shows, and so what it exports. */
   async function onChange() {
@@ -68,7 +68,7 @@ export async function groupPage(parameters, view) {
     lapse,
     cover.warning(),
     whyReported(group),
-    changes(track),
+    changes(track, report),
     terms(),
     later(evidence.then((found) => overview(found, report))),
     el(
@@ -138,14 +138,14 @@ function totals({ messages, keywords, with_keywords: marked }) {
   return el("p.note", `The members wrote ${counted(messages, "message")}${share}.`);
 }
 
-function changes(track) {
+function changes(track, report) {
   if (!track || track.status === "new") return null;
   const { compared_with: version, joined: came, left } = track;
-  const names = (who, verb) => who.length > 0 && [` ${count(who.length)} ${verb}: `, some(who, 8, userLink), "."];
+  const names = (who, verb, at) => who.length > 0 && [` ${count(who.length)} ${verb}: `, some(who, 8, (name) => memberLink(name, at)), "."];
   const earlier = version ? link("groups", { version }, `version ${version}`) : track.status === "returning" && "its verdict";
   const since = earlier && [" Since ", earlier];
   const isSame = !came.length && !left.length;
-  const change = isSame ? " nobody joined or left." : [":", names(came, "joined"), names(left, "left")];
+  const change = isSame ? " nobody joined or left." : [":", names(came, "joined", report.to), names(left, "left", track.left_at ?? report.from)];
   return el("p", `First seen in the range ending ${moment(track.first_seen)}.`, since && [since, change]);
 }
 

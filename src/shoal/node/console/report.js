@@ -149,7 +149,7 @@ function capped(report) {
   const { users, left_out: leftOut, loudest } = report.capped ?? {};
   if (!users) return null;
   const weight = `${counted(users, "user")} wrote too much to be analysed whole; ${counted(leftOut, "message")} left out`;
-  return el("p.callout.warn", `${weight}, but counted. The loudest: `, some(loudest, 5, ({ user }) => userLink(user)), ".");
+  return el("p.callout.warn", `${weight}, but counted. The loudest: `, some(loudest, 5, ({ user }) => memberLink(user, report.to)), ".");
 }
 
 export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", { keyword }) }, said(keyword));

@@ -38,7 +38,7 @@ function onePage(watch) {
   const columns = [
     ["Time", (each) => conversationLink(each), "tight"],
     ["Room", ({ room }) => named(room), "tight"],
-    ["User", ({ user, nick }) => [userLink(user), nick && el("small", named(nick))], "tight"],
+    ["User", ({ user, name, nick }) => [userLink(user), [...new Set([name, nick])].map((each) => each && el("small", named(each)))], "tight"],
     ["Text", ({ text }) => el("div.text", said(text))],
   ];
   const shown = ({ messages, total }) => messages.length < total && el("p.note", `These are ${count(messages.length)} of them.`);

@@ -288,6 +288,7 @@ def track(known: Known, group: Group, start: int, end: int, every_s: int) -> Tra
         last.version or None,
         sorted(members - before),
         sorted(before - members),
+        left_at=last.end if before - members else msgspec.UNSET,
     )
 
 
