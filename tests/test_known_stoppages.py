@@ -5,7 +5,7 @@ import pytest
 from tests.node.test_bounds import node_with
 from tests.refresh.test_churn import NODES, OTHER, begin_refresh, folder  # noqa: F401
 from tests.support.cluster import rig
-from tests.support.scripted import START
+from tests.support.scripted import START, sighting
 from tests.test_known_issues import known
 
 
