@@ -58,6 +58,14 @@ def test_a_line_said_again_under_its_id_is_a_copy_stamped_again_so_it_counts_onc
     assert shoal.analyze(lines_of(twice)).coverage.doubts.repeated == 1
 
 
+@pytest.mark.parametrize("relay", ["a", None])
+def test_over_a_horizon_later_such_a_line_is_taken_for_a_repeat_so_its_range_counts_it(relay):
+    twice = reported([(AT, LONG, [relay])], {}) + reported([(AT + 3600, LONG, [relay])], {})
+    assert twice == reported([(AT, LONG, [relay])], {}) + reported([(AT, LONG, [relay])], {relay: 3600})
+    counts = [len(listed(Saved(lines_of(twice)).count(START + later, END + later))) for later in (0, 3600)]
+    assert counts == [1, 1]
+
+
 @pytest.mark.parametrize("gap", [1, 30], ids=["within 2 s", "by two relays that share nothing else"])
 def test_an_edit_that_adds_words_is_a_cut_copy_so_the_longer_text_counts_once(gap):
     edit = reported([(AT, CUT, "a"), (AT + gap, LONG, "b")], {})
@@ -133,6 +141,15 @@ def test_a_message_that_only_one_relay_saw_keeps_that_relays_time_and_the_relay_
         assert ours(background() + lines_of(reports)) == [(AT, LONG)]
     coverage = shoal.analyze(background() + lines_of(reports)).coverage
     assert (coverage.wrong_clocks["slow"], coverage.unmeasured) == ([-40], ["lone"])
+
+
+def test_a_measured_error_does_not_say_when_a_line_was_said_that_only_its_relay_saw():
+    """A relay that hears the others 40 s late has no delay for its own users. One with a fast clock has."""
+    shared = [(AT + 5 * n, f"w{n}", "abx") for n in range(10)]
+    lagging = reported(shared, {"x": 40}) + reported([(AT + 65, LONG, "x")], {})
+    assert sorted(lagging) == reported([*shared, (AT + 25, LONG, "x")], {"x": 40})
+    lines = [each for report in lagging for each in lines_of([report], "m" if report[2] == LONG else report[2])]
+    assert (ours(lines), shoal.analyze(lines).coverage.wrong_clocks) == ([(AT + 65, LONG)], {"x": [40]})
 
 
 def test_an_alias_without_a_relay_that_recurs_at_a_wrong_clocks_error_is_its_copy():

@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from tests.support.cluster import json_lines, rig, shoal_json
+from tests.support.campaigns import long_result
+from tests.support.cluster import json_lines, rig, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.shift import alias, read
 
@@ -61,6 +62,23 @@ def test_reports_of_a_rename_from_before_and_after_a_growth_are_one_rename_in_ch
         cluster.close_through(START + 7200)
         result = cluster.query(START, START + 7200)
         assert (max(each["lane"] for each in result["coverage"]["windows"]), result["users"]) == (3, 60)
+
+
+def test_so_are_reports_that_lie_on_both_sides_of_the_growth_with_none_late():
+    def lines(start, name):
+        return [sighting(f"{start} {n}", start + n, f"{name}{n}") for n in range(60)]
+
+    def renames(relay, ts):
+        return [each | {"relay": relay} for n in range(60) for each in rename(ts, f"old{n}", f"new{n}")]
+
+    with rig(3, clock=float(START), lanes=3) as cluster:
+        cluster.save(lines(START + 10, "old"))
+        cluster.join("n3")
+        grown = wait_for(lambda: cluster.status()["settings"].get("earlier_lanes"), "the lanes to grow")[0]["before"]
+        cluster.save(renames("a", grown - 0.2) + renames("b", grown + 0.1) + lines(grown + 10, "new"))
+        cluster.close_through(START + 7200)
+        assert long_result(cluster, lambda result: result["to"] == START + 7200)["users"] == 60
+        assert cluster.query(START, START + 7200)["users"] == 60
 
 
 def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():

@@ -111,4 +111,8 @@ def test_every_answer_has_the_true_messages_and_people(seed):
             lambda: (it := get(cluster, "watches"))["searched_through"] > said[-1].ts and not it["unsearched"],
             "the watch",
         )
-        assert get(cluster, "watches")["watches"][0]["total"] == len(prizes)
+        (watch,) = get(cluster, "watches")["watches"]
+        assert watch["total"] == len(prizes)
+        matches = get(cluster, f"watches/{watch['id']}")["matches"]
+        shown = {(each["id"], each["user"]) for match in matches for each in match["messages"]}
+        assert shown and shown <= {(each["id"], each["user"]) for each in cluster.messages(NOON, END)}

@@ -8,6 +8,7 @@ import pytest
 from tests.identity.test_far_clocks import NOON, newest
 from tests.identity.test_twins import counts
 from tests.search.test_equals_scan import ask, wait_for_review
+from tests.support.campaigns import long_result
 from tests.support.cluster import rig, shoal, wait_for
 from tests.support.scripted import sighting
 
@@ -133,6 +134,22 @@ def test_far_copies_count_once_whichever_way_the_horizon_changes(before, after, 
         cluster.close_through(later + 3600)
         for end in later + 900, later + 3600:
             wait_for(lambda end=end: not cluster.query(later, end)["messages"], "the copies to count nowhere")
+        long_result(cluster, lambda result: result["to"] > later and result["messages"] == len(TALK))
+
+
+def test_twins_are_found_though_the_files_of_their_keys_are_damaged(patched):
+    patched("import shoal.refresh.twin_keys as k; k.MOST_IN_MEMORY = 0")
+    with rig(1, clock=float(NOON), lanes=1) as cluster:
+        say(cluster, later := NOON + 2700)
+        cluster.kill("n0")
+        paths = list(cluster.directory.rglob("twins*-*"))
+        assert paths
+        for number, path in enumerate(paths):
+            whole = path.read_bytes()
+            path.write_bytes(whole[: len(whole) // 2].ljust(number % 2 * len(whole), b"x"))
+        cluster.local.start("n0")
+        send_again(cluster, later)
+        wait_until_each_counts_once(cluster)
 
 
 @pytest.mark.parametrize("is_slow", [False, True], ids=["reissue", "search"])
