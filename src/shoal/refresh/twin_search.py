@@ -204,7 +204,7 @@ class TwinSearch:
             for older in [each for each in searches if searches[each].done()][:-SEARCHES_KEPT]:
                 del searches[older]
         search = searches[question]
-        if not call.is_deep:  # which is asked for again after each refresh, however long that takes
+        if call.must_seal or not call.is_deep:  # the lead asks for a deep one again only after each refresh
             self._asked_at[search] = asyncio.get_running_loop().time()
         await asyncio.wait([search], timeout=PATIENCE_S)
         if not search.done():
