@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from shoal.casework.watches.watch import Watching
 from shoal.casework.watches.watcher import Watcher
@@ -62,6 +63,18 @@ def test_a_match_names_its_speaker_so_that_their_own_account_opens():
         accounts = [get(cluster, "account", name=each["user"]) for each in match["messages"]]
         assert [[each["id"] for each in account["recent"]] for account in accounts] == [["1"], ["2"]]
         assert [each["name"] for each in match["messages"]] == ["carol", "guest"]
+
+
+@pytest.mark.parametrize("is_one_person", [False, True])
+def test_a_copy_whose_alias_has_yet_to_come_is_a_strangers_line_so_the_watch_tells_of_both(is_one_person):
+    with rig(1, clock=float(START), lanes=2) as cluster:
+        id = cluster.call("POST", "/v1/watches", {"text": "scam", "reason": "A test"}).json()["id"]
+        cluster.save([sighting(1, START + 10, name, "scam", relay=name) for name in ("ann", "guest")])
+        cluster.close_through(START + 150)
+        assert wait_for(lambda: get(cluster, f"watches/{id}")["total"], "the match") == 2
+        if is_one_person:
+            cluster.save([{"ts": START + 5, "user": "guest", "same_as": "ann"}])
+        assert get(cluster, "search", q="scam")["total"] == 2 - is_one_person
 
 
 async def test_windows_that_expired_before_their_turn_are_given_up():

@@ -5,7 +5,9 @@ import pytest
 from shoal.records.question import Question
 from tests.identity.test_contract import lines_of, ours, reported
 from tests.identity.test_people import count, path, rows, said
-from tests.identity.test_rules import AT, LONG, background
+from tests.identity.test_rules import AT, CUT, LONG, background
+from tests.support.cluster import rig
+from tests.support.scripted import END, START
 from tests.test_known_issues import known
 
 
@@ -27,6 +29,16 @@ def test_a_renamed_person_who_keeps_speaking_stays_one_person():
     assert {person for person, *_ in rows(count(talk, path("ab", 100, 0), retain_s=60))} == {
         person for person, *_ in rows(count(talk, path("ab", 100, 0)))
     }
+
+
+@known("A first version is made before the window with the whole text has closed.")
+def test_a_cut_copy_at_a_ranges_end_is_not_in_its_first_version():
+    with rig(1, clock=float(START), lanes=1) as cluster:
+        copies = ("cuts", END - 0.3, CUT), ("a", END + 0.2, LONG)
+        cluster.save(lines_of(copies))
+        cluster.close_through(END)
+        messages = cluster.latest()["messages"]
+    assert messages == 0
 
 
 @known("Only copies that share no relay are sought beyond the horizon.")

@@ -108,4 +108,4 @@ def _inputs(job: Job, of_windows: int, settings: Settings) -> str:
     until = max(slots.stop for slots in job.scope.stretches(settings)) * settings.window_s
     earlier = (each for each in job.clocks if each.since < until)
     clocks = [msgspec.structs.replace(each, until=min(each.holds_until, until), stands=False) for each in earlier]
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode([of_windows, job.since, job.elsewhere, clocks]))
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode([of_windows, job.since, job.elsewhere, clocks, job.twinned]))
