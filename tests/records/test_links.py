@@ -139,7 +139,21 @@ def test_only_a_rule_of_an_earlier_release_allows_the_labels_and_anchors_that_it
     assert not crowd.keeps_to(rule_for(WORDS), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keywords do not say which link is only a label.")
 def test_a_verdict_of_an_earlier_release_still_covers_a_link_that_another_address_masks():
-    group = Group(members=["a"], keywords=keywords("[a.example/in](https://b.example/r1)"), rooms=[], score=1)
-    assert not Basis(1, 0, 900, (), ("b.example/r1",), 1).is_departed_from(group, 1800)
+    group = Group(members=["a"], keywords=keywords(text := "[a.example/in](https://b.example/r1)"), rooms=[], score=1)
+    basis = Basis(1, 0, 900, (), ("b.example/r1",), 1)
+    assert not basis.with_links_in([("a", text)]).is_departed_from(group, 1800)
+    assert basis.with_links_in([("a", text), ("b", "https://b.example/r1")]).is_departed_from(group, 1800)
+
+
+@pytest.mark.parametrize(("ours", "theirs"), [("抽奖", "赠品"), ("抽奖活动", "抽奖诈骗"), ("추첨", "선물"), ("سحب", "هدية")])
+def test_a_verdict_and_a_rule_in_ascii_tell_pages_apart_that_differ_only_in_another_script(ours, theirs):
+    stored = *WORDS, f"pages.example/2024{ours}"
+    ours, theirs = (f"{' '.join(WORDS)} https://pages.example/2024{end}" for end in (ours, theirs))
+    same, other = (Group(members=["a"], keywords=keywords(text), rooms=[], score=1) for text in (ours, theirs))
+    ours_now = Basis(1, 0, 900, (), tuple(same.keywords), 1).with_links_in([("a", ours)])
+    for basis in ours_now, Basis(1, 0, 900, (), stored, 1):
+        assert basis.is_departed_from(other, 1800) and not basis.is_departed_from(same, 1800)
+    both = Basis(2, 900, 1800, (), tuple(other.keywords), 1).with_links_in([("a", theirs)]).after(ours_now)
+    assert not any(both.is_departed_from(group, 2700) for group in (same, other))
+    assert not conduct(other.keywords, theirs).keeps_to(replace(rule_for(WORDS), links=("pages.example/2024",)), 1)

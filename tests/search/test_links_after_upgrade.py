@@ -1,5 +1,6 @@
 """Links in messages, rules and watches from before an upgrade are read as this release reads them."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import shoal as library
@@ -50,3 +51,36 @@ def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp
         phishers = crowd(10, MASKED)
         wait_for(lambda: client.request("GET", "/v1/watches")["watches"][0]["total"] == phishers.messages, "the watch")
         assert "evil.example/login" in phishers.result.groups[0].keywords and not client.result().by_rule
+
+
+def test_a_benign_verdict_covers_the_label_that_it_was_given_on_and_no_other_page(tmp_path):
+    require_release(RELEASE_0_5)
+    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_5)
+    client = library.Client(site)
+
+    def period(number, **texts):
+        records = list(chatter(100, start_of(number), start_of(number + 1)))
+        for crowd, text in texts.items():
+            records += acting(number, [f"{crowd}{n}" for n in range(15)], text=text, room=f"#{crowd}")
+        client.request("POST", "/v1/records", json=records)
+        client.request("POST", "/v1/clock", json={"now": start_of(number + 1) + 2})
+        wait_for(lambda: client.result(wait_s=120).end == start_of(number + 1), "the result")
+        return {group.rooms[0]: group.id for group in client.result().groups}
+
+    def benign():
+        return {id for id, ruling in client.result().verdicts.items() if ruling.verdict == "benign"}
+
+    def rule(id):
+        client.request("PUT", f"/v1/verdicts/{id}", json={"verdict": "benign", "reason": "ours"})
+
+    texts = {"fans": f"{WORDS} {LABEL}", "readers": f"please improve this long article {PAGE}"}
+    with up(site, "--nodes", 1, "--clock", START, env=old):
+        rule(fans := period(0, fans=texts["fans"])["#fans"])
+    with up(site):
+        rule(readers := period(1, **texts)["#readers"])
+        assert period(2, **texts) == {"#fans": fans, "#readers": readers}
+        wait_for(lambda: benign() == {fans, readers}, "the old verdict to cover the label")
+        assert period(3, **texts | {"readers": texts["readers"].replace("抽奖", "赠品")})["#readers"] == readers
+        assert benign() == {fans}
+        rows = partial(client.request, "GET", "/v1/queue?verdict=benign")
+        wait_for(lambda: [(it["id"], it["since_verdict"]) for it in rows()["groups"]] == [(fans, [])], "the queue")

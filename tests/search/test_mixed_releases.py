@@ -103,6 +103,5 @@ def test_an_anchor_that_the_verdict_could_not_keep_is_no_new_link(seen):
     assert seen["changes"] == [[]] * len(SCRIPTS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is among the known issues.")
 def test_a_watch_finds_a_masked_link_in_the_lanes_of_old_nodes(seen):
     assert seen["watched"]["evil.example"] == MASKERS

@@ -1,15 +1,18 @@
 """What a verdict was given on. "Benign" vouches for what a group said, and not for whatever its accounts say later."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from shoal.detector.confirm.verdict import SHOWN_WORDS
 from shoal.detector.findings import Group
 from shoal.records.hosts import without_anchor
 from shoal.records.keywords import keyword_hash
-from shoal.records.typed_terms import as_read_now
+from shoal.records.typed_terms import as_read_now, cut_short, labels_in, run_on_links
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.groups.keys import GroupKeys, keys_of
 from shoal.refresh.result import Result
@@ -22,6 +25,9 @@ class Basis(msgspec.Struct, frozen=True):
 
     A benign verdict that follows another also has the keywords of that one. `size` is the number of members. A verdict
     of release 0.3.0 has none, and keeps its meaning: it covers any size, and every page of a site.
+
+    `also_links` are those that most members posted, and that the keywords do not show: a masked link's label, which
+    release 0.5.0 left out, and a link with the letters of another script that follow inside its path.
     """
 
     version: int | None
@@ -30,6 +36,7 @@ class Basis(msgspec.Struct, frozen=True):
     rooms: tuple[str, ...]
     keywords: tuple[str, ...]
     size: int | None = None
+    also_links: tuple[str, ...] | UnsetType = UNSET
 
     @classmethod
     def of(cls, result: Result, group: Group) -> "Basis":
@@ -41,18 +48,47 @@ class Basis(msgspec.Struct, frozen=True):
             self,
             keywords=_fitting((*self.keywords, *earlier.keywords)),
             size=self.size and max(self.size, earlier.size or 0),
+            also_links=_fitting((*(self.also_links or ()), *(earlier.also_links or ()))) or UNSET,
         )
+
+    def with_links_in(self, posts: Iterable[tuple[str, str]]) -> "Basis":
+        """With the `also_links` of these members and texts, which are those that were ruled on."""
+        links, posts = self.keys.links, set(posts)
+
+        def unshown(text: str) -> set[str]:
+            labels = keys_of(label for label, target in labels_in(text) if without_anchor(target) in links).links
+            return {link for link in run_on_links(text) if cut_short(link)[0] in links}.union(labels) - links
+
+        by_text = {text: unshown(text) for text in {text for _, text in posts}}
+        posters = Counter(link for _, link in {(user, link) for user, text in posts for link in by_text[text]})
+        members = len({user for user, _ in posts})
+        usual = sorted(link for link, count in posters.items() if 2 * count > members)
+        return replace(self, also_links=_fitting((*(self.also_links or ()), *usual)) or UNSET)
 
     @property
     def keys(self) -> GroupKeys:
-        return keys_of(as_read_now(self.keywords))
+        return keys_of(as_read_now(self.keywords).union(self.also_links or ()))
 
     def new_hosts(self, group: Group) -> list[str]:
         return sorted(keys_of(group.keywords).sites - self.keys.sites)
 
     def new_links(self, group: Group) -> set[str]:
-        known = self.keys.links
-        return {link for link in keys_of(group.keywords).links - known if without_anchor(link) not in known}
+        known, links = self.keys.links, keys_of(group.keywords).links
+        return {link for link in links - known if without_anchor(link) not in known} | self._ending_anew(group) & links
+
+    def _ending_anew(self, group: Group) -> set[str]:
+        """The links that went on in another script, and whose ends have given way to other words of such a script.
+
+        A full list of keywords may lack any word, so it must have lost all that were shown of the end.
+        """
+        is_kept, said = defaultdict[str, bool](bool), set(group.keywords)
+        for start, *end in (cut_short(link) or [link] for link in self.keys.links if not link.isascii()):
+            if end and len(said) >= SHOWN_WORDS:
+                is_kept[start] |= not said.isdisjoint(end) or set(end).isdisjoint(self.keywords)
+            elif end:
+                is_kept[start] |= said.issuperset(end)
+        lost = {link for link, is_so in is_kept.items() if not is_so}
+        return lost if lost and not "".join(self.new_words(group)).isascii() else set()
 
     def new_words(self, group: Group) -> list[str]:
         known, words = set(map(keyword_hash, as_read_now(self.keywords))), keys_of(group.keywords).words

@@ -107,11 +107,15 @@ class Ruling(msgspec.Struct):
     @property
     def member_list_id(self) -> str:
         """One that was given without a member list gets one from its case."""
-        return (
-            self.member_list.id
-            if self.member_list
-            else xxhash.xxh3_128_hexdigest(msgspec.json.encode([self.at, self.basis or 0]))
-        )
+        if self.member_list:
+            return self.member_list.id
+        as_given = replace(self.basis, also_links=UNSET) if self.basis else 0
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode([self.at, as_given]))
+
+    def with_later(self, basis: Basis | None) -> "Ruling":
+        """With a basis that was found afterwards, if it has none or that one only adds links."""
+        is_its = basis and self.verdict and (not self.basis or self.basis == replace(basis, also_links=UNSET))
+        return replace(self, basis=basis) if is_its else self
 
     @property
     def has_exceptions(self) -> bool:
@@ -318,7 +322,7 @@ def _merged(group: str, same: SameGroups, entries: Mapping[str, Entry]) -> Verdi
         rulings = [ruling for ruling in rulings if ruling not in past] + past
     found = (entries[BASES + id].value for id in same.ids_of(group) if BASES + id in entries)
     bases = {each.at: each.basis for each in (msgspec.json.decode(value, type=_LaterBasis) for value in found)}
-    rulings = [replace(r, basis=bases[r.at]) if r.verdict and not r.basis and r.at in bases else r for r in rulings]
+    rulings = [each.with_later(bases.get(each.at)) for each in rulings]
     revision = sum(entry.revision for entry in own)
     return Verdicts(group, rulings[-MOST_RULINGS:], revision=revision, current_id=same.current(group))
 

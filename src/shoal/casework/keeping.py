@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from itertools import takewhile
 
 import msgspec
@@ -15,18 +15,20 @@ from shoal.casework.bystanders import Bystanders
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
 from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVerdict, Ruling, Verdicts
+from shoal.casework.evidence import Said
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
-from shoal.casework.rules.hiding import conduct_of
+from shoal.casework.rules.conduct import Conduct
 from shoal.casework.scope import carried_over, leaving_out, members_shown, people_meant
 from shoal.detector.findings import Group
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.filing import Filing
+from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
@@ -35,6 +37,7 @@ from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, or_none, spawn
 from shoal.windows.calendar import Calendar
+from shoal.windows.levels import NEWEST_LEVEL
 
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
 FIRST_LOOK_S, LOOK_EVERY_S = 5.0, 60.0
@@ -43,6 +46,11 @@ LANE = 2  # its crew's first member catches up; the audit log and the webhooks h
 Found = tuple[Result, Group]
 
 log = logging.getLogger(__name__)
+
+
+def _basis_from(result: Result, group: Group, messages: Sequence[Said]) -> Basis:
+    keywords = Conduct(group, messages, is_long=True).keywords if result.long else group.keywords
+    return Basis.of(result, replace(group, keywords=keywords)).with_links_in((it.user, it.text) for it in messages)
 
 
 class Keeping:
@@ -116,11 +124,14 @@ class Keeping:
                     raise
 
     async def _basis_of(self, result: Result, group: Group) -> Basis:
-        """A long result may list only a group's link, where a period lists the words beside it too."""
-        if result.long:
+        """A long result may list only a group's link, where a period lists the words beside it too.
+
+        Only the messages show whether a word in another script is the end of a link.
+        """
+        if result.long or (keys_of(group.keywords).links and not "".join(group.keywords).isascii()):
             with contextlib.suppress(NotRetained, TimeoutError, *PASSING):
-                conduct = await asyncio.wait_for(conduct_of(self._inquiry, result, group), ANSWER_WITHIN_S)
-                return Basis.of(result, replace(group, keywords=conduct.keywords))
+                messages = await asyncio.wait_for(self._inquiry.posts(result, group), ANSWER_WITHIN_S)
+                return await asyncio.to_thread(_basis_from, result, group, messages)
         return Basis.of(result, group)
 
     async def _keep_in_turn(self, result: Result, group: Group, ended: int) -> None:
@@ -219,8 +230,14 @@ class Keeping:
         await self._filing.forget(ids, await self._store.forget(ids))
 
     async def keep_up(self, name: str) -> None:
-        """Finishes what a failure left undone, and does the same for the verdicts of earlier releases."""
+        """Finishes what a failure left undone, and does the same for the verdicts of earlier releases.
+
+        During an upgrade that duty may be an old node's, so each new one completes their links once.
+        """
         await asyncio.sleep(FIRST_LOOK_S)
+        if self._calendar.page.level < NEWEST_LEVEL:
+            for verdicts in await or_none(self._decisions.verdicts()) or ():
+                await or_none(self._add_links(verdicts))
         while True:
             crews = self._calendar.placement().crews
             if crews[LANE % len(crews)][0] == name:
@@ -250,6 +267,18 @@ class Keeping:
                     log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
                 self._dealt_with.add(key)
 
+    async def _add_links(self, verdicts: Verdicts) -> None:
+        """A benign verdict covers the links in its case that its keywords do not show."""
+        ruling = verdicts.standing
+        if not (ruling and ruling.verdict == "benign" and (basis := ruling.basis)):
+            return
+        if basis.also_links or not basis.keys.links or verdicts.group != verdicts.current_id:
+            return
+        if case := await self.read(verdicts.group, lambda each: each.is_of_range(basis)):
+            whole = await asyncio.to_thread(basis.with_links_in, [(it.user, it.text) for it in case.messages or ()])
+            if whole != basis:
+                await self._decisions.give_basis(verdicts.group, ruling, whole)
+
     async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
         """False while windows are missing that may yet add to the case."""
         id, ended = verdicts.group, self._store.erasures_ended
@@ -258,6 +287,8 @@ class Keeping:
                 await self._decisions.give_basis(id, ruling, Basis.of(*found))
                 await self._keep(*found, ended)
             return True
+        if ruling is verdicts.standing:
+            await self._add_links(verdicts)
         basis, kept = ruling.basis, await self.listed(id)
         own = [each for each in kept if each.is_of_range(basis)]
         if not any(each.is_of(basis) and each.kept_at >= ruling.at for each in own):

@@ -96,12 +96,14 @@ def _departures(post: _Post, rule: BenignRule, known: frozenset[int]) -> Iterato
 def _is_another_page(link: str, rule: BenignRule) -> bool:
     """Whether what follows a link with no space is more of its address. It is if the rule's own link goes on too.
 
-    A rule that was made from keywords lacks the whole link, and has its end only among its words.
+    A rule that was made from keywords lacks the whole link, and has its end only among its words. Letters that no
+    rule has seen may be a page's, and beside a script in ASCII an emoji is only a flourish.
     """
     start, *rest = cut_short(link)
     if own := [each for each in rule.links if each != start and each.startswith(start) and start in cut_short(each)]:
         return link not in own
-    return not "".join(rule.script).isascii() and not rule.words.issuperset(map(keyword_hash, rest))
+    may_go_on = not "".join(rule.script).isascii() or any(map(str.isalnum, "".join(rest)))
+    return may_go_on and not rule.words.issuperset(map(keyword_hash, rest))
 
 
 def _share_a_varied_text(posts: Sequence[_Post], known: frozenset[int], enough: float) -> bool:

@@ -16,7 +16,8 @@ from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, first_answer
 from shoal.windows.keeper import Keeper
-from shoal.windows.settings import Window
+from shoal.windows.levels import NEWEST_LEVEL
+from shoal.windows.settings import CREW_SIZE, Window
 
 GIVE_WAY_S, CREW_PATIENCE_S = 0.25, 5.0
 
@@ -44,6 +45,15 @@ class CountMatches(Call[list[tuple[int, dict[int, int]]]]):
     texts: list[str]
 
 
+class CountAsRead(CountMatches):
+    """The same from a node that reads links as a browser does. Release 0.5.0 does not know this call.
+
+    The crew member whose `turn` it is answers for each lane, and after all of them the asker does.
+    """
+
+    turn: int = 0
+
+
 class ReadMatches(Call[LaneMatches]):
     traffic = "casework"
     lane: int
@@ -52,20 +62,35 @@ class ReadMatches(Call[LaneMatches]):
     most: int
 
 
+class ReadAsRead(ReadMatches):
+    """As `CountAsRead`."""
+
+
 class WindowScanner:
     def __init__(self, keeper: Keeper, matcher: LaneMatcher) -> None:
-        self.handlers: Handlers = {CountMatches: self._count, ReadMatches: self._read}
+        self.handlers: Handlers = {
+            **dict.fromkeys((CountMatches, CountAsRead), self._count),
+            **dict.fromkeys((ReadMatches, ReadAsRead), self._read),
+        }
         self._keeper, self._calendar, self._matcher = keeper, keeper.calendar, matcher
 
     async def count(self, slot: int, lanes: list[int] | None, texts: list[str]) -> dict[int, dict[int, int]]:
-        return dict(
-            await self._count(CountMatches(Route.from_node(self._keeper.name, self._calendar), slot, lanes, texts))
-        )
+        call = CountAsRead(Route.from_node(self._keeper.name, self._calendar), slot, lanes, texts)
+        counts, every = dict(await self._count(call)), lanes or self._calendar.settings.lanes_in(slot).all
+        for turn in range(1, CREW_SIZE + 1) if self._may_be_mixed else ():
+            if left := [lane for lane in every if lane not in counts]:
+                counts.update(await self._count(replace(call, lanes=left, turn=turn)))
+        return counts
+
+    @property
+    def _may_be_mixed(self) -> bool:
+        return self._calendar.page.level < NEWEST_LEVEL
 
     async def read(self, lane: int, slot: int, text: str, most: int) -> LaneMatches:
-        network, call = self._keeper.network, ReadMatches(lane, slot, text, most)
+        network, call = self._keeper.network, ReadAsRead(lane, slot, text, most)
         crew = sorted(self._calendar.placement().crews[lane], key=network.is_down)
-        return await first_answer((partial(network.call, name, call) for name in crew), CREW_PATIENCE_S)
+        asked = dict.fromkeys(crew + [self._keeper.name] * self._may_be_mixed)
+        return await first_answer((partial(network.call, name, call) for name in asked), CREW_PATIENCE_S)
 
     async def _count(self, call: CountMatches) -> list[tuple[int, dict[int, int]]]:
         def onward(route: Route) -> CountMatches:
@@ -76,12 +101,12 @@ class WindowScanner:
         return mine + theirs
 
     async def _count_own(self, call: CountMatches) -> list[tuple[int, dict[int, int]]]:
-        """In the lanes of whose crew this node is the first."""
+        """In the lanes in which it is this node's turn."""
         counted = list[tuple[int, dict[int, int]]]()
         await self._calendar.require(lambda page: page.closed >= call.slot, "the slot is not closed")
-        crews = self._calendar.placement().crews
+        crews, turn = self._calendar.placement().crews, call.turn if isinstance(call, CountAsRead) else 0
         for lane in call.lanes or self._calendar.settings.lanes_in(call.slot).all:
-            if crews[lane][0] == self._keeper.name:
+            if self._keeper.name in [*crews[lane], call.route.names[call.route.root]][turn : turn + 1]:
                 with contextlib.suppress(*PASSING, TimeoutError):
                     await self._give_way()
                     found = await asyncio.wait_for(
