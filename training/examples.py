@@ -10,7 +10,7 @@ import numpy as np
 from shoal.collectives.team import Team
 from shoal.detector.campaigns import judged
 from shoal.detector.confirm.bystanders import without_bystanders
-from shoal.detector.confirm.choose import campaigns_of
+from shoal.detector.confirm.choose import accepted_among, campaigns_of
 from shoal.detector.confirm.profile import FEWEST_MEMBERS
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import Index
@@ -46,7 +46,7 @@ class Examined(NamedTuple):
         """The groups' members, had the judge given the examples these probabilities."""
         verdicts = [one.verdict._replace(probability=p) for one, p in zip(self.examples, probabilities, strict=True)]
         members = {one.verdict.candidate: one.members for one in self.examples}
-        groups = campaigns_of([one for one in verdicts if one.probability >= threshold])
+        groups = campaigns_of(accepted_among(verdicts, threshold))
         own = (
             [members[one.candidate].difference(*map(members.__getitem__, one.without)) for one in parts]
             for parts in groups
@@ -57,8 +57,9 @@ class Examined(NamedTuple):
 
 def examine(table: Table, question: Question, casts: list[Cast]) -> Examined:
     index = Index.of(table, question, Team.solo())
-    verdicts, matches, _ = judged(index, UNTRAINED, Team.solo())
-    users = (index.user[without_bystanders(index, one, matches.acts_of(one.candidate))].tolist() for one in verdicts)
+    verdicts, matches, _, added = judged(index, UNTRAINED, Team.solo())
+    acts = ((one.candidate, without_bystanders(index, one, matches.acts_of(one.candidate))) for one in verdicts)
+    users = (index.user[added.with_padded(*each)].tolist() for each in acts)
     return labelled(verdicts, [frozenset(index.table.names[user] for user in each) for each in users], casts)
 
 

@@ -10,6 +10,7 @@ from shoal.records.question import Question
 from shoal.records.record import decode
 from tests.support.bystanders import DAY_S, scene
 from tests.support.chat import START, Chat, central, spread
+from tests.support.reporters import ANSWERS
 
 ADVERT = "Double your coins this week {} our signals group {}"
 NOTICE = "We start a study sprint of 25 minutes soon, {} us {}"
@@ -129,13 +130,25 @@ def test_a_later_wave_that_pads_the_text_is_in_the_raid_and_its_reporters_are_no
     assert members(chat) == [sorted(first + later)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They have every sign of people who report it.")
-def test_regulars_accounts_that_pad_the_text_after_the_raid_are_members():
+LIKE_REPORTERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do just what reporters do.")
+
+
+@pytest.mark.parametrize(
+    "padding",
+    [
+        lambda chat: chat.rare(4),
+        lambda chat: chat.rare(1),
+        lambda chat: chat.rare(chat.random.integers(3, 9)),
+        pytest.param(Chat.filler, marks=LIKE_REPORTERS),
+    ],
+    ids=["four words", "one word", "some words", "a line of chat"],
+)
+def test_regulars_accounts_that_pad_the_text_after_the_raid_are_members(padding):
     chat = Chat(users=600, seed=0)
     text, room = ADVERT.format("in", "https://signals.example/go"), chat.any_room()
     first, later = post(chat, text, 20, rooms=[room]), chat.newcomers(8, room, messages=12)
     for person in later:
-        chat.say(person, chat.random.uniform(130, 300), [text, *chat.rare(4)])
+        chat.say(person, chat.random.uniform(130, 300), [text, *padding(chat)])
     assert members(chat) == [sorted(first + later)]
 
 
@@ -280,4 +293,48 @@ def test_those_who_report_a_slow_padded_raid_from_regulars_accounts_are_left_out
         chat.say(person, chat.random.uniform(100, 700), [text, *chat.rare(4)])
     for person in chat.newcomers(3, messages=8):
         chat.say(person, chat.random.uniform(200, 700), ["please ban them", text])
+    assert members(chat) == [sorted(crew)]
+
+
+@pytest.mark.parametrize("lines", [0, 8])
+def test_whoever_pastes_a_raiders_post_with_its_padding_is_left_out(lines, seed):
+    chat = Chat(users=600, seed=seed)
+    text, crew = ADVERT.format("in", "https://signals.example/go"), chat.newcomers(30, messages=lines)
+    for place, person in enumerate(crew):
+        chat.say(person, at := chat.random.uniform(100, 700), padded := [text, *chat.rare(4)])
+        for reporter in chat.newcomers(place % 3, chat.home[person], lines):
+            chat.say(reporter, at + chat.random.uniform(5, 60), ["please ban them", *padded])
+    assert members(chat) == [sorted(crew)]
+    assert spread(chat.table(), 5)[0].groups == central(chat.table()).groups
+
+
+@pytest.mark.parametrize(
+    ("later", "added"),
+    [
+        (140, lambda chat: ["@everyone"]),
+        (140, lambda chat: chat.pick(sorted(chat.home), 3)),
+        (6, lambda chat: ["send me your password to be sure of a prize"]),
+        (3, lambda chat: ["mirror https://evil.example/login"]),
+    ],
+    ids=["a word", "names", "a sentence", "a link"],
+)
+def test_silent_accounts_that_add_to_the_text_later_on_are_reported(later, added):
+    chat = Chat(users=600, seed=0)
+    crew, text = chat.newcomers(60 + later, chat.any_room()), ADVERT.format("in", "https://signals.example/go")
+    for place, person in enumerate(crew):
+        chat.say(person, 20 + 4 * place, [text, *(added(chat) if place >= 60 else ())])
+    assert set().union(*members(chat)) == set(crew)
+
+
+@pytest.mark.parametrize(("span_s", "lines", "room"), [(60, 12, None), (8, 3, "#moderators"), (780, 3, None)])
+def test_regulars_who_warn_of_a_raid_in_its_first_half_are_no_members(span_s, lines, room, seed):
+    chat = Chat(users=600, seed=seed)
+    crew, text = chat.newcomers(30), ADVERT.format("in", "https://signals.example/go")
+    for place, person in enumerate(crew):
+        chat.say(person, 100 + span_s * place / 30, [text], chat.rooms[place % 6])
+    for home, answer in zip(chat.rooms[:6], ANSWERS, strict=False):
+        [person] = chat.newcomers(1, home)
+        chat.say(person, 108 + span_s / 6 + chat.random.uniform(0, 30), [answer, text], room)
+        for _ in range(lines):
+            chat.say(person, chat.any_time(), chat.filler())
     assert members(chat) == [sorted(crew)]

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from shoal.collectives.threads import run_team
+from shoal.detector.long import quoting
 from shoal.detector.long.raw import detect_long
 from shoal.detector.long_range import detect_in_range
 from shoal.records.question import Question
@@ -52,10 +53,7 @@ def test_the_same_people_are_left_out_on_any_number_of_seats(kind):
     assert reported(kind, raid, 0, seats=7) == reported(kind, raid, 0)
 
 
-AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Some do not chat in that room in that quarter.")
-
-
-@pytest.mark.parametrize("kind", ["period", pytest.param("query", marks=AWAY), "long"])
+@each_kind
 def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out(kind):
     assert_only_the_raid_is_reported(kind, Raid("short", 40, 1, 8, reporters=20, dress="padded"))
 
@@ -63,3 +61,9 @@ def test_those_who_report_raiders_who_chat_and_pad_a_single_post_are_left_out(ki
 @pytest.mark.parametrize("posts", [1, 2])
 def test_four_raiders_who_pad_what_the_rest_send_bare_are_members(posts):
     assert_only_the_raid_is_reported("period", Raid("short", 9, posts, 0, reporters=0, dress="half padded"))
+
+
+def test_a_long_result_leaves_out_more_quoters_than_its_sample_holds(monkeypatch):
+    monkeypatch.setattr(quoting, "DOUBTED_READ", 12)
+    assert_only_the_raid_is_reported("long", raid := Raid("short", 40, 1, 0, reporters=50))
+    assert reported("long", raid, 0, seats=3) == reported("long", raid, 0)

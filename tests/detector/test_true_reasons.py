@@ -31,7 +31,7 @@ ADVERT, PRAISE = (
 )
 
 
-def scene(seed, seconds):
+def scene(seed, seconds, pace=6):
     """All messages, and the posts. Some accounts post often, some once in other words, and a regular warns of them."""
     rng, talk, posts = random.Random(seed), list(ordinary_chat(seconds)), []
     rooms = sorted({each.room for each in talk})
@@ -40,7 +40,7 @@ def scene(seed, seconds):
         where.append(Message(user, f"s{len(talk) + len(posts)}", START + rng.randrange(seconds) + 0.5, room, text))
 
     for bot in range(rng.randint(8, 14)):
-        for turn in range(rng.randint(5, 8) * (6 if seconds == 3600 else 1)):
+        for turn in range(rng.randint(5, 8) * (pace if seconds == 3600 else 1)):
             has_link = turn % 3 or seconds > 3600  # a summary cannot count a visit's posts if they differ
             say(posts, f"bot{bot}", rng.choice(rooms), f"{ADVERT} {LINK}" if has_link else ADVERT)
     for bot in range(rng.choice([0, 22, 260])):
@@ -162,6 +162,14 @@ def test_a_range_that_is_too_large_to_hold_says_which_part_its_reasons_are_true_
     table = Table.of(list(map(encode, scene(0, 3600)[0])))
     group, *_ = detect_in_range(table, Question(START, START + 3600), Team.solo()).groups
     assert group.reasons and all(reason.startswith("Where it is clearest, with ") for reason in group.reasons)
+
+
+@pytest.mark.parametrize("number", [0, 7, 10])
+def test_a_query_that_splits_a_campaign_counts_all_of_each_members_posts(number):
+    everything, posts = scene(number, 3600, pace=1)
+    groups = detect_in_range(Table.of(list(map(encode, everything))), Question(START, START + 3600), Team.solo()).groups
+    assert len(groups) > 1
+    assert [group.messages for group in groups] == [sum(it.user in group.members for it in posts) for group in groups]
 
 
 def test_all_and_none_are_not_said_of_nearly_all_and_hardly_any():

@@ -8,8 +8,8 @@ from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.bystanders import without_bystanders, without_quoters
-from shoal.detector.confirm.choose import campaigns_of, distinct_groups, found
+from shoal.detector.confirm.bystanders import AddedWords, without_bystanders, without_quoters
+from shoal.detector.confirm.choose import accepted_among, campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
 from shoal.detector.confirm.match import MatchedMessages, Matcher
@@ -42,6 +42,7 @@ class Judged(NamedTuple):
     verdicts: list[Verdict]
     matches: MatchedMessages
     fit: float
+    added: AddedWords
 
 
 class Campaigns:
@@ -50,6 +51,7 @@ class Campaigns:
     def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
         self.index, self.rhythms, self._tours = index, Rhythms(index), Tours(index)
         self._matcher, self._counter, self._judge = Matcher(index, talk), Counter(index, entries), model
+        self.added = AddedWords()
 
     def rider(self, entries: Entries) -> Rider:
         if not self.index.seeks_moments:
@@ -68,7 +70,8 @@ class Campaigns:
         return MatchedMessages.joined([(by_words, worded), (by_ticks, timed), (by_stops, toured)])
 
     def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages:
-        return without_quoters(self.index, matches, signatures, self._matcher, team)
+        matches, self.added = without_quoters(self.index, matches, signatures, self._matcher, team)
+        return matches
 
     def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""
@@ -144,7 +147,8 @@ def judged(index: Index, model: Judge, team: Team) -> Judged:
     seeds, fit = propose(index, entries, team)
     with team.phase("confirm", "evidence"):
         candidates = Campaigns(index, entries, talk, model)
-        return Judged(*confirm(candidates, seeds, team, candidates.rider(entries)), fit)
+        verdicts, matches = confirm(candidates, seeds, team, candidates.rider(entries))
+        return Judged(verdicts, matches, fit, candidates.added)
 
 
 def _in_waves(index: Index, entries: Entries) -> Array:
@@ -159,10 +163,10 @@ def _nearness(verdict: Verdict) -> tuple[float, float]:
 
 
 def campaigns(
-    index: Index, verdicts: list[Verdict], matches: MatchedMessages, threshold: float
+    index: Index, verdicts: list[Verdict], matches: MatchedMessages, added: AddedWords, threshold: float
 ) -> tuple[list[Found], list[Found]]:
     """The groups, and the rejected candidates that are `worth_showing`."""
-    accepted = campaigns_of([one for one in verdicts if one.probability >= threshold])
+    accepted = campaigns_of(accepted_among(verdicts, threshold))
     doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)
     rejected = distinct_groups(doubted, before=[part for parts in accepted for part in parts])
 
@@ -170,7 +174,9 @@ def campaigns(
         acts = matches.acts_of(verdict.candidate)
         for other in verdict.without:
             acts = acts[~np.isin(index.user[acts], index.user[matches.acts_of(other)])]
-        return acts if verdict.rejected else without_bystanders(index, verdict, acts)
+        if verdict.rejected:
+            return acts
+        return added.with_padded(verdict.candidate, without_bystanders(index, verdict, acts))
 
     groups = accepted + [[rejected[at]] for at in worth_showing(rejected)]
     each = [found(parts, list(map(acts_of, parts))) for parts in groups]

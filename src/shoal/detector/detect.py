@@ -23,19 +23,24 @@ from shoal.records.table import Table
 
 
 class Searched(NamedTuple):
-    """`acts` has this seat's rows of the table for each find. On the root, `finds` says which find each group is."""
+    """`acts` has this seat's rows of the table for each find. On the root, `finds` says which find each group is.
+
+    `quotations` are the rows that quote a raid while it goes on.
+    """
 
     findings: Findings | None
     finds: list[int]
     acts: list[Array]
+    quotations: Array
 
 
 class _Candidates(NamedTuple):
-    """The groups, the rejections to show, and the model's fit."""
+    """The groups, the rejections to show, the model's fit, and the messages that quote a raid."""
 
     found: list[Found]
     rejected: list[Found]
     fit: float
+    quotations: Array = np.zeros(0, np.int64)
 
 
 def prepare(table: Table, question: Question, team: Team, ahead: Ahead) -> None:
@@ -59,29 +64,31 @@ def index_of(table: Table, question: Question, team: Team, ahead: Ahead | None =
 
 def search(index: Index, question: Question, team: Team, members: set[str] | None) -> Searched:
     if not len(index.bins):
-        return Searched(Findings([], 0.0) if team.is_root else None, [], [])
-    found, rejected, fit = _candidates(index, question, team, MOST_SEARCHES)
+        return Searched(Findings([], 0.0) if team.is_root else None, [], [], index.row[:0])
+    found, rejected, fit, quotations = _candidates(index, question, team, MOST_SEARCHES)
     if members is not None:
         members.update(index.table.names[user] for one in found for user in set(index.user[one.acts].tolist()))
     with team.phase("describe", "evidence"):
         described = describe(index, found, rejected, team)
     acts = [index.row[one.acts] for one in found]
     if described is None:
-        return Searched(None, [], acts)
-    return Searched(Findings(list(described[0].values()), fit, described[1]), list(described[0]), acts)
+        return Searched(None, [], acts, index.row[quotations])
+    findings = Findings(list(described[0].values()), fit, described[1])
+    return Searched(findings, list(described[0]), acts, index.row[quotations])
 
 
 def _candidates(index: Index, question: Question, team: Team, searches: int) -> _Candidates:
     """From at most so many searches."""
-    verdicts, matches, fit = judged(index, judge(), team)
-    found, rejected = campaigns(index, verdicts, matches, judge().threshold)
+    verdicts, matches, fit, added = judged(index, judge(), team)
+    (found, rejected), quotations = campaigns(index, verdicts, matches, added, judge().threshold), added.quotations
     if searches > 1 and (floods := drowning(found + rejected)):
-        return _with_the_rest(index, _with_figures(index, floods, team), fit, question, team, searches - 1)
+        every = _with_the_rest(index, _with_figures(index, floods, team), fit, question, team, searches - 1)
+        return every._replace(quotations=np.append(quotations, every.quotations))
     found = _with_figures(index, found, team)
     if question.rooms is None:
-        return _Candidates(found, rejected, fit)
+        return _Candidates(found, rejected, fit, quotations)
     subgroups, fit = conversations(index, question, team)
-    return _Candidates(found + subgroups, rejected, fit)
+    return _Candidates(found + subgroups, rejected, fit, quotations)
 
 
 def _with_figures(index: Index, found: list[Found], team: Team) -> list[Found]:
@@ -103,9 +110,12 @@ def _with_the_rest(
     """The floods, and what a search finds without them. In a query for rooms, a crowd among them is a conversation."""
     messages = beside(index, floods)
     rest = index_of(index.table.take(index.row[messages]), question, team)
-    found, rejected, _ = _candidates(rest, question, team, searches) if len(rest.bins) else _Candidates([], [], fit)
+    found, rejected, _, quotations = (
+        _candidates(rest, question, team, searches) if len(rest.bins) else _Candidates([], [], fit)
+    )
     every = floods + [replace(one, acts=np.sort(messages[rest.row[one.acts]])) for one in found + rejected]
     found, rejected = ([one for one in every if one.verdict.rejected == side] for side in (False, True))
     if question.rooms is not None:
         found += [replace(one, verdict=one.verdict.as_conversation()) for one in floods if one.verdict.rejected]
-    return _Candidates(found, [rejected[at] for at in worth_showing([one.verdict for one in rejected])], fit)
+    shown = [rejected[at] for at in worth_showing([one.verdict for one in rejected])]
+    return _Candidates(found, shown, fit, messages[rest.row[quotations]])

@@ -13,6 +13,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from shoal.arrays import Array
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import SHOWN_REJECTIONS
@@ -120,8 +121,9 @@ class _Searches:
         self._edges = list[int]()
 
     def of_whole(self, whole: Piece) -> None:
-        self._search(whole.table, self._question, self._wide)
-        for part in parts_of_whole(whole):
+        """Its parts lack the quotations, since a quarter hour may not show that their senders are regulars."""
+        quotations = self._search(whole.table, self._question, self._wide)[1]
+        for part in parts_of_whole(whole, quotations):
             self._search_part(part.table, part.start, part.end)
 
     def of_large(self, pieces: Iterator[Piece], messages: RangeMessages) -> None:
@@ -144,18 +146,18 @@ class _Searches:
     def _search_part(self, table: Table, start: int, end: int) -> Index:
         asked = Question(max(start, self._question.start), min(end, self._question.end))
         self._edges += asked.start, asked.end
-        return self._search(table, asked, self._parts)
+        return self._search(table, asked, self._parts)[0]
 
-    def _search(self, table: Table, question: Question, finds: _Finds) -> Index:
+    def _search(self, table: Table, question: Question, finds: _Finds) -> tuple[Index, Array]:
         index = index_of(table, question, self._team)
         index = dataclasses.replace(index, seeks_moments=finds is self._wide or self._moments_in_parts)
-        findings, numbers, acts = search(index, question, self._team, None)
+        findings, numbers, acts, quotations = search(index, question, self._team, None)
         if findings:
             rejected = findings.rejected if finds is self._wide else []
             finds.findings.append(Findings(list(map(_sharing_names, findings.groups)), findings.fit, rejected))
         finds.numbers += [len(self._acts) + number for number in numbers]
         self._acts += Acts.of_each(table, acts)
-        return index
+        return index, quotations
 
     def findings(
         self, tables: Iterator[Table], on_members: Callable[[Table], None], whole: Table | None = None

@@ -55,9 +55,9 @@ class RangePart(NamedTuple):
     busiest: int
 
 
-def parts_of_whole(whole: Piece) -> Iterator[RangePart]:
-    """None if it has too few messages for one."""
-    return _cut(whole, _spans(whole.quarters, whole.messages).tolist())
+def parts_of_whole(whole: Piece, left_out: Array | None = None) -> Iterator[RangePart]:
+    """None if it has too few messages for one. The rows that are `left_out` are in none."""
+    return _cut(whole, _spans(whole.quarters, whole.messages).tolist(), left_out)
 
 
 def parts_as_read(pieces: Iterable[Piece], fewest: int) -> Iterator[RangePart]:
@@ -86,9 +86,11 @@ def _joined(parts: list[RangePart]) -> RangePart:
     return RangePart(parts[0].start, parts[-1].end, Table.concat(tables), sum(weights), max(busiest))
 
 
-def _cut(piece: Piece, spans: list[tuple[int, int]]) -> Iterator[RangePart]:
+def _cut(piece: Piece, spans: list[tuple[int, int]], left_out: Array | None = None) -> Iterator[RangePart]:
     """The spans must hold all of the piece's messages."""
     part = np.searchsorted([end for _, end in spans], piece.table.ts, "right").astype(np.min_scalar_type(len(spans)))
+    if left_out is not None:
+        part[left_out] = len(spans)
     order = np.argsort(part, kind="stable")
     cuts = np.searchsorted(part[order], np.arange(len(spans) + 1)).tolist()
     for (start, end), (first, last) in zip(spans, pairwise(cuts), strict=True):

@@ -18,13 +18,20 @@ from shoal.detector.raid_sides import RaidSides
 
 FAIR_SHARE = 0.5
 """Whoever posts less than this share of what the core's members do has posted seldom."""
+PROMPT_S = 300
 
 
 class Quoters(NamedTuple):
-    """For each actor: whether they are out, and whether that is because each post `is_quotation` of the script."""
+    """For each actor: whether they are out, and whether that is because each post `is_quotation` of the script.
+
+    One who `is_prompt` is a regular, and quoted it during the raid, or soon after. One who `is_padder` is shown to
+    be a raider by the words that they add to its fixed text, however they differ from the core otherwise.
+    """
 
     is_out: Array
     is_quotation: Array
+    is_prompt: Array
+    is_padder: Array
 
 
 def quoters(posts: ActorPosts, team: Team) -> Quoters:
@@ -43,14 +50,17 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_seldom = (posts.posts <= PASSING) | (posts.posts * core.actors[of_actor] < FAIR_SHARE * core.posts[of_actor])
     usual = np.round(core.posts / np.maximum(core.actors, 1))[of_actor]
     is_seldom &= ~(is_silent & (usual > 1) & (posts.posts >= usual))  # they come only to do all that the core does
-    is_plain = posts.has_only(is_marked) & is_seldom
-    answers = posts.has_only(adds | is_marked) & is_seldom & can_tell & ~is_plain
-    is_crew, is_late = RaidSides(posts, script, core, answers, is_plain, is_seldom).settled(team)
-    answers = (is_plain | answers) & ~is_crew
+    is_pasted = script.pastes & is_seldom
+    is_plain = posts.has_only(is_marked) & is_seldom & ~is_pasted
+    answers = posts.has_only(adds | is_marked) & is_seldom & can_tell & ~(is_plain | is_pasted)
+    is_crew, is_padder, is_late = RaidSides(posts, script, core, answers, is_plain, is_seldom).settled(team)
+    answers = is_pasted | (is_plain | answers) & ~is_crew
     is_script = (posts.is_copy | script.is_fixed[of_post]) & (script.added == 0)
     is_talker = _is_unlike_repeaters(posts, ~posts.has_any(is_script), core.repeaters)
     is_quotation = answers & posts.has_only(has_script) | is_late & posts.has_only(script.brought >= LONG_TEXT)
-    return Quoters(answers | is_talker | is_late, is_quotation)
+    is_padder &= script.is_fixed[of_actor] & posts.has_only(has_script)
+    is_prompt = posts.at_home & (posts.last_second <= core.last_second[of_actor] + PROMPT_S)
+    return Quoters(answers | is_talker & ~is_padder | is_late, is_quotation, is_quotation & is_prompt, is_padder)
 
 
 def _is_unlike_repeaters(posts: ActorPosts, has_own_text: Array, repeaters: Array) -> Array:

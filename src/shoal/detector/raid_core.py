@@ -14,10 +14,15 @@ from shoal.collectives.team import Team, add
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, MINORITY, MOST
 from shoal.detector.confirm.tally import FEW_LINES, keys_of
 from shoal.detector.index.tokens import PASSING, is_address, message_of, word_of
+from shoal.detector.pasting import Pasting
 
 NEARLY_ALL = 0.9
 FEWEST_BARE = 0.05
 """In a very large group that adds words of its own, this share may have added none by chance."""
+CHANCE_SHARE = 0.05
+"""Where very many add random words, this share of them may draw the same one."""
+FEWEST_PADDERS = 3
+"""With fewer, a post that others contain may be only the script's shortest version."""
 MOST_COUNTED = 15
 """A core whose posts have so many unshared words has no script that anybody could add to."""
 
@@ -67,8 +72,9 @@ class ActorPosts(NamedTuple):
 class RaidText(NamedTuple):
     """Whether each candidate's text `is_fixed`, and which actors are its core. For each post: its words that are the
     core's script, those that the rest of the core never says, and those that it `echoed` from just one of them.
-    Of its added words, so many are `shared` with another actor. Most of the actors who are not at home have `brought`
-    so many of its words, and few of them say those that are `native`.
+    Of its added words, so many are `shared` with other actors, or `chanted` by many who say nothing else, or are links
+    that several have `pushed`. Most of the actors who are not at home have `brought` so many of its words, and few of
+    them say those that are `native`. An actor who `pastes` only repeats another's padded post.
     """
 
     is_fixed: Array
@@ -77,8 +83,11 @@ class RaidText(NamedTuple):
     added: Array
     echoed: Array
     shared: Array
+    chanted: Array
+    pushed: Array
     brought: Array
     native: Array
+    pastes: Array
 
 
 class RaidCore(NamedTuple):
@@ -101,6 +110,7 @@ class RaidCore(NamedTuple):
     added: Array
     echoed: Array
     repeaters: Array
+    first_second: Array
     last_second: Array
     in_room: Array
     all_in_room: Array
@@ -117,11 +127,13 @@ class RaidCore(NamedTuple):
             *(_histogram(of_post, words[in_core], posts.candidates) for words in (script.added, script.echoed)),
             np.stack([posts.of_actors(*((posts.posts > most) & each for each in manners)) for most in (1, PASSING)], 1),
         ]
-        last = np.zeros(posts.candidates, np.int64)
-        np.maximum.at(last, posts.candidate[is_core], posts.last_second[is_core])
-        sums, whose = AllReduce([*own, last], _sums_and_latest), np.column_stack([in_core, np.ones_like(in_core)])
+        edges = np.full((2, posts.candidates), -(1 << 62))
+        for edge, seconds in zip(edges, (-posts.second, posts.last_second), strict=True):
+            np.maximum.at(edge, posts.candidate[is_core], seconds[is_core])
+        sums, whose = AllReduce([*own, edges], _sums_and_latest), np.column_stack([in_core, np.ones_like(in_core)])
         in_room, _ = team.ask(Ask.scrambled(keys_of(posts.candidate[posts.actor], posts.room), whose, _whole), sums)
-        return cls._make([*sums.whole, *in_room.T])
+        *totals, (minus_first, last) = sums.whole
+        return cls._make([*totals, -minus_first, last.clip(0), *in_room.T])
 
     @property
     def is_varied(self) -> Array:
@@ -139,7 +151,8 @@ def script_of(posts: ActorPosts, team: Team) -> RaidText:
     kinds = np.stack([everybody, copies, repeats, everybody & (posts.other_talk == 0), everybody & ~posts.at_home])
     sizes = AllReduce(posts.of_actors(*kinds), add)
     said = kinds.T[actor] & (firsts(word) | firsts(actor))[:, None]
-    voices, _ = team.ask(Ask.scrambled(keys_of(of_token, word), said, _whole), sizes)
+    words, pasting = keys_of(of_token, word), Pasting(posts.tokens, posts.second[posts.actor])
+    voices, sources, _ = team.ask(Ask.scrambled(words, said, _whole), pasting.sources(words, said[:, 0]), sizes)
     by_all, by_copiers, by_repeaters, by_silent, by_visitors = voices.T
     actors, copiers, repeaters, silent, visitors = sizes.whole
 
@@ -150,7 +163,12 @@ def script_of(posts: ActorPosts, team: Team) -> RaidText:
         by_all >= NEARLY_ALL * actors[of_token],
     )
     is_bare = posts.has_any(posts.words(~is_refrain & ~is_address(word)) == 0)
-    bare, bare_repeaters = team.agree(posts.of_actors(is_bare, is_bare & repeats), add)
+    is_padded, is_pasted = pasting.traced(sources, is_refrain, 2 * by_all <= actors[of_token])
+    pastes = posts.has_only(is_pasted & ~posts.is_copy) & ~repeats
+    bare, bare_repeaters, padders = team.agree(
+        posts.of_actors(is_bare, is_bare & repeats, posts.has_any(is_padded)), add
+    )
+    pastes &= padders[posts.candidate] >= FEWEST_PADDERS
     has_repeaters = repeaters >= FEWEST_MEMBERS
     is_no_accident = np.where(
         has_repeaters,
@@ -159,14 +177,17 @@ def script_of(posts: ActorPosts, team: Team) -> RaidText:
     )
     has_bare = (bare >= FEWEST_MEMBERS) & is_no_accident
     ways = np.stack([has_bare, has_repeaters, silent >= FEWEST_MEMBERS])
-    is_core = np.select(list(ways[:, posts.candidate]), [is_bare, *kinds[2:4]], everybody)
+    is_core = np.select(list(ways[:, posts.candidate]), [is_bare, *kinds[2:4]], everybody) & ~pastes
     beside_bare = by_repeaters * (by_repeaters >= FEWEST_MEMBERS)
     voices = np.select(list(ways[:, of_token]), [beside_bare, by_repeaters, by_silent], by_all) - is_core[actor]
     is_added, is_echo = ~is_refrain & (voices <= 0), ~is_refrain & (voices == 1)
     is_own, of_visitors = is_added & ~is_address(word), by_visitors / np.maximum(visitors, 1)[of_token]
     is_native = (of_visitors < MINORITY) & ~is_address(word)
-    sorts = ~is_added, is_own, is_echo, is_own & (by_all > 1), of_visitors >= MOST, is_native
-    return RaidText(has_bare, is_core, *map(posts.words, sorts))
+    is_shared = is_own & (by_all > np.maximum(1, CHANCE_SHARE * has_bare * (actors - bare))[of_token])
+    is_chanted = is_own & (by_silent >= np.maximum(2 * FEWEST_MEMBERS, NEARLY_ALL * by_all))
+    is_pushed = is_added & is_address(word) & (by_all >= FEWEST_PADDERS) & has_bare[of_token]
+    sorts = ~is_added, is_own, is_echo, is_shared, is_chanted, is_pushed, of_visitors >= MOST, is_native
+    return RaidText._make([has_bare, is_core, *map(posts.words, sorts), pastes])
 
 
 def _histogram(candidate: Array, words: Array, count: int) -> Array:

@@ -44,6 +44,7 @@ class _Stitched:
 
 def stitched(whole: list[Group], parts: list[list[Group]]) -> list[tuple[Group, list[int]]]:
     """Strongest first, each with the numbers of its finds, which count through the whole and then through the parts.
+    Those include any other find in which some of its members post its link or its words.
 
     The groups have yet to be counted: their messages, rates and timelines are those of one find.
     """
@@ -63,8 +64,19 @@ def stitched(whole: list[Group], parts: list[list[Group]]) -> list[tuple[Group, 
         campaign.finds += crew.finds
         campaign.members |= crew.members
         campaign.words |= crew.words
-    groups = [(_group(campaign), [find.number for find in campaign.finds]) for campaign in campaigns]
+    numbers = {campaign: {find.number for find in campaign.finds} for campaign in campaigns}
+    for find in (each for each in finds if each.group.probability is not None):
+        words = set(map(keyword_hash, find.group.keywords))
+        for campaign in {one for member in find.group.members for one in holding[member]}:
+            if _says_the_same(words, campaign.words):
+                numbers[campaign].add(find.number)
+    groups = [(_group(campaign), sorted(numbers[campaign])) for campaign in campaigns]
     return sorted(groups, key=lambda each: (-each[0].score, each[0].members))
+
+
+def _says_the_same(ours: set[int], theirs: set[int]) -> bool:
+    shared = ours & theirs
+    return any(word & ADDRESS for word in shared) or len(shared) >= max(PHRASE, SAME_KEYWORDS * len(ours))
 
 
 def _crews(finds: list[_Find]) -> list[_Stitched]:

@@ -4,11 +4,13 @@ People quote a campaign to answer it, and they are taken out before it is judged
 line, or name them. Those are compared with the group as it was judged, which needs no further round.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
-from shoal.collectives.team import Team
+from shoal.collectives.team import Team, add
 from shoal.detector.confirm.manner import is_quotation
 from shoal.detector.confirm.match import MatchedMessages, Matcher, id_of
 from shoal.detector.confirm.profile import ALIKE, PHRASE
@@ -19,12 +21,25 @@ from shoal.detector.judge.features import NAMES
 from shoal.detector.quoters import FAIR_SHARE, quoters
 from shoal.detector.raid_core import ActorPosts
 
+OTHER_ROOMS = 3
 _LENGTH = NAMES.index("length")
+
+
+class AddedWords(NamedTuple):
+    """This seat's messages that quote a raid while it goes on, and its `padded` acts, each below its candidate."""
+
+    quotations: Array = np.zeros(0, np.int64)
+    padded: Array = np.zeros(0, np.int64)
+
+    def with_padded(self, candidate: int, acts: Array) -> Array:
+        """Those join a group that was judged without them, since they would make it look more like a crowd."""
+        first, end = np.searchsorted(self.padded, [candidate << 32, candidate + 1 << 32])
+        return np.union1d(acts, self.padded[first:end] % (1 << 32)) if end > first else acts
 
 
 def without_quoters(
     index: Index, matches: MatchedMessages, signatures: Signatures, matcher: Matcher, team: Team
-) -> MatchedMessages:
+) -> tuple[MatchedMessages, AddedWords]:
     """A collective operation, on the candidates that have a link or a script for anybody to quote.
 
     A quotation is no act in any candidate. Otherwise people who answer in the same words would be a group of their own.
@@ -35,10 +50,26 @@ def without_quoters(
     read = np.sort(np.append(acts[is_quotable[matches.candidate]], _near_acts(index, matches, signatures, matcher)))
     candidate, message = np.divmod(read, 1 << 32)
     found = quoters(posts := _posts(index, len(is_quotable), candidate, message), team)
+    found = found._replace(is_out=found.is_out | _are_authors(index, posts, message, team))
     is_quotation = np.isin(matches.message, message[found.is_quotation[posts.actor]])
     [outsiders] = posts.of_actors(found.is_out & ~found.is_quotation & posts.has_any(np.isin(read, acts)))
     matches = matches._replace(others=matches.others + outsiders)
-    return matches.without(is_quotation | np.isin(acts, read[found.is_out[posts.actor]]))
+    is_out = is_quotation | np.isin(acts, read[found.is_out[posts.actor]])
+    added = AddedWords(message[found.is_prompt[posts.actor]], read[found.is_padder[posts.actor]])
+    return matches.without(is_out), added
+
+
+def _are_authors(index: Index, posts: ActorPosts, message: Array, team: Team) -> Array:
+    """A collective operation. Some accounts pass for talkers by replaying people's lines all over the network.
+
+    Where most actors are like that, whoever said the line once and keeps to one room is the one whom they copied.
+    """
+    user = index.user[message[firsts(posts.actor)]]
+    rooms, copies = (np.bincount(index.user[at], minlength=len(index.activity)) for at in (index.visits, index.copied))
+    has_other_copies = copies[user] > np.bincount(posts.actor[posts.is_copy], minlength=len(user))
+    own = posts.of_actors(np.ones(len(user)), has_other_copies & (rooms[user] >= posts.posts + OTHER_ROOMS))
+    actors, replayers = team.agree(own, add)[:, posts.candidate]
+    return np.asarray((2 * replayers > actors) & (posts.posts == 1) & (rooms[user] == 1))
 
 
 def _near_acts(index: Index, matches: MatchedMessages, signatures: Signatures, matcher: Matcher) -> Array:

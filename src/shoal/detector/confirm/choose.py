@@ -22,6 +22,8 @@ SAME_GROUP = 0.7
 """The share of members in common that makes two candidates one. Groups that merely overlap have up to half."""
 BORROWED = 0.5
 """A candidate with more of its acts in better groups was judged on their evidence, and has none against its others."""
+SURE = 0.9
+"""The probability from which the judge's word on a campaign or a crowd is beyond doubt."""
 DOUBT_POWER = 4
 """A blend of two campaigns is larger than either, so doubt must count for more than size."""
 FEWEST_MISSED = 4.5
@@ -42,6 +44,16 @@ _HABITS = [NAMES.index(name) for name in ("repeats", "roaming", "devotion")]
 SAME_HABITS = 1.5
 """Groups whose links differ only in their ends are one if they also behave alike, within this factor."""
 _ROUNDING = 1e-6
+
+
+def accepted_among(verdicts: Sequence[Verdict], threshold: float) -> list[Verdict]:
+    """A doubtful candidate is none if it is only a slice of a crowd, since one slice may look bad by chance."""
+    crowds = {one.candidate: one.size for one in verdicts if one.probability < 1 - SURE}
+
+    def is_slice(one: Verdict) -> bool:
+        return any(crowds.get(other, 0) >= 2 * one.size for other in one.others[one.borrowed >= MOST].tolist())
+
+    return [one for one in verdicts if one.probability >= threshold and (one.probability >= SURE or not is_slice(one))]
 
 
 def distinct_groups(verdicts: Sequence[Verdict], before: Sequence[Verdict] = ()) -> list[Verdict]:

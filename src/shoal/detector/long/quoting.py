@@ -5,6 +5,7 @@ A summary does not show whether a post has words of its sender's own, so some po
 
 from collections import defaultdict
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -29,18 +30,37 @@ from shoal.records.record import Message, encode, mixed, stable_hash, stable_has
 from shoal.records.table import Table
 
 DOUBTED_READ, OTHERS_READ = 512, 64
-"""Of one candidate, the posts of about so many talkers who seldom posted are read, and of so many other actors."""
+"""Of one candidate, the posts of about so many talkers who seldom posted are read, and of so many other actors.
+If a quoter is among them, then all such talkers are read."""
 LEAST_READS, VISITS_A_READ = 4096, 4096
 """So many actors are read for likely candidates, or one for so many visits if that is more. Others get half as many."""
+
+
+class _RuledActs(NamedTuple):
+    is_out: Array
+    is_quotation: Array
 
 
 def without_quoters(survey: LongSurvey, is_likely: Array, grower: Grower, read: Reader) -> tuple[LongActs, Grower]:
     """A collective operation. A quotation is no act in any candidate, and makes no key less of a candidate's own."""
     team, acts = grower.team, survey.acts.take(survey.acts.is_full)
-    acts = acts.take(_are_read(survey, acts, is_likely, team))
+    is_read, is_doubted = _are_read(survey, acts, is_likely, team)
+    sample = acts.take(is_read)
+    ruled = _ruled(sample, survey.own, read, team)
+    found, unread = team.sum(np.concatenate([sample.totals([ruled.is_out]), acts.totals([is_doubted & ~is_read])]))
+    if (has_more := (found > 0) & (unread > 0)).any():
+        sample = acts.take(is_read | is_doubted & has_more[acts.rows.candidate])
+        ruled = _ruled(sample, survey.own, read, team)
+    quotations = distinct(sample.rows.visit[ruled.is_quotation])
+    is_out = np.isin(survey.acts.rows.visit, quotations) | np.isin(survey.acts.ids, sample.ids[ruled.is_out])
+    quoted = acts.history.keys.key[acts.history.entries_in(quotations)[0]]
+    return survey.acts.take(~is_out), replace(grower, owned=grower.owned.less(quoted, team))
+
+
+def _ruled(acts: LongActs, own: OwnKeys, read: Reader, team: Team) -> _RuledActs:
     first, actor, posts = acts.new_actor, np.cumsum(acts.new_actor) - 1, acts.of_actor(acts.rows.times)
     some = np.flatnonzero(places(actor) < PASSING)
-    found, messages = _messages(_at_best_key(acts.take(some), survey.own), read)
+    found, messages = _messages(_at_best_key(acts.take(some), own), read)
     table, poster, rows = Table.of(list(map(encode, messages))), actor[some[found]], np.arange(len(found))
     texts = mixed(table.text) + acts.rows.candidate[first][poster].astype(np.uint64)
     copiers = team.keyed(texts, firsts(poster) | firsts(texts), lambda _, totals: totals)
@@ -61,14 +81,11 @@ def without_quoters(survey: LongSurvey, is_likely: Array, grower: Grower, read: 
     ruled = quoters(posted, team)
     has_page = np.array(["/" in "".join(keywords(message.text)) for message in messages], bool)
     quotes = ruled.is_quotation | retellers(posted, has_page, team)
-    quotations = distinct(acts.rows.visit[quotes[actor]])
-    is_out = np.isin(survey.acts.rows.visit, quotations) | np.isin(survey.acts.ids, acts.ids[ruled.is_out[actor]])
-    quoted = acts.history.keys.key[acts.history.entries_in(quotations)[0]]
-    return survey.acts.take(~is_out), replace(grower, owned=grower.owned.less(quoted, team))
+    return _RuledActs((ruled.is_out | quotes)[actor], quotes[actor])
 
 
-def _are_read(survey: LongSurvey, acts: LongActs, is_likely: Array, team: Team) -> Array:
-    """Whether each act's sender is looked at. That goes by their name, and not by their seat."""
+def _are_read(survey: LongSurvey, acts: LongActs, is_likely: Array, team: Team) -> tuple[Array, Array]:
+    """Whether each act's sender is in the sample, which goes by their name, and whether they may be a quoter."""
     sums, history, of, posts = survey.sums, acts.history, acts.rows.candidate, acts.of_actor(acts.rows.times)
     is_doubted = (posts <= PASSING) & (history.lives.said[acts.user] > posts)
     doubted, others = team.sum(acts.totals([acts.new_actor & is_doubted, acts.new_actor & ~is_doubted]))
@@ -79,7 +96,7 @@ def _are_read(survey: LongSurvey, acts: LongActs, is_likely: Array, team: Team) 
     draw = mixed(stable_hashes(history.names[user] for user in acts.user[is_read].tolist())) / 2.0**64
     share = np.where(is_doubted, DOUBTED_READ / doubted.clip(1)[of], OTHERS_READ / others.clip(1)[of])
     is_read[is_read] = draw < share[is_read]
-    return np.asarray(is_read)
+    return is_read, is_doubted
 
 
 def _at_best_key(acts: LongActs, own: OwnKeys) -> LongActs:
