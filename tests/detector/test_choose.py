@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from shoal.detector.confirm.choose import best_first, distinct_groups
+from shoal.detector.confirm.choose import accepted_among, best_first, distinct_groups
 from shoal.detector.confirm.verdict import Verdict
 from shoal.detector.index.tokens import word_of
 from shoal.detector.judge.features import NAMES
 from shoal.records.keywords import keyword_hash
 
 
-def chosen(*versions):
+def verdicts_on(*versions):
     """Each version is its members, and the fields in which it is not ordinary."""
     verdicts = []
     for number, (members, given) in enumerate(versions):
@@ -21,7 +21,20 @@ def chosen(*versions):
         fields |= {"borrowed": np.zeros(np.count_nonzero(common)), "confined": common[common > 0] > 0}
         fields |= {"share": len(members) / 1000}
         verdicts.append(Verdict(*(given.get(name, fields.get(name)) for name in Verdict._fields)))
-    return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts)))
+    return verdicts
+
+
+def chosen(*versions):
+    return sorted(verdict.candidate for verdict in distinct_groups(best_first(verdicts_on(*versions))))
+
+
+def test_a_doubtful_slice_of_a_sure_crowd_is_no_group():
+    def stands(probability, crowd=0.05, size=40, borrowed=0.9):
+        own = {"probability": probability, "borrowed": np.array([1, borrowed])}
+        return bool(accepted_among(verdicts_on((range(10), own), (range(size), {"probability": crowd})), 0.7))
+
+    assert not stands(0.8)
+    assert stands(0.95) and stands(0.8, crowd=0.4) and stands(0.8, size=15) and stands(0.8, borrowed=0.3)
 
 
 def test_the_whole_stands_for_its_parts():

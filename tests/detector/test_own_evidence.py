@@ -338,3 +338,27 @@ def test_regulars_who_warn_of_a_raid_in_its_first_half_are_no_members(span_s, li
         for _ in range(lines):
             chat.say(person, chat.any_time(), chat.filler())
     assert members(chat) == [sorted(crew)]
+
+
+INEXACT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="One account is missed, or four authors stay.")
+
+
+@pytest.mark.parametrize("number", [0, 1, pytest.param(2, marks=INEXACT), 3, pytest.param(4, marks=INEXACT)])
+def test_the_authors_of_lines_that_roaming_accounts_replay_are_no_members(number):
+    chat = Chat(users=100, seed=number)
+    crew, authors = chat.newcomers(40), chat.newcomers(40)
+    for author in authors:
+        chat.say(author, chat.random.uniform(0, 100), line := chat.rare(8))
+        for person in chat.pick(crew, 8):
+            chat.say(person, chat.random.uniform(100, 900), line, f"#stop{chat.random.integers(40)}")
+    assert set().union(*members(chat)) == set(crew)
+    assert spread(chat.table(), 3)[0].groups == central(chat.table()).groups
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do just what hijacked accounts do.")
+def test_regulars_who_each_take_one_headline_to_a_few_rooms_are_no_group():
+    chat = Chat(users=600, seed=0)
+    for person in chat.chatters(20) * 3:
+        headline = "Harbour ferry cancelled for the rest of the week https://news.example/ferry"
+        chat.say(person, chat.random.uniform(100, 400), [headline], chat.any_room())
+    assert not members(chat)

@@ -9,8 +9,8 @@ from shoal.detector.long.raw import detect_long
 from shoal.detector.long_range import detect_in_range
 from shoal.records.question import Question
 from shoal.records.record import stable_hashes
-from tests.support.chat import START
-from tests.support.reporters import Raid, ordinary_chat, raided
+from tests.support.chat import START, Chat, central
+from tests.support.reporters import LURES, Raid, ordinary_chat, raided
 
 KINDS = {"period": (900, detect_in_range), "query": (3600, detect_in_range), "long": (6 * 3600, detect_long)}
 each_kind = pytest.mark.parametrize("kind", KINDS)
@@ -67,3 +67,17 @@ def test_a_long_result_leaves_out_more_quoters_than_its_sample_holds(monkeypatch
     monkeypatch.setattr(quoting, "DOUBTED_READ", 12)
     assert_only_the_raid_is_reported("long", raid := Raid("short", 40, 1, 0, reporters=50))
     assert reported("long", raid, 0, seats=3) == reported("long", raid, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do just what a second script's accounts do.")
+def test_people_who_say_nothing_but_one_and_the_same_warning_are_left_out():
+    chat = Chat(users=600, seed=0)
+    bots, reporters = (chat.newcomers(count, chat.rooms[0]) for count in (30, 6))
+    for place, person in enumerate(bots + reporters):
+        chat.say(person, 100 + 4 * place, ["this is a scam" * (person in reporters), LURES["short"]])
+    assert [group.members for group in central(chat.table()).groups] == [sorted(bots)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A summary keeps only a few of a padded post's keys.")
+def test_a_long_result_has_the_whole_of_a_half_padded_raid_with_no_link():
+    assert_only_the_raid_is_reported("long", Raid("no link", 20, 2, 0, reporters=20, dress="half padded"))

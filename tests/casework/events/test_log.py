@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.casework.events import log_feed
-from shoal.casework.events.log import LOG, EventLog, Logged, Subscription, Untaken, entries_for
+from shoal.casework.events.log import LAST, LOG, EventLog, Logged, Subscription, Untaken, entries_for
+from shoal.ledger.encrypted import KeyLacked
 from shoal.ledger.opening import open_ledger
 from tests.support.etcd import closing, patiently
 
@@ -77,3 +78,30 @@ async def test_an_event_that_expires_during_a_round_is_counted(ledger):
     (owed,) = feed.owed()
     floor.append(6)
     assert (await owed.make(), feed.expired) == (None, 1)
+
+
+async def test_a_counter_that_began_again_moves_past_what_was_seen(ledger):
+    log = EventLog(ledger)
+    await write(ledger, range(3))
+    await log.collect()
+    assert len(await take(log, "sound", lambda _: True)) == 3
+    await ledger.delete(LAST, LAST + " ")
+    await log.trim()
+    await write(ledger, [3])
+    await log.collect()
+    assert await take(log, "sound", lambda _: True) == ["e3"]
+
+
+async def test_no_event_is_numbered_while_the_counter_lacks_its_key(ledger, monkeypatch):
+    async def without_the_key(start, stop, scan=ledger.scan):
+        if start == "webhook/":
+            raise KeyLacked
+        return await scan(start, stop)
+
+    await write(ledger, [0])
+    with monkeypatch.context() as lost:
+        lost.setattr(ledger, "scan", without_the_key)
+        with pytest.raises(KeyLacked):
+            await EventLog(ledger).collect()
+    await ledger.swap(LAST, 0, b"7")
+    assert await EventLog(ledger).collect() == 8

@@ -16,6 +16,7 @@ from shoal.ledger.rewriting import rewrite_entries
 EVENTS_LEVEL = 5
 NEW, STAMP = "unsent/new/", "unsent/stamp"
 LOG, LAST, SUBSCRIPTIONS = "unsent/log/", "unsent/last", "unsent/to/"
+WEBHOOKS = "webhook/"
 EVENTS_A_WRITE = 40  # each is under 30 kB
 EVENTS_A_PAGE = 200
 
@@ -80,6 +81,8 @@ class EventLog:
         while True:
             last, revision = await self._counter()
             new = await self._ledger.scan(NEW, NEW + "~")
+            if new and not revision:  # the counter may only lack its key, and if so the webhooks refuse to be read
+                await self._ledger.scan(WEBHOOKS, WEBHOOKS + "~")
             keys = sorted(new, key=lambda key: new[key].revision)
             for key in keys:
                 if (appended := await self._append(_decode(new[key].value), last, revision)) is None:
@@ -126,8 +129,13 @@ class EventLog:
         await self._ledger.swap(SUBSCRIPTIONS + id, revision, msgspec.json.encode(subscription))
 
     async def trim(self) -> None:
-        """Deletes the events that every subscriber has seen, but for the stretch in which some are still waiting."""
-        last, subscriptions = await self.last(), (await self.subscriptions()).values()
+        """Deletes the events that every subscriber has seen, but for the stretch in which some are still waiting.
+
+        Release 0.5.0 began the numbers again while it lacked its key, so they are moved past what anybody has seen.
+        """
+        (last, revision), subscriptions = await self._counter(), (await self.subscriptions()).values()
+        if (seen := max((each.seen for each in subscriptions), default=0)) > last:
+            await self._ledger.swap(LAST, revision, b"%d" % seen)
         stop = min([last, *(each.seen for each in subscriptions)]) + 1
         held = [each.waiting[end].number for each in subscriptions if each.waiting for end in (0, -1)]
         await self._ledger.delete(_key(0), _key(min([stop, *held])))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS, EventKind
-from shoal.casework.events.log import EventLog, LoggedKind
+from shoal.casework.events.log import WEBHOOKS, EventLog, LoggedKind
 from shoal.casework.events.receiver import Format, new_secret
 from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
@@ -20,7 +20,7 @@ from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
 
-PREFIX, STAMP = "webhook/", "webhooks"
+PREFIX, STAMP = WEBHOOKS, "webhooks"
 MOST_WEBHOOKS = 20
 
 
