@@ -6,6 +6,6 @@
 
 **Cause.** That release stored only the target, so the label was a new link.
 
-**Fix.** New rules say that they have every link. One that does not allows an address that is only ever the label of a link that it vouches for, as it did before. Allowing that for all rules was rejected, since a client without Markdown opens the label. A benign verdict is compared with keywords alone, and still lapses.
+**Fix.** New rules say that they have every link. One that does not allows an address that is only ever the label of a link that it vouches for, as it did before. Allowing that for all rules was rejected, since a client without Markdown opens the label. A benign verdict [needed another fix](label-ended-an-old-verdict.md).
 
 **Test.** `tests/search/test_links_after_upgrade.py`.

@@ -159,3 +159,9 @@ def test_a_verdict_and_a_rule_in_ascii_tell_pages_apart_that_differ_only_in_anot
     both = Basis(2, 900, 1800, (), tuple(other.keywords), 1).with_links_in([("a", theirs)]).after(ours_now)
     assert not any(both.is_departed_from(group, 2700) for group in (same, other))
     assert not conduct(other.keywords, theirs).keeps_to(replace(rule_for(WORDS), links=("pages.example/2024",)), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keywords do not say that a word touches a link.")
+def test_a_verdict_on_a_bare_link_covers_no_page_that_goes_on_in_another_script():
+    group = Group(members=["a"], keywords=[*WORDS, *keywords("https://pages.example/2024赠品")], rooms=[], score=1)
+    assert Basis(1, 0, 900, (), (*WORDS, "pages.example/2024"), 1).is_departed_from(group, 1800)

@@ -60,7 +60,9 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_quotation = answers & posts.has_only(has_script) | is_late & posts.has_only(script.brought >= LONG_TEXT)
     is_padder &= script.is_fixed[of_actor] & posts.has_only(has_script)
     is_prompt = posts.at_home & (posts.last_second <= core.last_second[of_actor] + PROMPT_S)
-    return Quoters(answers | is_talker & ~is_padder | is_late, is_quotation, is_quotation & is_prompt, is_padder)
+    is_author = (2 * core.replayers > core.everybody)[of_actor] & (posts.posts == 1) & posts.has_one_room
+    is_out = answers | is_talker & ~is_padder | is_late | is_author
+    return Quoters(is_out, is_quotation, is_quotation & is_prompt, is_padder)
 
 
 def _is_unlike_repeaters(posts: ActorPosts, has_own_text: Array, repeaters: Array) -> Array:

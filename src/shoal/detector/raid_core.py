@@ -30,10 +30,10 @@ MOST_COUNTED = 15
 class ActorPosts(NamedTuple):
     """One seat's part in so many `candidates`. An actor is one user in one of them.
 
-    The columns from `candidate` to `at_home` have an item for each actor, in order of candidate. They posted from
-    `second` to `last_second`, and one `at_home` also chats where they post. The next four have an item for each post
-    that was read, in order of actor. A post `is_marked` if it is laid out as a quotation with an answer. `tokens` are
-    those posts' words.
+    The columns from `candidate` to `has_one_room` have an item for each actor, in order of candidate. They posted from
+    `second` to `last_second`. One `at_home` also chats where they post, and one who `replays` also sends other copied
+    texts, and goes to several other rooms. The next four have an item for each post that was read, in order of actor.
+    A post `is_marked` if it is laid out as a quotation with an answer. `tokens` are those posts' words.
     """
 
     candidates: int
@@ -43,6 +43,8 @@ class ActorPosts(NamedTuple):
     second: Array
     last_second: Array
     at_home: Array
+    replays: Array
+    has_one_room: Array
     actor: Array
     room: Array
     is_copy: Array
@@ -94,7 +96,7 @@ class RaidCore(NamedTuple):
     """The team's counts for each candidate's core. `read` to `marked` are of the posts that were read, and `added` and
     `echoed` are histograms of those. `repeaters` counts, by their manner, all who post twice and thrice, and `visitors`
     all who are not at home. For each of this seat's posts, `in_room` counts the core's in its room, and `all_in_room`
-    everybody's.
+    everybody's. `everybody` and `replayers` count all actors too.
     """
 
     actors: Array
@@ -104,6 +106,8 @@ class RaidCore(NamedTuple):
     talkers: Array
     visitors: Array
     visitors_seconds: Array
+    everybody: Array
+    replayers: Array
     read: Array
     held: Array
     marked: Array
@@ -123,6 +127,7 @@ class RaidCore(NamedTuple):
         own = [
             *posts.of_actors(is_core, is_core * posts.posts, is_core * posts.second, is_core & posts.at_home),
             *posts.of_actors(is_core & (posts.other_talk > 0), ~posts.at_home, ~posts.at_home * posts.second),
+            *posts.of_actors(np.ones_like(is_core), posts.replays),
             *posts.of_posts(in_core, in_core * script.held, in_core & posts.is_marked),
             *(_histogram(of_post, words[in_core], posts.candidates) for words in (script.added, script.echoed)),
             np.stack([posts.of_actors(*((posts.posts > most) & each for each in manners)) for most in (1, PASSING)], 1),

@@ -10,7 +10,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
-from shoal.collectives.team import Team, add
+from shoal.collectives.team import Team
 from shoal.detector.confirm.manner import is_quotation
 from shoal.detector.confirm.match import MatchedMessages, Matcher, id_of
 from shoal.detector.confirm.profile import ALIKE, PHRASE
@@ -50,26 +50,12 @@ def without_quoters(
     read = np.sort(np.append(acts[is_quotable[matches.candidate]], _near_acts(index, matches, signatures, matcher)))
     candidate, message = np.divmod(read, 1 << 32)
     found = quoters(posts := _posts(index, len(is_quotable), candidate, message), team)
-    found = found._replace(is_out=found.is_out | _are_authors(index, posts, message, team))
     is_quotation = np.isin(matches.message, message[found.is_quotation[posts.actor]])
     [outsiders] = posts.of_actors(found.is_out & ~found.is_quotation & posts.has_any(np.isin(read, acts)))
     matches = matches._replace(others=matches.others + outsiders)
     is_out = is_quotation | np.isin(acts, read[found.is_out[posts.actor]])
     added = AddedWords(message[found.is_prompt[posts.actor]], read[found.is_padder[posts.actor]])
     return matches.without(is_out), added
-
-
-def _are_authors(index: Index, posts: ActorPosts, message: Array, team: Team) -> Array:
-    """A collective operation. Some accounts pass for talkers by replaying people's lines all over the network.
-
-    Where most actors are like that, whoever said the line once and keeps to one room is the one whom they copied.
-    """
-    user = index.user[message[firsts(posts.actor)]]
-    rooms, copies = (np.bincount(index.user[at], minlength=len(index.activity)) for at in (index.visits, index.copied))
-    has_other_copies = copies[user] > np.bincount(posts.actor[posts.is_copy], minlength=len(user))
-    own = posts.of_actors(np.ones(len(user)), has_other_copies & (rooms[user] >= posts.posts + OTHER_ROOMS))
-    actors, replayers = team.agree(own, add)[:, posts.candidate]
-    return np.asarray((2 * replayers > actors) & (posts.posts == 1) & (rooms[user] == 1))
 
 
 def _near_acts(index: Index, matches: MatchedMessages, signatures: Signatures, matcher: Matcher) -> Array:
@@ -87,14 +73,19 @@ def _posts(index: Index, count: int, candidate: Array, message: Array) -> ActorP
     starts, posts = runs(candidate << 32 | index.user[message])
     actor = np.repeat(np.arange(len(starts)), posts)
     visits, in_visit = runs(np.cumsum(firsts(actor) | firsts(index.room[message])))
+    user = index.user[message[starts]]
+    rooms, copies = (np.bincount(index.user[at], minlength=len(index.activity)) for at in (index.visits, index.copied))
+    has_other_copies = copies[user] > np.bincount(actor[index.copied[message]], minlength=len(user))
     return ActorPosts(
         candidates=count,
         candidate=candidate[starts],
         posts=posts,
-        other_talk=index.activity[index.user[message[starts]]] - posts,
+        other_talk=index.activity[user] - posts,
         second=np.minimum.reduceat(index.table.ts[index.row[message]], starts).astype(np.int64),
         last_second=np.maximum.reduceat(index.table.ts[index.row[message]], starts).astype(np.int64),
         at_home=np.bincount(actor[visits], index.in_room[message[visits]] > in_visit, len(starts)) > 0,
+        replays=has_other_copies & (rooms[user] >= posts + OTHER_ROOMS),
+        has_one_room=rooms[user] == 1,
         actor=actor,
         room=id_of(index.room[message]),
         is_copy=index.copied[message],
