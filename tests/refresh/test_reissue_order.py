@@ -25,7 +25,7 @@ async def test_the_ranges_that_are_waiting_stay_ahead_of_those_that_a_refresh_un
         return {10: 1, 20: 2, 40: 3}
 
     publisher = Publisher.__new__(Publisher)
-    page = SimpleNamespace(floor=0, settings=Settings(lanes=1), retains=lambda end: True)
+    page = SimpleNamespace(kept=SimpleNamespace(oldest=0), settings=Settings(lanes=1), retains=lambda end: True)
     publisher._calendar, publisher._archive = (
         SimpleNamespace(page=page),
         SimpleNamespace(newest_of_tiles=newest_versions),
