@@ -14,6 +14,7 @@ the store, the ledger and backups, and judged the rest by what the file holds. T
 | | A log, in an erasure | It has just been read whole. **Was unsafe** after a read error. |
 | | Unlisted logs | Those of unsealed windows have been taken back, unless an erasure comes first. **Was unsafe** once the database had been set aside. |
 | `store/batch_database.py` | The database | It is proven damaged, and its sound rows are synced in the new one. **Was unsafe.** |
+| | The database, if it cannot be read at a start | Every window that the node may have confirmed has a seal. |
 | `store/packing.py` | A pack's end, packs and loose objects | They are not kept, or are in a pack that this pass has read or written. **Was unsafe** for a doubted pack and a damaged table. |
 | `store/objects.py` | An object | Its bytes were read, and fail their digest. It is only set aside. **Was unsafe** for a last copy. |
 | `store/last_resort.py` | Damaged files and spare manifests | The node has a sound copy, the ledger no longer names it, or an erasure has come. |
@@ -26,6 +27,7 @@ the store, the ledger and backups, and judged the rest by what the file holds. T
 | `ledger/etcd/wal.py` | Old segments | A running etcd has released them, and a snapshot follows them. |
 | `node/seed.py` | A restore's files | Each object has been synced, and the ledger read back. **Was unsafe** for the ledger. |
 | `backup/folder.py` | The earlier backup | The new one is synced, and has been compared with it. **Was unsafe.** |
+| `cli/commands/backup.py` | A backup's damaged records of withdrawals | They fail their hash, and the new backup is from after them. |
 | `deploy/revoking.py`, `deploy/certificates.py`, `deploy/membership.py` | Certificates and configurations | They have been revoked or replaced, or their node has left. |
 | `deploy/founding.py`, `deploy/local/` | Drafts, and `cluster.json` | A draft goes only into an empty folder, and each start lists the cluster again. |
 | `windows/derived.py`, `runtime/`, `records/`, `central/`, `traffic/` | Derived and temporary files | They can be made again. |

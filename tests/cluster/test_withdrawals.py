@@ -220,3 +220,22 @@ def test_a_token_stays_revoked_although_the_cluster_has_forgotten_it_and_whateve
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         used = tokens["metrics"], ana, tokens["analyst"]
         assert [call(new.url("n0"), "GET", "/v1/status", token=each).status for each in used] == [401, 401, 200]
+
+
+def test_a_damaged_record_is_never_believed_stops_no_other_and_goes_at_an_update(tmp_path):
+    def revoked_in(folder):
+        return len(surviving(BackupFolder(folder).read(), folder, []).known.revoked)
+
+    backup, stranded = tmp_path / "backup", tmp_path / "stranded"
+    with rig(1, clock=START) as old:
+        where, revoked = ("--cluster", old.directory), sha256_of(old.local.tokens["metrics"])
+        shoal("backup", "--out", backup, *where)
+        shoal("token", "revoke", "metrics", *where)
+        (path,) = backup.glob(f"objects/{WITHDRAWN}/*.json")
+        path.write_text(path.read_text().replace(revoked, revoked[::-1]))
+        shutil.copytree(backup, stranded)
+        assert revoked_in(stranded) == 1
+        assert "Nothing was recorded" not in shoal("token", "revoke", "relay", *where).stderr
+        shoal("backup", "--update", "--out", backup, *where)
+    assert revoked_in(backup) == 2
+    assert "is damaged" in shoal("restore", stranded, "--dir", tmp_path / "new", status=1).stderr

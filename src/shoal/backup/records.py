@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from shoal.access.table import sha256_of
+from shoal.backup import record_files
 from shoal.backup.folder import FILE_NAME, Backup, BackupFolder
 from shoal.backup.places import BACKUPS, WITHDRAWN, path_of
 from shoal.backup.withdrawals import Withdrawals
@@ -34,7 +34,6 @@ from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
-from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import note
 
 LOOK_EVERY_S, RECORD_EVERY_S = 0.25, 10.0
@@ -122,27 +121,29 @@ def _noted_in(files: Iterable[Path]) -> Iterator[Withdrawals]:
 def keep_in(folder: Path, withdrawals: Withdrawals) -> None:
     with _or_say_so(folder):
         if new := withdrawals.beyond(Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))):
-            _add(folder / WITHDRAWN, new)
+            record_files.add(folder / WITHDRAWN, new)
 
 
 def remember_backup(directory: Path, backup: Path) -> None:
     manifest.read_manifest(directory)  # a mistyped folder is not to be made
     with _or_say_so(directory):
-        _add(directory / WITHDRAWN / BACKUPS, backup.resolve().as_uri())
+        record_files.add(directory / WITHDRAWN / BACKUPS, backup.resolve().as_uri())
 
 
 def _backups_of(directory: Path) -> list[Path]:
-    uris = (read_config(each, str, "a backup's place") for each in (directory / WITHDRAWN / BACKUPS).glob("*.json"))
+    uris = record_files.sound_in(directory / WITHDRAWN / BACKUPS, str, "a backup's place")
+    for path in record_files.damaged_in(directory / WITHDRAWN / BACKUPS):
+        note(f"{path} is damaged, so nothing is recorded in the backup that it named until you update that.")
     return [path for path in map(path_of, uris) if (path / OBJECTS).is_dir()]
 
 
-def _add(folder: Path, value: object) -> None:
-    make_folder(folder)
-    manifest.write_private(folder / f"{xxhash.xxh3_64_hexdigest(msgspec.json.encode(value))}.json", value)
+def damaged_in(folder: Path) -> list[Path]:
+    """Of a cluster's folder or a backup's."""
+    return [path for each in (folder, folder / OBJECTS) for path in record_files.damaged_in(each / WITHDRAWN)]
 
 
 def _kept_in(folder: Path) -> list[Withdrawals]:
-    return [read_config(each, Withdrawals, "a list of withdrawals") for each in (folder / WITHDRAWN).glob("*.json")]
+    return record_files.sound_in(folder / WITHDRAWN, Withdrawals, "a list of withdrawals")
 
 
 def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
@@ -174,7 +175,22 @@ def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
         if any(own.is_of_cluster(each.known) for each in some):
             named = [*named, origin]
     was_read = any(each.was_read and own.is_of_cluster(each.known) for each in found)
+    _check_damage([folder, *named], own, was_read)
     return Surviving(own.with_all(each.known for each in found), was_read, tuple(named))
+
+
+def _check_damage(folders: Sequence[Path], own: Withdrawals, was_read: bool) -> None:
+    """A damaged record may be the only one, unless the ledger or a whole set of this cluster's records was read."""
+    damaged, has_all = list[Path](), was_read
+    for folder in folders:
+        with contextlib.suppress(CommandError, OSError):  # `_found_in` has said so
+            damaged += (some := damaged_in(folder))
+            has_all |= not some and any(map(own.is_of_cluster, _kept_in(folder) + _kept_in(folder / OBJECTS)))
+    if damaged and not has_all:
+        advice = "give the old cluster's folder as --since, or delete that file and revoke and erase again"
+        raise CommandError(f"{damaged[0]} is damaged, and may be the only record of a revocation or erasure; {advice}")
+    for path in damaged:
+        note(f"{path} is damaged, so the other records of revocations and erasures were used.")
 
 
 def _found_in(folder: Path) -> list[Surviving]:

@@ -26,8 +26,11 @@ def run(arguments: argparse.Namespace) -> int:
         with_messages = arguments.messages or had_messages
         if not earlier:  # first, for an erasure that comes meanwhile; but an update may be refused as another cluster's
             records.remember_backup(arguments.cluster, folder.path)
+        outdated = records.damaged_in(folder.path)  # the new backup is from after all that they told of
         backup = asyncio.run(take(arguments.cluster, folder, with_messages, earlier))
         written, held = folder.finish(backup), "with" if backup.has_messages else "without"
+        for path in outdated:
+            path.unlink()
     records.remember_backup(arguments.cluster, folder.path)
     records.keep(Withdrawals.in_ledger(backup.snapshot.entries, backup.taken_at), arguments.cluster)
     note(

@@ -1,0 +1,33 @@
+"""Folders of small JSON files that never change. Each is named by its hash, which shows any damage."""
+
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import xxhash
+
+from shoal.client.manifest import write_private
+from shoal.runtime.configs import read_config
+from shoal.runtime.syncing import make_folder
+
+T = TypeVar("T")
+
+
+def add(folder: Path, value: object) -> None:
+    make_folder(folder)
+    write_private(folder / f"{xxhash.xxh3_64_hexdigest(msgspec.json.encode(value))}.json", value)
+
+
+def _is_sound(path: Path) -> bool:
+    try:
+        return xxhash.xxh3_64_hexdigest(msgspec.json.format(path.read_bytes(), indent=-1)) == path.stem
+    except msgspec.DecodeError:
+        return False
+
+
+def sound_in(folder: Path, shape: type[T], what: str) -> list[T]:
+    return [read_config(path, shape, what) for path in folder.glob("*.json") if _is_sound(path)]
+
+
+def damaged_in(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.glob("*.json") if not _is_sound(path))
