@@ -115,7 +115,37 @@ def test_a_message_beside_an_empty_array_may_be_an_empty_page_unless_it_has_a_ro
     assert len(read(json_lines([line | {"channel": "#a"}]))) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for an API's empty page.")
 def test_a_message_beside_an_empty_array_is_read_among_rows_like_it(read):
     lines = [{"ts": TS + number, "user": "ann", "message": f"line {number}"} for number in range(3)]
     assert len(read(json_lines([*lines[:2], lines[2] | {"data": []}]))) == 3
+
+
+@pytest.mark.parametrize("written", [json_lines, json.dumps])
+def test_a_log_whose_every_row_has_an_empty_array_is_read_whole(read, written):
+    texts = ["shall we go", "ok", "now"]
+    lines = [{"ts": TS, "user": "ann", "message": text, "items": []} for text in texts]
+    assert [each.text for each in read(written(lines))] == texts
+
+
+@pytest.mark.parametrize("time", ["21-05:10", "21-0510", "21-05:10.5", "21:05-20", "2105-13"])
+def test_a_time_that_mixes_its_marks_is_not_given_an_offset(read, time):
+    assert read(json_lines([row(0, id="1", room="#a", ts=f"2026-01-15T{time}")]), rejected=["two readings"]) == []
+
+
+@pytest.mark.parametrize(
+    ("more", "room"),
+    [
+        ({"date_sent": TS, "recipient": 9}, "9"),
+        ({"date_sent": TS, "recipient": 9, "recipient_name": "inn"}, "inn"),
+        ({"timestamp": TS, "recipient_id": 9, "stream_id": 3, "display_recipient": "inn"}, "inn"),
+        ({"timestamp": TS, "recipient_id": 9, "display_recipient": [{"id": 7}]}, "9"),
+    ],
+)
+def test_zulips_recipient_is_the_room(read, more, room):
+    assert [each.room for each in read(json_lines([{"id": 1, "sender": 7, "content": "yo"} | more]))] == [room]
+
+
+def test_a_service_row_is_left_out_only_if_it_has_a_name_of_telegrams_own(read):
+    service = {"type": "service", "date": TS, "from": "Ann", "text": "pinned"}
+    assert len(read(json_lines([service]))) == 1
+    assert len(read(json_lines([row(0), service | {"date_unixtime": TS}, service | {"text_entities": []}]))) == 1

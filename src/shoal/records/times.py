@@ -16,7 +16,8 @@ _SLASHED = re.compile(r"[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{2,4}\b")
 IN_DOUBT = re.compile(
     r"""[0-9]{4}-?[0-9]{2}-?[0-9]{2}(?:
         .[0-9]{2}(?::?[0-9]{2})?[.,][0-9]  # 21.45, whose minutes would be a fraction of a second
-        | .[0-9]{2}-[0-9]{2}$  # 21-05, whose minutes would be an offset
+        | .[0-9]{2}-[0-9]{2}(?::?[0-9]{2}(?:[.,][0-9]+)?)?$  # 21-05 or 21-05:10, whose minutes would be an offset
+        | .[0-9]{2}:?[0-9]{2}-(?:1[3-9]|2[0-3])$  # 21:05-20, whose seconds would be an offset that no zone has
         | [0-9]{4}(?:[0-9]{2})?[Z+-]  # 2145Z, whose first digit would be taken for the T
         | \+[0-9]{2}:[0-9]{2}$  # a date's zone, which would be its time of day
         | .[0-9:.,]++\ ?[+-][0-9]{2}[.,][0-9]  # an offset of +05.30

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field, replace
 class Exporter:
     """A row is this exporter's if it has each of the `marks`. Names that are parted by a bar are tried in turn.
 
-    Its `names` outrank the plain ones, so they are only ids if other programs write its marks too. `spare_text` is
-    the text of a row that has none under a plain name.
+    Its `names` outrank the plain ones, so they are only ids if other programs write its marks too. Its `spares`
+    are for a row that has the field under no plain name.
 
     `forwards` lead to the words of a row with no text of its own: what it forwards or shares, or a picture's caption.
     A row is a notice of a join, a leave or a pin if it has one of the values in `notices`.
@@ -18,7 +18,7 @@ class Exporter:
     marks: str
     names: Mapping[str, str] = field(default_factory=dict)
     forwards: str = ""
-    spare_text: str = ""
+    spares: Mapping[str, str] = field(default_factory=dict)
     notices: Mapping[str, Collection[str]] = field(default_factory=dict)
 
 
@@ -37,9 +37,11 @@ DISCORD = Exporter(  # its API, and DiscordChatExporter
     notices=_NOTICES,
 )
 TELEGRAM = Exporter(
-    "type date|date_unixtime from_id|actor|actor_id", {"user": "from_id"}, notices={"type": ("service",)}
+    "type date|date_unixtime from_id|actor|actor_id|date_unixtime|text_entities",
+    {"user": "from_id"},
+    notices={"type": ("service",)},
 )
-TELEGRAM_POST = Exporter("message_id|id date chat.id", forwards="caption", spare_text="caption", notices=_NOTICES)
+TELEGRAM_POST = Exporter("message_id|id date chat.id", forwards="caption", spares={"text": "caption"}, notices=_NOTICES)
 TELEGRAM_BOT = replace(
     TELEGRAM_POST,
     marks=f"{TELEGRAM_POST.marks} from.id|from_user.id",
@@ -61,8 +63,12 @@ TWITCH = Exporter(
     "created_at commenter._id message.body", {"ts": "created_at", "user": "commenter._id", "text": "message.body"}
 )
 YOUTUBE = Exporter("message_id timestamp message author.id", {"user": "author.id"})
-ZULIP = Exporter("date_sent sender content")
-_ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELEGRAM_POST, TELETHON, MATRIX, TWITCH, YOUTUBE, ZULIP)
+ZULIP = (  # its export, and its API's messages in streams and in private
+    Exporter("date_sent sender content", spares={"room": "recipient|display_recipient"}),
+    Exporter("content display_recipient stream_id", spares={"room": "display_recipient"}),
+    Exporter("content display_recipient", spares={"room": "recipient_id|display_recipient"}),
+)
+_ALL = (SLACK_APP, SLACK, DISCORD, TELEGRAM, TELEGRAM_BOT, TELEGRAM_POST, TELETHON, MATRIX, TWITCH, YOUTUBE, *ZULIP)
 NO_EXPORTER = Exporter("", notices=_NOTICES)
 OWN_RECORD = Exporter("id ts room user text")  # whose other fields mean nothing
 

@@ -123,8 +123,8 @@ class Layout:
         for each, usual in _PLAIN_NAMES.items():
             is_own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
             others = [] if is_own_user else [*declared.get(each, "").split("|"), *usual.split()]
-            spare = exporter.spare_text if each == "text" else ""
-            for name in [] if each in self.names else filter(None, [each, *others, spare]):
+            spares = exporter.spares.get(each, "").split("|")
+            for name in [] if each in self.names else filter(None, [each, *others, *spares]):
                 if (place := spelt.get(name) or spelt.get(plain(name))) and (place,) not in places.values():
                     places[each] = (place, *times[:1]) if name == "date" else (place,)
                     break

@@ -10,6 +10,7 @@ from shoal.records.readers.exporters import MATRIX, OWN_RECORD
 from shoal.records.readers.joining import joined
 from shoal.records.readers.jsontext import unwrapped
 from shoal.records.readers.layout import NEEDED, Fields, Outcome, Shape, at, holds_record, leaves, plain
+from shoal.records.readers.masked import with_targets
 from shoal.records.readers.rows import MOST_SHAPES, NESTED, Converter
 
 HELD_BY_KEY = "that an object holds by key, since only arrays of messages are read"
@@ -37,7 +38,7 @@ class ObjectReader:
         self._record = converter.layout.names.get("record")
         self._shape_of = functools.lru_cache(MOST_SHAPES)(converter.layout.shape)
         self._last: tuple[object, dict[str, Any], Shape] = None, {}, self._shape_of(())
-        self.leave_out = converter.leave_out
+        self.leave_out, self.has_read = converter.leave_out, converter.has_read
 
     def shape(self, value: dict[str, Any]) -> Shape:
         return self._opened(value)[1]
@@ -99,8 +100,8 @@ class ObjectReader:
         key, _, text_in_it = shape.envelope.partition(".")
         if text_in_it and not self._paths and self._user_of(value.get(key)) not in (None, fields["user"]):
             return [f'"{key}" has a user of its own; give --map record={key}, or --map text={shape.envelope}']
-        if fields.get("text") == "" and shape.exporter is not OWN_RECORD:
-            fields["text"] = self._forwarded(value, shape)
+        if type(text := fields.get("text")) is str and shape.exporter is not OWN_RECORD:
+            fields["text"] = with_targets(text or self._forwarded(value, shape), value, shape.places["text"])
         return [shape.outcome(fields)]
 
     def _user_of(self, value: Any) -> object:

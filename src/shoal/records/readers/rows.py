@@ -68,6 +68,9 @@ class Converter:
             self._has_user_ids |= "nick" in shape.places or plain(shape.places.get("user", ("",))[0]).endswith("id")
             self.remarks.reading(self.source, shape, self.layout)
 
+    def has_read(self, shape: Shape) -> bool:
+        return shape in self._shapes
+
     def leave_out(self, what: str, count: int = 1, noun: str = "item") -> None:
         self.remarks.count(self.source, f"FILES: left out COUNT {what}", noun, count)
 

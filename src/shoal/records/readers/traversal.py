@@ -3,6 +3,7 @@
 An array holds messages if it has a usual name, or if any of its items is one. Its other items are then rejected.
 """
 
+import re
 import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -16,6 +17,10 @@ from shoal.records.readers.rows import Converter, Row
 from shoal.records.readers.waiting import HeldBack
 
 _ANSWERS = ("data", "items", "records", "rows", "results")  # of an API; no thread keeps its replies so
+_STATUS = re.compile(
+    r"(ok|done|empty|(\w+ ){0,3}success(ful(ly)?)?|not found|no (more |new )?(data|content|\w+s)( found)?)?[.!]?",
+    re.IGNORECASE,
+)
 _USUAL_ARRAYS = ("messages", "comments", *_ANSWERS)
 _ROOMS_ARRAYS = (*_USUAL_ARRAYS, "posts", "entries", "chats", "lines", "events")  # where it is nearly a message itself
 # Beside the array, in Discord, Twitch, Slack, Telegram and Element exports. An id outlasts a name.
@@ -49,7 +54,8 @@ def _is_page(value: dict[str, Any], objects: ObjectReader) -> bool:
     answers = [value.get(key) for key in _ANSWERS]
     answers += [each.get(key) for each in answers if type(each) is dict for key in _USUAL_ARRAYS]
     may_be_empty = shape.envelope and shape.places.keys().isdisjoint(("id", "room"))  # unless --map names the text
-    is_answer = (any(map(objects.is_chat, each)) if each else may_be_empty for each in answers if type(each) is list)
+    is_empty = may_be_empty and _STATUS.fullmatch(str(at(value, shape.envelope) or "")) and not objects.has_read(shape)
+    is_answer = (any(map(objects.is_chat, each)) if each else is_empty for each in answers if type(each) is list)
     return plain(shape.places.get("text", ("",))[0]) == "message" and any(is_answer)
 
 
