@@ -2,7 +2,9 @@
 
 import gzip
 import json
+import os
 import random
+import time
 
 import pytest
 
@@ -71,7 +73,6 @@ def test_a_follower_vouches_only_for_delivered_lines_and_for_all_if_none_is_lost
     assert feed.vouched >= set(log.written[-2 if faults else 0 : -1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a log that was packed and made anew.")
 def test_a_truncation_while_the_feed_is_stopped_leaves_a_gap(feed):
     feed.deliver()
     feed.reader.stop()
@@ -80,6 +81,44 @@ def test_a_truncation_while_the_feed_is_stopped_leaves_a_gap(feed):
     feed.log.write(3)
     feed.reader.restart()
     feed.deliver()
+
+
+@pytest.mark.parametrize("steps", range(4))
+@pytest.mark.parametrize("was_empty", [False, True])
+def test_each_of_several_truncations_leaves_a_gap_through_another_restart(feed, was_empty, steps):
+    if was_empty:
+        feed.log.rename()
+        feed.log.write(0)
+    feed.deliver()
+    feed.reader.stop()
+    for turn in range(3):
+        feed.log.write(3)
+        os.utime(feed.log.copy_and_truncate(), (time.time() + turn,) * 2)  # a file's own time is coarse
+        feed.log.lines(1)
+    feed.log.write(3)
+    feed.reader.restart()
+    for _ in range(steps):
+        feed.reader.follower.step()
+    feed.reader.restart()
+    feed.deliver()
+    assert feed.vouched >= {feed.log.written[-2], feed.log.written[-6]}
+
+
+@pytest.mark.parametrize("away", ["stopped", "stopped twice", "back before the next log", "paused"])
+def test_a_log_that_came_and_went_while_the_feed_was_away_leaves_a_gap(feed, monkeypatch, away):
+    feed.deliver()
+    feed.log.rename()
+    feed.log.write(10)
+    feed.log.path.unlink()
+    if away == "back before the next log":
+        feed.reader.restart()
+    feed.log.write(3)
+    if away == "paused":
+        monkeypatch.setattr(follow, "AWAY_S", 0, raising=False)
+    for _ in range({"stopped": 1, "stopped twice": 2}.get(away, 0)):
+        feed.reader.restart()
+    feed.deliver()
+    assert feed.log.written[-2] in feed.vouched
 
 
 @pytest.mark.parametrize("fate", ["moved away", "deleted", "deleted before a restart", "made readable"])

@@ -1,6 +1,7 @@
 """How far a log has been read. A log is known by its bytes, since rotation changes its name, its inode or both."""
 
 import bz2
+import contextlib
 import errno
 import fcntl
 import gzip
@@ -27,6 +28,7 @@ OLD_BYTES = 1 << 20  # of a log that is not to be sent, this much is marked
 BACKUP_ENDINGS = (".bak", ".orig", "~")  # as sed, patch and editors name the file that they replace
 COPY_SLACK_S = 2.0  # a copy may be closed a little after its last byte was read
 _PACKED_BYTES = 1024  # these can unpack to 32 MiB
+_FS_IOC_GETVERSION = 0x80087601
 UNFINISHED = (EOFError, zlib.error, lzma.LZMAError, zstandard.ZstdError, gzip.BadGzipFile)
 
 
@@ -116,6 +118,7 @@ class Cursor(msgspec.Struct, eq=False):
     `first_lines` marks each whole line in the head, so that a copy which is shorter than the head can be known. A
     longer one is known as far as it matches the `passed` waypoints. `late_lines` were read after it was rotated.
     `inode` was the log's when it was last read, and only tells it from another file with the same bytes.
+    `latest` is the time of the last lines that were read.
     """
 
     offset: int = 0
@@ -128,6 +131,7 @@ class Cursor(msgspec.Struct, eq=False):
     passed: list[Waypoint] = []
     late_lines: int = 0
     inode: int = 0
+    latest: float = 0.0
 
     def mark_head(self, head: bytes) -> None:
         self.head, self.first_lines = FileMark.of(head), _line_marks(head)
@@ -160,6 +164,14 @@ class LogFile:
         self._file = path.open("rb", buffering=0)
         self._unpacked: IO[bytes] | None = None
         self._held, self._held_from = b"", 0
+        self.identity = self.stat().st_ino, self._generation()
+
+    def _generation(self) -> int:
+        """It tells a file from an earlier one that had its inode. Not every file system has it."""
+        generation = array("l", [0])
+        with contextlib.suppress(OSError):
+            fcntl.ioctl(self._file, _FS_IOC_GETVERSION, generation)
+        return generation[0]
 
     def close(self) -> None:
         self._file.close()

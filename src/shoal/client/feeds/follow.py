@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from shoal.client.feeds.cursors import MARK_BYTES, PACKED_SUFFIXES, UNFINISHED, Cursor, FileMark, LogFile
 from shoal.client.feeds.repeats import LogRepeats
+from shoal.client.feeds.seams import Seams, some_times
 from shoal.client.feeds.spool import Spool
 from shoal.client.feeds.unread import UnreadLogs, cursor_key, file_key
 from shoal.client.sender import CHUNK_BYTES
@@ -32,13 +33,14 @@ from shoal.runtime.terminal import note
 
 POLL_S = 0.02  # a log that is truncated with no copy loses what was written since the last look
 SCAN_S = 1.0
+AWAY_S = 3.0  # a follower that has not scanned for this long was stopped or paused
 SETTLED_S = 10.0  # a writer has left a rotated file that is unchanged for this long
 MOST_SPOOLED_BYTES = 1 << 30  # beyond this, lines wait in the log itself
 DELETED_S = 60.0  # a file that is deleted stays open until it has no writer, and is unchanged for this long
 MOVED_FILES = 16  # so many that were moved to another folder stay open, for a writer that never left them
 SPARE_CURSORS = 16  # of logs that have gone, and may come back compressed
 _LIVE = "live inode"
-_ADRIFT = "adrift"  # noted while a restart would lose the lines of a file that has gone, or forget a truncation
+_ADRIFT = "adrift"  # noted while a restart would lose the lines of a file that has gone
 
 
 class _Unreadable(Exception):
@@ -79,7 +81,7 @@ class LogFollower:
             raise CommandError(f"--follow reads plain JSON Lines; send {path} without it")
         self._path, self._spool, self._unread = path, spool, UnreadLogs(spool)
         spool.name_source(source_of_log(path))
-        self._is_adrift, self._was_truncated = bool(spool.recall(_ADRIFT)), False
+        self._is_adrift, self._seams = bool(spool.recall(_ADRIFT)), Seams(spool)
         self._live_inode = last_live = int(spool.recall(_LIVE) or 0)
         if self._is_adrift:
             spool.begin_run()
@@ -88,7 +90,7 @@ class LogFollower:
         self._failing_since: dict[Path, float] = {}
         self._files: dict[int, LogFile] = {}  # by inode
         self._live: LogFile | None = None
-        self._scanned_at = 0.0
+        self._scanned_at = -math.inf
         self._fragment = b""
         self._follows: Cursor | None = None  # the file before this one, while this may prove to be it rewritten
         self._seems_edited = self._has_told_repeats = self._has_told_truncation = False
@@ -106,10 +108,19 @@ class LogFollower:
             spool.catch_up()
         if self._live is None:
             note(f"waiting for {path} to appear")
+        elif self._seams.is_same_log and self._was_truncated(self._live):
+            self._note_truncation()
         if checkpoint and self._cursors and not self._cursors[-1].old:
             self._warn_if_gone(last := self._cursors[-1])
             if not any(_continues(file, last) for file in self._files.values()):
                 spool.begin_run(awaits=[cursor_key(last)])
+
+    def _was_truncated(self, live: LogFile) -> bool:
+        """While the follower was stopped. If none of the log had been read, only a copy of it shows that."""
+        if own := [each for each in self._cursors if each.inode == live.stat().st_ino and self._seams.is_recent(each)]:
+            return not _continues(live, own[-1])
+        copies = (file for file in self._files.values() if file is not live and self._seams.is_copy(file))
+        return any(file.stat().st_size and not any(_continues(file, each) for each in self._cursors) for file in copies)
 
     def close(self) -> None:
         self._unread.close()
@@ -171,6 +182,7 @@ class LogFollower:
         """With `any_name`, also takes any file in the folder that holds what was read."""
         if self._live:
             self._live.live_at = time.time()
+        was_watching = time.monotonic() - self._scanned_at < AWAY_S
         self._scanned_at, self._live, present = time.monotonic(), None, set[int]()
         inodes, unopened = {cursor.inode for cursor in self._cursors}, list[Path]()
         paths = [(path, named) for path, named in self._neighbours() if named or any_name]
@@ -179,6 +191,9 @@ class LogFollower:
                 present.add(file.stat().st_ino)
                 if path == self._path:
                     self._live = file
+                    self._seams.note_live(file, was_watching)
+        if not (self._live or was_watching):
+            self._seams.note_unwatched()
         self._unread.note_scan(unopened, self._files)
         self._close_gone([inode for inode, file in self._files.items() if inode not in present and file.read_at])
         self._note_adrift()
@@ -217,12 +232,8 @@ class LogFollower:
 
     def _note_adrift(self) -> None:
         away = (file for inode, file in self._files.items() if file.live_at > -math.inf and _inode(file.path) != inode)
-        is_adrift = (
-            self._was_truncated
-            or self._unread.has_lost
-            or any(
-                file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
-            )
+        is_adrift = self._unread.has_lost or any(
+            file.has_writer() or file.stat().st_size > (file.cursor.offset if file.cursor else 0) for file in away
         )
         if is_adrift != self._is_adrift:
             self._is_adrift = is_adrift
@@ -312,9 +323,7 @@ class LogFollower:
             if file is self._live:
                 self._scan(any_name=True)
                 self._warn_if_gone(cursor)
-                self._warn_of_truncation()
-                self._was_truncated = True
-                self._note_adrift()
+                self._note_truncation()
             return True
         end = block.rfind(b"\n") + 1
         if end <= seen and (ended or len(block) == seen + CHUNK_BYTES):
@@ -338,9 +347,7 @@ class LogFollower:
         if self._lacking and not cursor.offset:
             file.stands_for.update(self._lacking if file.live_at == -math.inf and file is not self._live else ())
             self._lacking = set()
-        if self._was_truncated and (file is self._live or (file.live_at > -math.inf and not cursor.offset)):
-            self._was_truncated = False
-            self._spool.begin_run()
+        last, is_new = self._cursors[-1] if self._cursors else None, not cursor.offset
         if not cursor.head.length:
             body = _mended(self._fragment, body)
         else:
@@ -356,6 +363,10 @@ class LogFollower:
             cursor.late_lines += len(lines)
         self._cursors = [*(each for each in self._cursors if each is not cursor), cursor]
         chunks = self._converted(file, Chunk(str(file.path), body, lines))
+        times = some_times(chunks)
+        if is_new or (file is self._live and self._seams.is_in_doubt):
+            notes |= self._seams.cross(last, file, times)
+        cursor.latest = times[-1] if times else cursor.latest
         self._keep_unconverted(file, body, lines, [each for chunk in chunks for each in chunk.rejected])
         self._spool.add(chunks, msgspec.json.encode(self._cursors), self._repeats.changes(), notes)
 
@@ -405,7 +416,8 @@ class LogFollower:
                     return True
         return False
 
-    def _warn_of_truncation(self) -> None:
+    def _note_truncation(self) -> None:
+        self._seams.note_truncation()
         if not self._has_told_truncation:
             self._has_told_truncation = True
             note(f"warning: {self._path} was truncated, which loses any line written just then; rotate it by renaming")
