@@ -119,3 +119,4 @@ async def test_a_real_leader_hands_over_when_it_is_asked(tmp_path, monkeypatch):
         leadership._slow_leader = slow_leader
         async with peers.session, peers.kept_session, asyncio.timeout(PATIENCE_S):
             await first_done(leadership.watch(), until_it_leads())
+            assert min(await peers.syncs(config.me)) > 0

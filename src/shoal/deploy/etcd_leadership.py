@@ -67,10 +67,10 @@ class Leadership:
         if SLOWER_BY_S < own.took_s < math.inf and (leader := await self._slow_leader()):
             await self._take_over(leader, own.answer, "is slow to reach a quorum")
         elif with_machine and (leader := await self._leader(status := await self._status(self._config.me))):
-            if await self._is_far_slower(leader, self._stall_s, self._may_stall):
-                await self._take_over(leader, status, "is short of CPU")
-            elif await self._is_far_slower(leader, self._sync_s, self._may_sync_slowly):
+            if await self._is_far_slower(leader, self._sync_s, self._may_sync_slowly):
                 await self._take_over(leader, status, "has a slow disk")
+            elif await self._is_far_slower(leader, self._stall_s, self._may_stall):
+                await self._take_over(leader, status, "keeps stalling")
 
     async def _take_over(self, leader: EtcdMember, own: _EtcdReply, why: str) -> None:
         log.warning("asking for the leadership, because %s %s", leader.name, why)
