@@ -277,11 +277,12 @@ class View:
     # Answering
 
     async def _has_ledger(self, _: HasLedger) -> bool:
-        """The read also shows this node a roll that its watch has missed."""
+        """The read also shows this node a roll that its watch has missed. One that fails may outlast the roll."""
         try:
-            if entry := await self._ledger.get(ROLL):
-                self._learn(entry)
-        except LedgerUnavailable:
+            async with asyncio.timeout(ASK_AFTER_S if self._calendar.lacks_ledger() else None):
+                if entry := await self._ledger.get(ROLL):
+                    self._learn(entry)
+        except (LedgerUnavailable, TimeoutError):
             return False
         return True
 
