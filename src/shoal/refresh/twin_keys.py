@@ -60,7 +60,7 @@ class TwinKeys:
         self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
         self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
         self.ready_tables: Callable[[Source], Prepared | None] = lambda _: None
-        self._small, self._keys_in_memory = dict[DerivedName, ObjectKeys](), 0
+        self._small, self._keys_in_memory, self._floor = dict[DerivedName, ObjectKeys](), 0, 0
         self._making = Once[DerivedName, ObjectKeys | None]()
         self._room = asyncio.Semaphore(CHILDREN_AT_ONCE)
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
@@ -98,7 +98,9 @@ class TwinKeys:
             return await self.in_child(work)
 
     async def forget_before(self, slot: int) -> None:
-        self._keep(lambda name: name.last >= slot)
+        if slot > self._floor:
+            self._floor = slot
+            self._keep(lambda name: name.last >= slot)
         if old := [name for name in self._derived.held(KIND) if name.last < slot]:
             await or_none(self._derived.remove(*old))
 

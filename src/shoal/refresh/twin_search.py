@@ -19,7 +19,7 @@ from shoal.identity.twins import Keys, Stray, TwinLink, borne_out, few_of, homes
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.twin_keys import KEY_BYTES, ObjectKeys, TwinKeys
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.tasks import in_thread_if_large, or_none, spawn, together
+from shoal.runtime.tasks import in_thread_if_large, or_none, paced, spawn, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seal, Seals
@@ -241,14 +241,17 @@ class TwinSearch:
         runs = {page.kept.run_from(slot) for slot in (page.floor, *filter(page.kept.has, call.slots))}
         held = (slot for run in runs if run.start < page.floor for slot in page.opened_in(run.start, run.stop))
         slots = sorted({*older, *held, *filter(page.kept.has, call.slots)}, reverse=True)
-        windows = [Window(old, slot) for slot in slots for old in cut.overlapping(lane, settings.lanes_in(slot))]
+        windows = [
+            Window(old, slot) async for slot in paced(slots) for old in cut.overlapping(lane, settings.lanes_in(slot))
+        ]
         await self._seals.catch_up_on(windows)
-        unsealed = (each for each in windows if not self._seals.is_sealed(each) and each.slot in call.slots)
-        await together(or_none(self._sealer.settled(each)) for each in unsealed if call.must_seal)
-        sealed = list(filter(self._seals.is_sealed, windows))
+        asked = set(call.slots if call.must_seal else ())
+        unsealed = (each for each in windows if each.slot in asked and not self._seals.is_sealed(each))
+        await together(or_none(self._sealer.settled(each)) for each in unsealed)
+        sealed = [each async for each in paced(windows) if self._seals.is_sealed(each)]
         seals = await self._seals.all_at_hand(sealed)
         unlisted = sorted(set(sealed).difference(seal.window for seal in seals))
-        return [source for seal in seals for source in self._sources_in(seal, runs)], unlisted
+        return [source async for seal in paced(seals) for source in self._sources_in(seal, runs)], unlisted
 
     def _sources_in(self, seal: Seal, runs: Iterable[range]) -> list[Source]:
         left, cuts = without_lost(seal), (range(run.start, min(run.stop, seal.slot + 1)) for run in runs)
