@@ -135,6 +135,19 @@ The machine's load was 30 to 75 on 32 cores, and rose through the hour. I ran th
 | Before | 0 | 1 | Passed in 576 s, with its check |
 | All, at the same time | 0 | 1 | Passed in 571 s, with its check |
 
+## The fourth attempt
+
+[Reissues that are behind](reissue-cut-short.md) now follow one another. A log of every job then showed that a quiet cluster with a wrong clock in its table analysed each empty period twice,
+and that those reissues filled up to two thirds of the queue. A range is now counted again for a clock only if a slot has been opened since its end.
+`test_no_range_is_counted_again_for_a_slow_clock_when_nothing_has_come_since` shows that.
+
+| Build | The machine's load on 32 cores | Seed | Outcome |
+|---|---|---|---|
+| The first change | 40 to 95 | 1, 2 | Failed: not settled in time. In the first, the last reissue came 87 s after the traffic, and the read-back's queries took 10 s each. |
+| Both | Up to 190 | 1 | Settled. Failed: cut off at ten minutes, in its audit. |
+
+So the excuse stays. A node's profile is flat, and the trial's own polls keep the core full to the end.
+
 ## What the suite does about it
 
 The scenario runs unchanged. If it only runs out of time, the test counts as an expected failure, and not strictly. `tests/promises/out_of_time.py`
