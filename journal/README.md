@@ -98,6 +98,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Simulating the protocol](simulator.md)
 - [Checking the promises from outside](fault-trials.md)
 - [An oracle that knows the truth, and none of the rules](truth-oracle.md)
+- [Promises and their tests](promises-and-their-tests.md)
 - [Outage drills on real machines](outage-drills.md)
 - [One agreed view of who is usable](the-view.md)
 - [A refresh while nodes restart, and a lead in a split](churn.md)
