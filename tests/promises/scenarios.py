@@ -110,7 +110,8 @@ SCENARIOS = {
     "split-between-zones": _ordeal(ordeals.split_between_zones, nodes=6, site=_in_zones),
     "several-full-disks": _ordeal(ordeals.full_disks),
     "restarts": _ordeal(ordeals.restarts),
-    "kills": _ordeal(ordeals.kills, ordeals.kills_in_any_order),
+    "kills": _ordeal(ordeals.kills),
+    "kills-in-any-order": _ordeal(ordeals.kills_in_any_order),
     "mates-lose-the-ledger": _ordeal(ordeals.mates_lose_the_ledger),
     "outage-longer-than-retain": Scenario(
         outages.longer_than_retain, one_at_a_time=False, site=_with_short_retain, soak_only=ETCD
