@@ -6,9 +6,9 @@ a name left doubt, and ran none of them. A script checked that every named test 
 
 | Held | Promises | Meaning |
 |---|---|---|
-| yes | 381 | The named tests are about the promise's main claims. Most promises have several clauses, and a lesser one may be untested. |
+| yes | 382 | The named tests are about the promise's main claims. Most promises have several clauses, and a lesser one may be untested. |
 | in part | 43 | The last column gives the part for which no passing test was found, or says that the behaviour has changed. |
-| no | 10 | No test was found. [The last section](#promises-that-no-test-holds) ranks these. |
+| no | 9 | No test was found. [The last section](#promises-that-no-test-holds) ranks these. |
 
 "Record" marks the 99 promises that the record checker also covers, some only in part. That tool is outside this repository: it records
 every call to a cluster under load and faults, and checks the answers afterwards.
@@ -132,7 +132,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 | QUERY-2 | Missing windows | yes, record | `tests/refresh/test_long_queries.py::test_a_lost_crews_windows_are_each_listed_once_and_refuse_it_unless_they_are_allowed`<br>`tests/refresh/test_backlogs.py::test_a_query_is_refused_while_an_open_window_cannot_be_read`<br>`tests/promises/test_scenarios.py::test_the_promises_hold` |  |
 | QUERY-3 | Reading what was acknowledged | yes, record | `tests/cluster/test_periods.py::test_a_backlog_is_in_queries_at_once_and_in_a_result_after_the_next_refresh`<br>`tests/refresh/test_backlogs.py::test_a_query_counts_a_late_record_whose_window_seals_under_it`<br>`tests/promises/test_scenarios.py::test_the_promises_hold` |  |
 | QUERY-4 | Cut-off nodes | yes | `tests/refresh/test_results.py::test_a_node_that_is_cut_off_does_not_answer_without_the_late_records_that_it_cannot_reach`<br>`tests/cluster/test_view.py::test_the_smaller_side_of_a_split_says_so_and_sends_its_clients_to_the_larger` |  |
-| QUERY-5 | Listings and alias gaps | no |  | No test asks for a listing while an earlier window is missing. |
+| QUERY-5 | Listings and alias gaps | yes | `tests/identity/test_on_cluster.py::test_a_listing_is_refused_until_an_earlier_window_with_its_aliases_is_back` |  |
 | QUERY-6 | Statuses | yes, record | `tests/promises/test_scenarios.py::test_the_promises_hold`<br>`tests/node/test_openapi.py::test_every_call_answers_as_described_and_only_to_its_roles` |  |
 | QUERY-7 | Long queries | yes | `tests/refresh/test_long_queries.py::test_it_equals_the_central_run_on_any_nodes_and_with_one_dead`<br>`tests/refresh/test_long_queries.py::test_an_answer_serves_until_a_record_bears_on_it_and_its_range_does_not_expire_under_it` |  |
 | QUERY-8 | Kept answers | yes | `tests/refresh/test_long_queries.py::test_an_answer_serves_until_a_record_bears_on_it_and_its_range_does_not_expire_under_it` |  |
@@ -616,7 +616,6 @@ The most serious come first.
 
 | Id | Subject | What could go wrong |
 |---|---|---|
-| QUERY-5 | Listings and alias gaps | A listing has no coverage, so it could give messages to the wrong person with no warning. |
 | SEARCH-9 | Bounds on searches | A large search could exhaust a node's memory or hold up a refresh. |
 | FORMAT-3 | Caps on hiding and unsearched windows | An entry could outgrow the ledger's limit and stop rules or watches. |
 | STATUS-14 | A stalled temporary cluster | `shoal analyze` or `shoal demo` could hang on a full disk. |

@@ -100,6 +100,30 @@ def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():
             assert (len(each["coverage"]["alias_gaps"]), each["users"]) == (3, 180)
 
 
+def test_a_listing_is_refused_until_an_earlier_window_with_its_aliases_is_back():
+    with rig(3, clock=float(START), lanes=1) as cluster:
+        cluster.save([alias("guest", END - 10, "ann")])
+        cluster.close_through(END)
+        cluster.latest()
+        for name in cluster.names:
+            cluster.kill(name)
+        away = {path: path.read_bytes() for path in cluster.directory.rglob("aliases-*")}
+        for path in away:
+            path.unlink()
+        cluster.local.start(*cluster.names)
+        cluster.save([sighting("m", END + 800, "guest")])
+        cluster.close_through(END + 900)
+        assert cluster.latest(lambda result: result["to"] == END + 900)["coverage"]["alias_gaps"]
+        assert cluster.call("GET", f"/v1/messages?from={END}&to={END + 900}").status == 409
+
+        for name in cluster.names:
+            cluster.kill(name)
+        for path, stored in away.items():
+            path.write_bytes(stored)
+        cluster.local.start(*cluster.names)
+        assert [each["user"] for each in cluster.messages(END, END + 900)] == ["ann"]
+
+
 @pytest.mark.parametrize("end", [END, START + 2700], ids=["one stretch", "several"])
 def test_a_query_does_not_count_without_the_aliases_of_windows_that_come_back_under_it(end, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(f"""
