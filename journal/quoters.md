@@ -72,7 +72,7 @@ The last was the best of 18 settings, so we tried it again on 200 new scenes (se
 | The same, only under 0.9 | 5 | 1 |
 | Under 0.9, and inside any rejected candidate | 15 | 24 |
 
-So the gain holds, but it is a seventh of the innocent groups. It is not built yet.
+So the gain holds, but it is a seventh of the innocent groups. It is [built now](#more-signs).
 
 Those scenes have 254 bystanders, and 232 of them are in two. In both, a campaign of over 300 accounts posts unrelated lines. Many small groups come of
 that, mostly with one bystander each, and one large group has 155. We tried leaving out of a flood of at most 12 whoever is in no other group, if three fifths
@@ -98,7 +98,53 @@ We also thought of keeping all who add words if some came before the first bare 
 
 The first three rows are from before two small changes to the new rules.
 
+## More signs
+
+### Padding
+
+We drew unrelated real lines of up to ten words as answers, which is the worst case, since true answers have a subject in common. Five such lines shared no word in 37% to 53% of draws, in English and Russian.
+So that alone shows little. Five of one length with no shared word came in under 4% of draws, and eight phrases with none in under 3%. The rule for regulars asks for at least that.
+
+A post that holds all of one raider's padded post was pasted. The first form of that rule cost 32 campaigns some or all of their members in 400 scenes of `training`, because a script's shortest version is in many others.
+It now needs a common text, padding that few have, and three padded originals. It rides on a sum that was there, and sends a second key for each word of a candidate.
+
+Each row is 40 scenes with about 690 reporters, which we used in development. A cell has the reporters in a group, and the raiders who were lost. These runs came before the rules for a second script and for early warners.
+
+| Scenes | Before | After |
+|---|---|---|
+| Periods over #ubuntu, where every raider pads | 0; 0 | 0; 0 |
+| The same, where half do | 1; 25 | 0; 0 |
+| Queries over Gitter, where every raider pads | 344; 0 | 0; 0 |
+| The same, where half do | 76; 42 | 2; 0 |
+| Long results over Gitter, where every raider pads | 2; 6 | 2; 6 |
+| The same, where half do | 24; 23 | 4; 22 |
+
+With those two rules we tried periods over Gitter, where most reporters say nothing else. Of 686, 16 were in a group beside a bare raid, and 62 beside a half padded one.
+Eight of the 16 were new, and came from the rule for a second script. Asking it for one exact text left five of them.
+
+### Bystanders and crowds
+
+We tried these rules on the saved groups of the 400 scenes, which had 281 bystanders. All are for a member with one act.
+
+| Left out | Bystanders | True members |
+|---|---|---|
+| Has no other copied line, where members have some | 58 | 1,386 |
+| Has fewer of those than chance allows | 21 | 462 |
+| Chats there, where nearly all members repeat | 2 | 110 |
+| Keeps to one room, where most members are in four | 152 | 55 |
+| The same, only where members have other copied lines | 148 | 11 |
+
+The last was built, but before the judge and only for scripts, where it removes fewer. The rule for a slice of a crowd took innocent groups from 56 to 48 in 390 of the scenes.
+
+| The 400 scenes | F1 | Innocent groups | Fragments | Bystanders |
+|---|---|---|---|---|
+| With only the rule for slices | 0.907 | 49 | 265 | 280 |
+| With every rule | 0.907 | 49 | 241 | 194 |
+
+Four campaigns lost 0.02 to 0.03 of F1. The whole gain in bystanders is in two scenes. [The manual](../docs/method.md#accuracy) has new runs of the second generator beside 0.5.0.
+Neither release has a bystander there, so those cannot show a gain. A run of `training.validate` did not finish.
+
 ## What is left
 
-Accounts that chat in a room like regulars, and add words once after the raid began, have every sign of a quoter. They are left out unless they come in
-its burst or far outnumber it. Release 0.5.0 kept them. Where every raider is like that, or the raid is slow and wholly padded, a reporter may be a member.
+Regulars' accounts that add a line of ordinary chat have every sign of a quoter, and are left out. Somebody who says nothing else, or quotes a padded raid without its padding, may be a member.
+Long results still lose some raiders who pad.

@@ -140,6 +140,7 @@ def test_nodes_and_results_of_an_earlier_release_still_find_a_site_in_punycode()
     [
         ("t.example/Rw7", "_see https://t.example/Rw7_", True),
         ("t.example/Rw7", "https://t.example/Rw7привет", True),
+        ("t.example/Rw7", "\x0304https://t.example/Rw7\x03free", True),
     ],
 )
 def test_a_spelling_that_is_still_misread(term, text, is_found):
