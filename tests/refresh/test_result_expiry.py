@@ -73,7 +73,7 @@ def test_long_results_expire_after_a_restore_from_a_time_when_none_was_left(tmp_
 
 
 def test_status_fails_if_expiry_has_stopped(tmp_path, monkeypatch):
-    stuck = "from shoal.refresh.lead import retention; retention.floor = lambda head, page: 0"
+    stuck = "from shoal.refresh.lead import retention; retention.to_keep = lambda head, page: (0, [])"
     (tmp_path / "sitecustomize.py").write_text(stuck)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with rig(1, clock=START, retain_s=RETAIN_S) as cluster:
