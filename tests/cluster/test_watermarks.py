@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import shoal as library
+from tests.cluster.test_backup import restored
 from tests.support.cluster import SHOAL, json_lines, rig, shoal, wait_for
 from tests.support.irc import network
 from tests.support.scripted import END, START, sighting
@@ -86,6 +87,23 @@ def test_files_and_logs_vouch_up_to_their_latest_records_and_a_restart_forgets_n
         cluster.kill("n0"), cluster.kill("n1")
         cluster.local.start("n0", "n1")
         assert states(cluster.query(START, END)) == expected
+
+
+def test_a_restored_cluster_waits_for_a_feed_that_has_not_come_back(tmp_path):
+    def say(cluster, log, before, node="n0"):
+        said = {"watermarks": [{"relay": "r0", "before": before, "source": log}], "started": time.time()}
+        assert cluster.call("POST", "/v1/watermarks", said | {"is_feed": True}, node=node).status == 200
+
+    with rig(1, clock=START) as cluster:
+        say(cluster, "docks-1", START + 5), say(cluster, "pier-2", START + 5)
+        shoal("backup", "--cluster", cluster.directory, "--out", tmp_path / "backup", "--messages")
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 2) as cluster:
+        cluster.save([sighting("1", START + 9)])
+        say(cluster, "docks-1", END)
+        cluster.close_through(END)
+        assert states(cluster.query(START, END)) == {"r0": ("behind", [[START + 5, END]])}
+        say(cluster, "pier-2", END, node="n1")
+        wait_for(lambda: states(cluster.query(START, END)) == {"r0": ("complete", [])}, "the relay to be complete")
 
 
 def test_the_generator_vouches_for_all_that_its_relays_did_not_lose():

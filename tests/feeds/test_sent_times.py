@@ -20,6 +20,13 @@ def test_a_quiet_hour_in_a_log_does_not_cover_a_file_that_was_left_out(names, ga
     assert (said := times.watermarks(0)) and not any(each.since <= 5300 < each.before for each in said)
 
 
+@pytest.mark.parametrize(("sent_to", "since"), [(0, 990), (500, 1000), (985, 990), (995, 995)])
+def test_a_log_vouches_for_no_silence_before_it_if_a_file_is_missing_there(sent_to, since):
+    times = SentTimes([DeliveryGap("r", "", sent_to, NEVER)])
+    times.note("log", [("r", np.r_[1000:2000:10])])
+    assert [round(each.since) for each in times.watermarks(0)] == [since]
+
+
 DOCKS, PIER = (source_of_log(Path(f"/chat/{name}.jsonl")) for name in ("docks", "pier"))
 
 

@@ -88,6 +88,19 @@ async def test_late_records_are_known_once_they_are_acknowledged_though_nodes_th
     assert await nodes.states("refresh", END) == {"held": ("behind", ((END - 150, END),))}
 
 
+async def test_a_crew_that_was_away_hears_of_late_records_when_it_returns(monkeypatch):
+    async def refuse(*_):
+        raise RetryLater("it is away")
+
+    monkeypatch.setattr(watermarks, "ASK_EVERY_S", 0)
+    nodes, lines = Nodes(crew=("other", "keeper")), json_lines([sighting("1", END - 5, relay="held")])
+    with monkeypatch.context() as away:
+        away.setattr(nodes, "call", refuse)
+        await nodes.entry.note_late(parse(lines.encode()), {SETTINGS.slot(END - 5): SETTINGS.slot(END)})
+    await nodes.lead.vouch([("held", Vouched(((0, END),)))])
+    assert await nodes.states("refresh", END) == {"held": ("behind", ((END - 150, END),))}
+
+
 async def test_a_query_uses_no_watermark_from_after_it_was_asked():
     nodes = Nodes(crew=("other", "keeper"))
     await nodes.entry.vouch([("r", Vouched(((0, START + 5),)))])

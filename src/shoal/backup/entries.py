@@ -67,12 +67,13 @@ def restored_entries(
         entries[DUE] = b"%d" % erasures[-1].last_step
     long = msgspec.json.decode(old.get(LONG_HEAD, b"{}"), type=LongHead)  # the old cluster may have begun them since
     restore = Restore(wall, backup.taken_at, _lacked_slots(backup), backup.decisions_digest, backup.page.closed_through)
+    earlier = (replace(each, sources=()) for each in backup.restores)
     return entries | {
         **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
         LONG_HEAD: msgspec.json.encode(_skipping(long, wall, FIRST_LONG)),
-        RESTORES: msgspec.json.encode([*backup.restores, restore]),
+        RESTORES: msgspec.json.encode([*earlier, replace(restore, sources=backup.sources)]),
     }
 
 

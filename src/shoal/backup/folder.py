@@ -13,6 +13,7 @@ from shoal.access.table import Role
 from shoal.node.locks import sole_use
 from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
+from shoal.records.watermark import Watermark
 from shoal.refresh.archive.entries import HEAD, Head
 from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder, sync
@@ -50,6 +51,7 @@ class Backup(msgspec.Struct, kw_only=True):
     origin: str = ""
     has_aliases: bool = False  # for one without messages, whose seals then point at nothing else
     taken_at: float = 0.0  # by the wall clock, since a replay's may stand still between two backups
+    sources: tuple[Watermark, ...] = ()  # those that had not ended, each with a stretch that it has to vouch for again
 
     @property
     def page(self) -> Page:

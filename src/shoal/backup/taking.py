@@ -16,10 +16,12 @@ from shoal.backup.folded import OBJECT_PATIENCE_S, FoldedCopier, only_aliases
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.manifest import read_manifest, token_in_use
+from shoal.client.watermarks import Voucher
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE
 from shoal.node.snapshot import Holding, Snapshot
 from shoal.node.status import Status
+from shoal.records.watermark import MOST_RELAYS, NEVER, Watermark
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import few_at_a_time
 from shoal.runtime.terminal import moment, note, progress
@@ -35,6 +37,7 @@ CALLS_AT_ONCE = 8
 MOST_SNAPSHOTS = 3
 MOST_STEPS = 30  # ten erasures in a row
 POLL_S = 2.0
+SOURCES_PATIENCE_S = 10.0
 OPERATOR_FILES = (FILES.ca, AUTHORITY_KEY, DEPLOYMENT_FILE)
 
 
@@ -46,6 +49,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
     async with Cluster.open(directory) as cluster:
         status, copied = await cluster.get("/v1/status", Status), set[Copy]()
         _, page = await _ledger(cluster)
+        sources = await _running_sources(cluster, with_messages, earlier)
         if with_messages and status.settings.clock is None:
             await _wait_for_close(cluster, status.now, page)
         for _ in range(MOST_SNAPSHOTS):
@@ -65,11 +69,21 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
         snapshot=snapshot,
         lacking=lacking,
         taken_at=taken_at,
+        sources=sources,
         origin=directory.resolve().as_uri(),
     )
     if earlier and (why := why_worse(backup, earlier, folder)):
         raise CommandError(f"{folder.path} still holds the backup as of {moment(earlier.snapshot.now)}: {why}")
     return backup
+
+
+async def _running_sources(cluster: Cluster, with_messages: bool, earlier: Backup | None) -> tuple[Watermark, ...]:
+    """Without them, the first of a relay's feeds to reach a restored cluster would vouch for all."""
+    if (gaps := await Voucher(cluster).begin(wants_gaps=True, timeout_s=SOURCES_PATIENCE_S)) is None:
+        note("warning: the cluster did not list its relays' feeds, so the backup may not know of them all")
+        return earlier.sources if earlier else ()
+    running = [gap for gap in gaps if gap.source and gap.before == NEVER][:MOST_RELAYS]
+    return tuple(Watermark(gap.relay, gap.since, gap.since if with_messages else 0, gap.source) for gap in running)
 
 
 async def _wait_for_close(cluster: Cluster, now: float, page: Page) -> None:

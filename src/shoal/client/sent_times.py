@@ -54,7 +54,7 @@ class SentTimes:
             for extent in _unbroken(self._extents[relay][file] for file in files):
                 if self._gaps[relay] and not _is_log_of(gap, extent, inside, bool(complete_to)):
                     continue
-                since = gap.since if complete_to or extent.first - gap.since <= extent.silence_s else extent.opened_at
+                since = gap.since if complete_to else _start_in(gap, extent)
                 before = gap.before if gap.before - extent.last <= extent.silence_s else max(extent.last, complete_to)
                 if (since := max(since, gap.since)) < (before := min(before, gap.before)):
                     yield Watermark(relay, before, since, gap.source)
@@ -68,6 +68,13 @@ class SentTimes:
             return False
         labels = set(map(label_of, named))
         return {gap.source} in (sources, {each for each in sources if label_of(each) in labels})
+
+
+def _start_in(gap: DeliveryGap, extent: LogExtent) -> float:
+    """One log ends in a silence, and the next begins with one. More than that is a lost file, which may reach this."""
+    if (hole_s := extent.first - gap.since) <= extent.silence_s:
+        return gap.since
+    return extent.first if gap.since and hole_s > 2 * extent.silence_s else extent.opened_at
 
 
 def _is_log_of(gap: DeliveryGap, extent: LogExtent, lines_inside: int, is_declared: bool) -> bool:

@@ -20,7 +20,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.records.parse import Parsed
 from shoal.records.watermark import LONGEST_RELAY, MOST_RELAYS, DeliveryGap
-from shoal.refresh.delivery import Vouched, deliveries, with_unknown
+from shoal.refresh.delivery import Vouched, VouchingSource, deliveries, with_unknown
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.result import Result
 from shoal.refresh.work.plan import Job
@@ -28,6 +28,7 @@ from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.runtime.syncing import write_whole
 from shoal.runtime.tasks import Once, first_done, or_none, spawn, together
 from shoal.windows.calendar import Calendar
+from shoal.windows.restores import Restore
 
 LANE = 5  # its crew knows every relay's; other duties have the lanes before it
 PASS_ON_EVERY_S = 10.0  # news that changes an answer goes at once
@@ -59,6 +60,7 @@ class WatermarkBoard:
         self._untold: Known = {}
         self._telling, self._catching_up, self._caught_up_at = set[asyncio.Task[None]](), Once[None, None](), -math.inf
         self._file: Path | None = None
+        self._retelling, self._has_recalled = Once[None, None](), False
         self._writing, self._caveats, self._caveats_written = asyncio.Lock(), 0, 0  # the last two count changes
 
     async def vouch(self, watermarks: Iterable[tuple[str, Vouched]]) -> None:
@@ -68,6 +70,17 @@ class WatermarkBoard:
             said[relay] = said.get(relay, Vouched()).joined(vouched)
         if news := self._learn(said):
             await self._tell(news)
+
+    async def recall(self, restore: Restore) -> None:
+        """Before this node takes a watermark. The sources that ran when the backup was taken count as stopped ones."""
+        if not self._has_recalled:
+            self._has_recalled, at = True, restore.taken_at
+            oldest = self._calendar.page.kept.oldest * self._calendar.settings.window_s
+            await self.vouch(
+                (it.relay, Vouched(sources={it.source: VouchingSource((), float(it.since), float(it.before), at, at)}))
+                for it in restore.sources
+                if float(it.before) > oldest
+            )
 
     async def note_late(self, parsed: Parsed, saved_in: Mapping[int, int]) -> None:
         """For lines that were saved in later slots than their own. One that has been vouched for is a repeat.
@@ -94,7 +107,13 @@ class WatermarkBoard:
     async def _tell_untold(self) -> None:
         """The requests of one batch end together, and share these calls."""
         news, self._untold = self._untold, {}
-        await self._tell(news)
+        if not await self._tell(news):
+            self._retelling.start(None, self._retell)
+
+    async def _retell(self) -> None:
+        """A crew that was away must hear of late records as soon as it hears their watermark through another node."""
+        while not await self._tell({relay: each for relay, each in self._known.items() if each.late}):
+            await asyncio.sleep(ASK_EVERY_S)
 
     def around(self, run_job: RunJob) -> RunJob:
         """The same, but each result says how far its relays had been delivered."""
@@ -192,8 +211,11 @@ class WatermarkBoard:
         crews = self._calendar.placement().crews
         return crews[LANE % len(crews)]
 
-    async def _tell(self, news: Known) -> None:
-        await asyncio.wait([spawn(self._pass_on(news))], timeout=PASS_ON_WAIT_S)
+    async def _tell(self, news: Known) -> bool:
+        """Whether any of the crew has heard."""
+        calls = [spawn(self._send(ShareWatermarks(name, news))) for name in self._crew()]
+        done, _ = await asyncio.wait(calls, timeout=PASS_ON_WAIT_S)
+        return any(not (each.cancelled() or each.exception()) and each.result() is not None for each in done)
 
     async def _catch_up(self) -> None:
         """A member may have just started, woken or joined. It must not know a watermark without the late records."""

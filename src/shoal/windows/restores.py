@@ -3,6 +3,7 @@
 import msgspec
 
 from shoal.ledger.interface import Ledger
+from shoal.records.watermark import Watermark
 
 RESTORES = "restores"
 
@@ -13,6 +14,7 @@ class Restore(msgspec.Struct, frozen=True):
     `lacked_slots` are the first and the last of which that backup lacked a window. `decisions` is the digest of
     its verdicts and rules, for a backup of 0.5.0 or earlier does not say when it was taken.
     Its windows were `closed_through` a time of the chat's clock, which a restore by 0.5.0 did not note.
+    Only the last restore has the backup's `sources`.
     """
 
     at: float
@@ -20,6 +22,7 @@ class Restore(msgspec.Struct, frozen=True):
     lacked_slots: tuple[int, int] | None = None
     decisions: str = ""
     closed_through: int = 0
+    sources: tuple[Watermark, ...] = ()
 
 
 def restores_in(value: bytes | None) -> list[Restore]:
@@ -33,11 +36,8 @@ class LastRestore:
         self._ledger = ledger
         self._last: Restore | None = None
 
-    async def at(self) -> float:
-        """Or 0 if there has been none."""
-        return (await self.read()).at
-
     async def read(self) -> Restore:
+        """It is `at` 0 if there has been none."""
         if self._last is None:
             entry = await self._ledger.get(RESTORES)
             restores = restores_in(entry.value if entry else None)

@@ -263,7 +263,9 @@ async def take_watermarks(request: web.Request) -> web.Response:
         raise Refusal(403, "ending a source needs a token of the admin role, since its lines may still be waiting")
     settings, board = parts.keeper.calendar.settings, parts.refresher.watermarks
     now = parts.keeper.liveness.now() if settings.clock is None else math.inf
-    restored_at = await parts.refresher.last_restore.at()
+    restore = await parts.refresher.last_restore.read()
+    restored_at = restore.at
+    await board.recall(restore)
 
     def is_ours(relay: str) -> bool:
         return request[ROLE] == "admin" or parts.access.gate.may_speak_for(caller(request), relay)
