@@ -78,6 +78,16 @@ Both releases read the same files, and the records were compared.
 | 6,000 generated documents, of 12 shapes of row in up to three wrappers | 27. All are Matrix events with an added `username` or `user_id`, where `sender` is now the user. Replies in another form than their thread's, which were left out with a note, are now read as well. |
 | 6,000 generated tables, with 16 forms of date and four delimiters | 19. All have dates such as `23/08/19`, which may start with the year. That was before a file whose first numbers change more often than its last was taken to have its years last. |
 
+Release 0.6.0 was compared with 0.4.0 on 3,000 more files, of 14 shapes of row in five formats, some with an added field. None lost a row without a rejection, and 594 differed:
+
+| Files | What 0.6.0 does |
+|---|---|
+| 195 | Gives Zulip's messages their room. |
+| 154 | No longer takes Telethon's type tag for the user. It reads the id in JSON. In a table it asks for `--map`, unless another column names a user or a bot. |
+| 110 | Adds a masked link's target. |
+| 92 | Reads rows whose `type` is `service` and that are not Telegram's. |
+| 43 | Prefers an exporter's own id of the speaker to an added `user_id` or `username`. |
+
 ## Speed
 
 Microseconds of CPU for a row, as the least of five runs of 100,000 rows, or a million for JSON Lines of whole records. The machine was busy,
