@@ -16,7 +16,7 @@ from shoal.records.readers.jsonlines import sample
 _SEAMS = "seams"
 
 
-class _Kept(msgspec.Struct):
+class _SeamState(msgspec.Struct):
     live: tuple[int, int] | None = None  # the log's identity
     live_since: float = 0.0
     is_truncated: bool = False
@@ -31,7 +31,7 @@ class Seams:
 
     def __init__(self, spool: Spool) -> None:
         self._spool = spool
-        self._kept = msgspec.json.decode(spool.recall(_SEAMS) or b"{}", type=_Kept)
+        self._kept = msgspec.json.decode(spool.recall(_SEAMS) or b"{}", type=_SeamState)
         self.is_same_log = True  # as when the follower last stopped
 
     @property
