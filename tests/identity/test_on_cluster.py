@@ -160,7 +160,7 @@ def test_a_search_lists_a_window_whose_aliases_only_a_newer_lane_lacked(tmp_path
 import contextvars, shoal.search.lane_search as s, shoal.refresh.work.alias_reading as a
 reader, own, usual = contextvars.ContextVar("lane", default=0), s.LaneSearch._own_aliases, a.AliasReader.unless_lost
 async def as_lane(self):
-    reader.set(self._lane)
+    reader.set(self.lane)
     return await own(self)
 async def unless_cut_off(self, lane, *given):
     is_cut_off = reader.get() == 3 != lane

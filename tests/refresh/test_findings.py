@@ -15,6 +15,7 @@ from shoal.refresh.archive.memory import Memory
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import MOST_MEASURES, Ranges
 from shoal.refresh.work import examine as examining
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.settings import Settings
 
 OLD, SINCE = (WrongClock(relay, -40, -38, 0, 900) for relay in ("old", "since"))
@@ -31,7 +32,8 @@ async def reissued(head, meanwhile=None):
     archive.advance.side_effect = lambda head, after, also=None: after
     archive.newest_of_tiles.return_value = dict.fromkeys(range(900, head.done + 1, 900))
     page = Mock(settings=settings, level=6, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
-    page.is_interim.return_value = False
+    page.is_interim.return_value, page.kept = False, KeptSlots(0)
+    page.kept_around.return_value, page.kept_from.return_value = page.kept.run_from(0), 0
     calendar = Mock(settings=settings, page=page, refresh=AsyncMock(return_value=page))
     recall = AsyncMock(name_for_publishing=AsyncMock(return_value=Memory()), join_ids_soon=Mock())
     publisher = Publisher("n0", calendar, None, None, archive, recall)
