@@ -115,12 +115,12 @@ async def hours_pass(stage, *slots):
 
 
 @contextlib.contextmanager
-def unreadable(is_hit=lambda _: True):
+def unreadable(is_hit=lambda _: True, kind="messages"):
     """Every disk fails on its sealed messages."""
     disks = set()
 
     def failing(disk):
-        digests = {digest for digest, copy in disk.copies().items() if copy.kind == "messages" and is_hit(copy)}
+        digests = {digest for digest, copy in disk.copies().items() if copy.kind == kind and is_hit(copy)}
         disks.add(disk)
         for digest in sorted(digests):
             disk.copies().doubt(digest)

@@ -9,8 +9,9 @@ from shoal.refresh.archive.head import Failure
 from shoal.refresh.lead import retention
 from shoal.windows.calendar import Page, kept
 from shoal.windows.calendar.kept import KeptSlots
+from shoal.windows.seal.folding import SealFolding
 from shoal.windows.settings import Settings
-from tests.refresh.test_failures import cure, hours_pass, period, raising
+from tests.refresh.test_failures import cure, hours_pass, period, raising, unreadable
 from tests.simulation.history import counted_in
 from tests.simulation.stage import WINDOW, perform
 from tests.simulation.world import EPOCH
@@ -66,6 +67,27 @@ def test_a_window_whose_nodes_stay_away_keeps_only_the_ranges_that_it_may_have_r
         assert (slots_on_disks(stage), stage.history.page.held) == (set(), ())
 
     perform(script, nodes=5, retain_s=60)
+
+
+def test_late_messages_that_cannot_be_read_stay_after_the_window_that_took_them_has_expired(monkeypatch):
+    async def script(stage):
+        stage.blame(*stage.world.machines.values())
+        await period(stage, 1, 1)
+        await hours_pass(stage, 5)
+        raising(stage, "r1")  # so that only the window's own range is made while it can be read
+        await period(stage, 6, 2)
+        await hours_pass(stage, 10)
+        with unreadable(kind="late"):
+            await asyncio.gather(*map(stage.restart, stage.world.machines.values()), asyncio.sleep(40))
+            cure(stage)
+            await hours_pass(stage, 30, 31, 500, 1000, 1001)
+            assert stage.history.page.held and slots_on_disks(stage) == {0, 5}
+        await hours_pass(stage, 1002, 1003)
+        assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0", "r1"}
+        assert not stage.history.page.held
+
+    monkeypatch.setattr(SealFolding, "fold", lambda *_: asyncio.sleep(0))  # so that they keep a file of their own
+    perform(script, retain_s=100)
 
 
 def test_a_held_range_keeps_its_earlier_and_later_twins():

@@ -8,6 +8,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Sequence, Set
 from functools import partial
+from itertools import takewhile
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -238,9 +239,10 @@ class TwinSearch:
             return [], []
         await self.keys.forget_before(page.floor)
         older = page.opened_in(page.floor, page.closed + 1) if call.is_deep else _newest_slots(page, page.closed)
-        runs = {page.kept.run_from(slot) for slot in (page.floor, *filter(page.kept.has, call.slots))}
-        held = (slot for run in runs if run.start < page.floor for slot in page.opened_in(run.start, run.stop))
-        slots = sorted({*older, *held, *filter(page.kept.has, call.slots)}, reverse=True)
+        *held, rest = page.kept.runs
+        held = [run for run in held if any(_takes_from(run, page, slot) for slot in call.slots)]
+        taking = (takewhile(partial(_takes_from, e, page), page.opened_in(e.start, page.closed + 1)) for e in held)
+        slots = sorted(set(older).union(*taking, filter(page.may_have_kept, call.slots)), reverse=True)
         windows = [
             Window(old, slot) async for slot in paced(slots) for old in cut.overlapping(lane, settings.lanes_in(slot))
         ]
@@ -251,7 +253,7 @@ class TwinSearch:
         sealed = [each async for each in paced(windows) if self._seals.is_sealed(each)]
         seals = await self._seals.all_at_hand(sealed)
         unlisted = sorted(set(sealed).difference(seal.window for seal in seals))
-        return [source async for seal in paced(seals) for source in self._sources_in(seal, runs)], unlisted
+        return [source async for seal in paced(seals) for source in self._sources_in(seal, [*held, rest])], unlisted
 
     def _sources_in(self, seal: Seal, runs: Iterable[range]) -> list[Source]:
         left, cuts = without_lost(seal), (range(run.start, min(run.stop, seal.slot + 1)) for run in runs)
@@ -261,6 +263,11 @@ class TwinSearch:
         """An erasure has rewritten the other objects."""
         self.keys.forget_all_but(digests)
         self._searches.clear()
+
+
+def _takes_from(run: range, page: Page, slot: int) -> bool:
+    """Whether that slot's windows may have messages of this run's."""
+    return run.start <= slot and page.settings.oldest_in(slot) < run.stop
 
 
 def _newest_slots(page: Page, last: int) -> list[int]:

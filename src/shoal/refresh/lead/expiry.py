@@ -55,7 +55,10 @@ class Expiry(msgspec.Struct):
 def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
     head, settings = retention.still_wanted(head, page), page.settings
     slots = (*(window.slot for window in head.unsealed), *(head.unsealed_slots or ()))
-    gapped = (*head.gapped, *(settings.end_after(slot * settings.window_s) for slot in slots if page.kept.has(slot)))
+    gapped = (
+        *head.gapped,
+        *(settings.end_after(slot * settings.window_s) for slot in slots if page.may_have_kept(slot)),
+    )
     reasons = dict.fromkeys(gapped, HAS_GAPS) | dict.fromkeys(head.deferred, "it waits to be made again")
     reasons |= {each.end: f"it could not be analysed ({each.reason})" for each in head.failed}
     return [UncountedRange(end, reasons[end]) for end in sorted(reasons) if page.retains(end)]
@@ -67,7 +70,7 @@ async def unsealed_windows(head: Head, page: Page, seals: Seals) -> list[Window]
     first = max(min([settings.slot(head.reviewed), *(head.unsealed_slots or ())]), page.kept.oldest)
     windows = {*settings.windows_in(list(page.opened_in(first, page.closed + 1))), *head.unsealed}
     windows = await seals.unsealed(windows)
-    return sorted((each for each in windows if page.kept.has(each.slot)), key=lambda each: (each.slot, each.lane))
+    return sorted((each for each in windows if page.may_have_kept(each.slot)), key=lambda each: (each.slot, each.lane))
 
 
 async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expiry:

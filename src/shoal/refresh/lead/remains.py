@@ -44,7 +44,7 @@ class Remains:
                 if end not in head.stale or not await self._has_lost_others(end, missing):
                     windows |= missing
         for window in sorted(windows):
-            if page.kept.has(window.slot) and await self._may_come_back(window):
+            if window.slot >= page.kept.oldest and await self._may_come_back(window):
                 return window
         return None
 

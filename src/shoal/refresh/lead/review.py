@@ -59,7 +59,7 @@ class Review:
         if head.unsealed_slots:
             slots += page.kept_in(head.unsealed_slots[0], head.unsealed_slots[1] + 1)
         windows = set(settings.windows_in(slots))
-        windows.update(window for window in head.unsealed if page.kept.has(window.slot))
+        windows.update(window for window in head.unsealed if page.may_have_kept(window.slot))
         seals = await self._seals.of_windows(windows)
         unsealed = sorted(windows - {seal.window for seal in seals}, key=lambda window: (window.slot, window.lane))
         unlisted = unsealed[MOST_UNSEALED:]

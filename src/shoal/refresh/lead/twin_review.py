@@ -131,7 +131,9 @@ def _with_found(head: Head, found: FoundLinks, since: int, page: Page) -> Head:
     retained = (
         each for each in head.links if page.kept.has_any(settings.slot(each.since), settings.slot(each.until) - 1)
     )
-    unread = sorted((e for e in found.unread.union(head.unread) if page.kept.has(e.slot)), key=lambda each: each[::-1])
+    unread = sorted(
+        (e for e in found.unread.union(head.unread) if page.may_have_kept(e.slot)), key=lambda each: each[::-1]
+    )
     doubts = [each for each in (head.doubted_from, found.doubted_from(since, page)) if each is not None and unread]
     links = joined([*retained, *unknown], settings.window_s)
     return replace(head, links=links, unread=tuple(unread[:MOST_UNREAD]), doubted_from=min(doubts, default=None))

@@ -73,10 +73,8 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return self.openings.slots_in(start, stop)
 
     def kept_in(self, start: int, stop: int) -> Iterator[int]:
-        """Those of them that still have their messages."""
-        for run in self.kept.runs:
-            if some := range(max(start, run.start), min(stop, run.stop)):
-                yield from self.opened_in(some.start, some.stop)
+        """Those of them whose windows may still have messages."""
+        return filter(self.may_have_kept, self.opened_in(max(start, self.kept.oldest), stop))
 
     def unopened(self, slots: Iterable[int]) -> list[int]:
         return [slot for slot in slots if slot > self.closed and not self.openings.span(slot)]

@@ -62,6 +62,10 @@ class CalendarPosition(msgspec.Struct, frozen=True, kw_only=True):
     def least_leap_s(self) -> float:
         return min(max(self.timing.retain_s / 4, LEAST_LEAP_S), MOST_LEAP_S)
 
+    def may_have_kept(self, slot: int) -> bool:
+        """Whether this slot's windows may have messages that are kept. Their late ones can outlast their own."""
+        return slot >= self.floor or self.kept.has_any(self.settings.oldest_in(slot), slot)
+
     def kept_around(self, ts: float) -> range:
         """The slots that a range which starts then can read."""
         return self.kept.run_from(self.settings.slot(ts))
