@@ -104,9 +104,10 @@ def test_a_nick_that_only_the_backup_knows_takes_its_person_unless_several_have_
         much_later(old, START + 7200)
         for nick in ("Annie", "Alex"):
             shoal("erase", nick, "--cluster", old.directory)
+        shoal("erase", "Bo", "--at", START + 1500, "--cluster", old.directory)
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         assert sorted(each["id"] for each in new.messages(START, END)) == ["key2", "key3", "key4"]
-        assert "2 restored messages" in str(new.status()["troubles"])
+        assert "3 restored messages" in str(new.status()["troubles"])
 
 
 @known("The entry is the same if it found a later holder of the name in results alone, so status asks.")

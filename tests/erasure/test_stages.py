@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from functools import partial
 
 import pytest
 
@@ -34,12 +35,18 @@ def seen(cluster):
     return members, messages
 
 
+def has_reached(cluster, stage):
+    members, messages = seen(cluster)
+    return (bool(members), any(each[0] == 0 for each in messages)) == (stage != "cases", stage == "fresh")
+
+
 def erase_whole(cluster, person, rng):
-    """By any name of their own. Where the cluster cannot link two of their names, each is given with a time."""
+    """By their last own name. If that leaves a doubt, or others have had a name, each is given with a time."""
     wanted = without(person, *(before := seen(cluster)))
     assert wanted != before
-    if names := [name for name in person.names if name not in GUESTS]:
-        erase(cluster, rng.choice(names))
+    names = [name for name in person.names if name not in GUESTS]
+    if names and erase(cluster, names[-1]) and names == person.names:
+        assert seen(cluster) == wanted
     for period in rng.sample(range(PERIODS), PERIODS):
         now = seen(cluster)
         assert [kept - left for kept, left in zip(wanted, now, strict=True)] == [set(), set()]
@@ -51,10 +58,11 @@ def erase_whole(cluster, person, rng):
     return wanted
 
 
-@pytest.mark.parametrize(("seed", "like_irc"), [(1, True)])
+@pytest.mark.parametrize(("seed", "like_irc"), [(2, True)])
 def test_at_each_stage_they_go_whole_and_nobody_else_loses_anything(tmp_path, seed, like_irc):
     (people, periods), rng = history(seed, like_irc), random.Random(seed)
-    chosen, marks, now = iter(rng.sample(people, 2 * len(STAGES))), [], END
+    by_last_rename = sorted(people, key=lambda each: each.names.index(each.names[-1]))
+    chosen, marks, now = iter([*rng.sample(by_last_rename[:-2], 2 * len(STAGES) - 2), *by_last_rename[-2:]]), [], END
     with contextlib.ExitStack() as running:
         play(cluster := running.enter_context(rig(1, clock=START, lanes=3, retain_s=RETAIN_S)), people, periods, rng)
         for stage, age_s in STAGES.items():
@@ -62,7 +70,7 @@ def test_at_each_stage_they_go_whole_and_nobody_else_loses_anything(tmp_path, se
                 cluster.close_through(now := max(now, END + age_s - 2 * PERIOD_S))
                 publish(cluster, now, [sighting(f"quiet{now}", now + 800)])
                 now += PERIOD_S
-            wait_for(lambda at=cluster, stage=stage: bool(seen(at)[0]) != (stage == "cases"), "expiry")
+            wait_for(partial(has_reached, cluster, stage), "expiry")
             shoal("backup", "--messages", "--out", tmp_path / stage, "--cluster", cluster.directory)
             for is_restored in (False, True):
                 wanted = erase_whole(cluster, person := next(chosen), rng)

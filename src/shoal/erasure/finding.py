@@ -155,15 +155,16 @@ class Finder:
         return await self._by_nick(erasure, names) if is_one_word and not any(map(people.named, names)) else erasure
 
     async def _by_nick(self, erasure: Erasure, in_results: set[str]) -> Erasure:
-        """What was typed is nobody's name in the backup, so it may be a nick there."""
+        """What was typed is nobody's name in the backup, so it may be a nick there.
+
+        If a time was given too, only its hash is left, and it may have meant somebody who came after the backup.
+        """
         survey = self.new_survey()
         holders = await survey.including(await self._casework.nicks.names_showing(erasure.founder))
         for nick in in_results | {each.nick for each in holders.said if stable_hash(each.nick) == erasure.founder}:
-            if erasure.found_nobody:
+            if erasure.found_nobody and erasure.asked == (asked := Request(nick, None)).hashed:
                 with contextlib.suppress(InDoubt, TooLarge):
-                    return joined(
-                        erasure, (await self.find(Request(nick, None), erasure.number, erasure.until)).erasure, 0
-                    )
+                    return joined(erasure, (await self.find(asked, erasure.number, erasure.until)).erasure, 0)
             for who in {who for who, _ in holders.showing(nick)}:
                 erasure = _doubting(erasure, holders.said_by(who))
         return erasure
