@@ -30,10 +30,11 @@ MOST_COUNTED = 15
 class ActorPosts(NamedTuple):
     """One seat's part in so many `candidates`. An actor is one user in one of them.
 
-    The columns from `candidate` to `has_one_room` have an item for each actor, in order of candidate. They posted from
-    `second` to `last_second`. One `at_home` also chats where they post, and one who `replays` also sends other copied
-    texts, and goes to several other rooms. The next four have an item for each post that was read, in order of actor.
-    A post `is_marked` if it is laid out as a quotation with an answer. `tokens` are those posts' words.
+    The columns from `candidate` to `at_home` have an item for each actor, in order of candidate. They posted from
+    `second` to `last_second`, and one `at_home` also chats where they post. The next four have an item for each post
+    that was read, in order of actor. A post `is_marked` if it is laid out as a quotation with an answer. `tokens` are
+    those posts' words. Only their other messages show whether each actor `has_one_room`, or `replays` other copied
+    texts and goes to several other rooms.
     """
 
     candidates: int
@@ -43,13 +44,13 @@ class ActorPosts(NamedTuple):
     second: Array
     last_second: Array
     at_home: Array
-    replays: Array
-    has_one_room: Array
     actor: Array
     room: Array
     is_copy: Array
     is_marked: Array
     tokens: Array
+    replays: Array | bool = False
+    has_one_room: Array | bool = False
 
     def of_actors(self, *columns: Array) -> Array:
         """Columns x candidates: the totals of values that each actor has."""
@@ -127,7 +128,7 @@ class RaidCore(NamedTuple):
         own = [
             *posts.of_actors(is_core, is_core * posts.posts, is_core * posts.second, is_core & posts.at_home),
             *posts.of_actors(is_core & (posts.other_talk > 0), ~posts.at_home, ~posts.at_home * posts.second),
-            *posts.of_actors(np.ones_like(is_core), posts.replays),
+            *posts.of_actors(everybody := np.ones_like(is_core), everybody & posts.replays),
             *posts.of_posts(in_core, in_core * script.held, in_core & posts.is_marked),
             *(_histogram(of_post, words[in_core], posts.candidates) for words in (script.added, script.echoed)),
             np.stack([posts.of_actors(*((posts.posts > most) & each for each in manners)) for most in (1, PASSING)], 1),

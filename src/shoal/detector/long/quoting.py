@@ -72,8 +72,6 @@ def _ruled(acts: LongActs, own: OwnKeys, read: Reader, team: Team) -> _RuledActs
         second=np.minimum.reduceat(acts.ts, np.flatnonzero(first)),
         last_second=np.maximum.reduceat(acts.ts, np.flatnonzero(first)),
         at_home=acts.of_actor(~acts.is_strange)[first] > 0,
-        replays=(unknown := np.zeros(np.count_nonzero(first), bool)),
-        has_one_room=unknown,
         actor=poster,
         room=acts.room[some[found]].astype(np.uint64),
         is_copy=(copiers >= FEWEST_COPIERS) & (np.diff(table.word_starts) >= SHORTEST_COPY),
