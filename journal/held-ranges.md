@@ -14,5 +14,8 @@ An object's name does not say whose late messages it has. So above the oldest ke
 **What else stays.** Seals and aliases stay from the oldest held slot on, since an erasure must follow a person's present name back to the held messages.
 Results stay too: versions expire in the order of their numbers, and a gapped range's version is what lists its missing windows.
 
-**What is given up.** Each range of the following retention lists a missing window as a gap in the aliases. Holding those would double what is held, for
-messages that have been counted, so they expire. A copy in the missing window whose twin was among them then counts again.
+**Holding too little failed.** At first only what a waiting range reads was held, and later ranges that merely listed the missing window expired. The tester of the
+fix, a model, then got near copies counted twice, and messages handed to a range that could not be made again. Now every gapped range is held with its neighbours, a failed
+range or an unsealed window holds the retention after it, and a stretch goes only once nothing in it waits. One absent window so holds about two retentions.
+
+**What is left.** A stretch still has an end. A wrong clock that only the held range shows, and that still applies a retention later, could move messages across it. That was not tried.

@@ -25,7 +25,7 @@ def test_later_messages_leave_the_disks_and_the_uncounted_ones_are_counted_when_
         def on_disks(word, names=LEFT):
             return any(files_with(cluster.directory / name / "objects", word) for name in names)
 
-        where, later = ("--cluster", cluster.directory), END + 2700
+        where, later = ("--cluster", cluster.directory), END + 3 * HOUR
         cluster.save(said("aardvark", START))
         advance(cluster, END)
         cluster.save([*said("backlog", START + 100), *chatter(40, END, END + 450)])
@@ -36,8 +36,8 @@ def test_later_messages_leave_the_disks_and_the_uncounted_ones_are_counted_when_
         cluster.save(said("xylograph", later + 900))
         advance(cluster, later + 1800)
         assert on_disks("xylograph 7")
-        advance(cluster, START + 4 * HOUR)
-        advance(cluster, START + 5 * HOUR)
+        advance(cluster, START + 7 * HOUR)
+        advance(cluster, START + 8 * HOUR)
         wait_for(lambda: not on_disks("xylograph 7"), "the later messages to expire")
         kept = shoal_json("expiry", *where)
         assert (
@@ -47,7 +47,7 @@ def test_later_messages_leave_the_disks_and_the_uncounted_ones_are_counted_when_
 
         cluster.local.start(*AWAY)
         wait_for(lambda: not shoal_json("expiry", *where)["unsealed"], "the windows to be sealed")
-        advance(cluster, START + 5 * HOUR + 900)
+        advance(cluster, START + 8 * HOUR + 900)
         wait_for(lambda: count_of(cluster, END) == 80, "the late messages to be counted")
         wait_for(lambda: count_of(cluster, END + 900) == len(chatter(40, END, END + 450)), "the others to be counted")
         wait_for(lambda: not on_disks("aardvark 7", cluster.names), "the counted messages to expire")
@@ -61,9 +61,11 @@ def test_a_failing_range_is_packed_erased_from_and_restored_while_later_messages
         where = "--cluster", cluster.directory
         cluster.save([*said("aardvark", START), sighting("p", START + 1, "poison"), theirs])
         advance(cluster, END + 1800)
-        cluster.save([*said("backlog", START + 100), *said("xylograph", END + 1800), theirs | {"id": "late"}])
-        advance(cluster, START + 4 * HOUR)
-        advance(cluster, START + 5 * HOUR)
+        cluster.save([*said("backlog", START + 100), theirs | {"id": "late"}])
+        advance(cluster, END + 3 * HOUR)
+        cluster.save(said("xylograph", END + 3 * HOUR))
+        advance(cluster, START + 7 * HOUR)
+        advance(cluster, START + 8 * HOUR)
         wait_for(lambda: not on_nodes(cluster, "xylograph 7"), "the later messages to expire")
         wait_for(lambda: not list(cluster.directory.glob("n*/objects/messages-*")), "the others to be packed")
         shoal("erase", "zebulon", *where)
@@ -71,6 +73,6 @@ def test_a_failing_range_is_packed_erased_from_and_restored_while_later_messages
         shoal("backup", "--messages", "--out", tmp_path / "backup", *where)
     cause.unlink()
     with restored(tmp_path / "backup", tmp_path / "new") as new:
-        advance(new, START + 10 * HOUR)
+        advance(new, START + 13 * HOUR)
         wait_for(lambda: new.when_sealed("GET", "/v1/expiry").json()["kept_from"] > END, "the range to be made")
         assert count_of(new, END) == 81

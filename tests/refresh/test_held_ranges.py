@@ -39,7 +39,7 @@ def test_a_failing_range_keeps_its_late_messages_and_aliases_while_later_windows
         for slots in range(30, 200, 30):
             await period(stage, slots, 10 * slots - 5)
         await hours_pass(stage, 500, 1000)
-        assert slots_on_disks(stage) == {0, 1, 4}
+        assert slots_on_disks(stage) == {0, 1, 3, 4}
         cure(stage)
         await hours_pass(stage, 1020, 1021)
         assert counted_in(stage.history.newest[EPOCH + 10]) == {"r0", "r1", "r3"}
@@ -48,7 +48,7 @@ def test_a_failing_range_keeps_its_late_messages_and_aliases_while_later_windows
     perform(script, retain_s=60)
 
 
-def test_a_window_whose_nodes_stay_away_keeps_only_the_ranges_that_it_may_have_records_of():
+def test_a_window_whose_nodes_stay_away_keeps_only_the_ranges_that_it_may_change():
     async def script(stage):
         await period(stage, 1, 1)
         await hours_pass(stage, 5)
@@ -57,13 +57,14 @@ def test_a_window_whose_nodes_stay_away_keeps_only_the_ranges_that_it_may_have_r
         stage.world.stop(stage.b)
         stage.world.stop(stage.c)
         await hours_pass(stage, 6)
-        for slots in (11, 12, 13, 30, 60):
+        for slots in (7, 30, 60):
             await period(stage, slots, 10 * slots - 5)
         await hours_pass(stage, 500, 1000)
-        assert slots_on_disks(stage, *(node.machine for node in stage.world.ready())) == {0}
+        assert slots_on_disks(stage, *(node.machine for node in stage.world.ready())) == {0, 6}
         await asyncio.gather(stage.restart(stage.b), stage.restart(stage.c), asyncio.sleep(30))
         await hours_pass(stage, 1001, 1002)
         assert [counted_in(stage.history.newest[EPOCH + end]) for end in (10, 60)] == [{"r0", "r1"}, {"r2"}]
+        assert not stage.history.newest[EPOCH + 70].coverage.alias_gaps
         assert (slots_on_disks(stage), stage.history.page.held) == (set(), ())
 
     perform(script, nodes=5, retain_s=60)
@@ -91,10 +92,18 @@ def test_late_messages_that_cannot_be_read_stay_after_the_window_that_took_them_
 
 
 def test_a_held_range_keeps_its_earlier_and_later_twins():
-    links = TwinLink(1990, 2000, 500, 500), TwinLink(2690, 2700, 700, 700), TwinLink(5000, 5010, 700, 700)
-    assert retention.to_keep(FAILED, page_at()) == (799, ((198, 201),))
+    links = TwinLink(1990, 2000, 500, 500), TwinLink(3290, 3300, 1300, 1300), TwinLink(5000, 5010, 700, 700)
+    assert retention.to_keep(FAILED, page_at()) == (799, ((198, 302),))
     head = Head(done=9000, reviewed=9000, failed=FAILED.failed, links=links)
-    assert retention.to_keep(head, page_at()) == (799, ((149, 270),))
+    assert retention.to_keep(head, page_at()) == (799, ((149, 332),))
+
+
+def test_a_range_that_waits_for_its_reissue_keeps_its_neighbours_and_the_whole_of_its_stretch():
+    head = Head(done=9000, reviewed=9000, stale=(2000,))
+    assert page_at().keeping_only(retention.to_keep(head, page_at())).retains(2020)
+    assert retention.to_keep(head, page_at().keeping_only(KeptSlots(799, ((198, 400), (500, 600))))).held == (
+        (198, 400),
+    )
 
 
 def test_nothing_after_a_failed_range_expires_until_the_upgrade_is_finished():

@@ -124,12 +124,22 @@ def floor(head: Head, page: Page) -> int:
 
 
 def to_keep(head: Head, page: Page) -> KeptSlots:
-    """Of the slots from there on that are past their time, only those that a waiting range reads."""
+    """Of the slots from there on that are past their time, only those near a waiting range.
+
+    Its reissue may hand messages to its neighbours, which must then be made again too. What has never been analysed may
+    bear on a whole retention of later ranges. For the same reasons, a held stretch goes only once nothing in it waits.
+    """
     kept = KeptSlots(floor(head, page))
     if page.level < HELD_LEVEL:
         return kept
-    waiting = *_for_reissues(head, page), *_for_uncounted(head, page)
-    return kept.narrowed_to(KeptSlots.of(usual_floor(head, page), waiting))
+    settings, wanted = page.settings, still_wanted(head, page)
+    near = 2 * settings.slot(settings.longest_horizon_s)
+    waiting = [(a - near, b + near) for a, b in (*_for_reissues(head, page), *_for_uncounted(head, page))]
+    for slot in {*(settings.slot(each.end) for each in wanted.failed), *(each.slot for each in wanted.unsealed)}:
+        waiting.append((slot, slot + settings.slot(settings.at(slot * settings.window_s).retain_s) + near))
+    in_use = KeptSlots.of(usual_floor(head, page), waiting)
+    whole = [(start, stop) for start, stop in page.held if in_use.has_any(start, stop - 1)]
+    return kept.narrowed_to(KeptSlots.of(in_use.floor, [*in_use.held, *whole]))
 
 
 def is_starved(head: Head, page: Page) -> bool:

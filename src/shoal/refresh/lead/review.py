@@ -20,7 +20,6 @@ from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.work.scope import look_back, unsettled_for
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.calendar.kept import HELD_LEVEL
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.seals import Seal, Seals
 from shoal.windows.settings import Settings, Window
@@ -79,7 +78,6 @@ class Review:
             remeasured=(),
             clocks=with_room(tuple(e for e in head.clocks if settings.slot(e.until) >= page.alias_floor), head.done),
         )
-        head = replace(head, gapped=await self._worth_keeping(replace(head, reviewed=reviewed), page))
         touched = [*await self._touched_by(seals, head, page), *linked]
         if not head.has_clocks:
             touched += reversed(await self._archive.newest_of_tiles(page.floor * settings.window_s, head.done))
@@ -101,16 +99,6 @@ class Review:
         if (floor := retention.waited_for(head, page)) and (reason := await self.remains.reason_to_wait(head, floor)):
             return retention.waiting_on(head.with_stale(await self._regained(head, floor, reason)))
         return head
-
-    async def _worth_keeping(self, head: Head, page: Page) -> tuple[int, ...]:
-        """A range that lacks only earlier windows has counted all of its own messages, which expire on time."""
-        settings, floor = page.settings, retention.usual_floor(head, page)
-
-        async def has_uncounted(end: int) -> bool:
-            return any(each.slot >= settings.slot(settings.start_of(end)) for each in await self._missing(end))
-
-        due = {end for end in head.gapped if page.level >= HELD_LEVEL and settings.floor_for(end) < floor}
-        return tuple([end for end in head.gapped if end not in due or await has_uncounted(end)])
 
     async def _recheck(self, head: Head, page: Page) -> Head:
         """Queues what an earlier release left out. A range whose newest version read its late records stays out."""
