@@ -146,6 +146,8 @@ class Stage:
             match trouble["cause"]:
                 case "relays_untimely":
                     return "refused as too old" in trouble["text"]
+                case "relays_silent" if self.recorder.load.cancelled():  # the scenario has stopped all of them
+                    return True
                 case "relays_silent":  # a relay that brought one backlog, and none of those that keep sending
                     return trouble["text"].startswith("relay ") and status["silent_relays"].keys().isdisjoint(RELAYS)
             return trouble["cause"] == "webhooks_failing" and self.receiver_refuses
