@@ -147,7 +147,14 @@ def test_a_verdict_of_an_earlier_release_still_covers_a_link_that_another_addres
 
 
 @pytest.mark.parametrize(
-    ("ours", "theirs"), [("抽奖", "赠品"), ("抽奖活动", "抽奖诈骗"), ("추첨", "선물"), ("سحب", "هدية")]
+    ("ours", "theirs"),
+    [
+        ("抽奖", "赠品"),
+        ("抽奖活动", "抽奖诈骗"),
+        *[("抽奖", end) for end in ("抽奖诈骗", "抽奖/领取", "赠品 抽奖")],
+        ("추첨", "선물"),
+        ("سحب", "هدية"),
+    ],
 )
 def test_a_verdict_and_a_rule_in_ascii_tell_pages_apart_that_differ_only_in_another_script(ours, theirs):
     stored = *WORDS, f"pages.example/2024{ours}"

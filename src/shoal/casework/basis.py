@@ -77,16 +77,15 @@ class Basis(msgspec.Struct, frozen=True):
         return {link for link in links - known if without_anchor(link) not in known} | self._ending_anew(group) & links
 
     def _ending_anew(self, group: Group) -> set[str]:
-        """The links that went on in another script, and whose ends have given way to other words of such a script.
+        """The links that went on in another script, if there is a new word that may be part of them now.
 
-        A full list of keywords may lack any word, so it must have lost all that were shown of the end.
+        A full list of keywords may gain any word of its text, so it must also have lost all that were shown of the end.
         """
         is_kept, said = defaultdict[str, bool](bool), set(group.keywords)
         for start, *end in (cut_short(link) or [link] for link in self.keys.links if not link.isascii()):
-            if end and len(said) >= SHOWN_WORDS:
-                is_kept[start] |= not said.isdisjoint(end) or set(end).isdisjoint(self.keywords)
-            elif end:
-                is_kept[start] |= said.issuperset(end)
+            if end:
+                may_have_end = not said.isdisjoint(end) or set(end).isdisjoint(self.keywords)
+                is_kept[start] |= len(said) >= SHOWN_WORDS and may_have_end
         lost = {link for link, is_so in is_kept.items() if not is_so}
         return lost if lost and not "".join(self.new_words(group)).isascii() else set()
 
