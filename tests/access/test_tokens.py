@@ -76,6 +76,7 @@ def test_a_node_that_is_cut_off_from_the_ledger_stops_taking_tokens():
         cluster.request("DELETE", "/v1/tokens/ana")
         wait_for(lambda: call(cluster.url("n2"), "GET", "/metrics", token=token).status == 503, "the lease to end")
         assert "cannot reach the ledger" in call(cluster.url("n2"), "GET", "/healthz").json()["error"]
+        wait_for(lambda: statuses(cluster, token, "/v1/me") == {401, 503}, "the others to hear of the revocation")
         cluster.local.start("etcd2")
         wait_for(lambda: 200 not in (seen := statuses(cluster, token, "/metrics")) and seen == {401}, "it to be back")
 
