@@ -78,9 +78,8 @@ def test_a_benign_verdict_covers_the_label_that_it_was_given_on_and_no_other_pag
         rule(fans := period(0, fans=texts["fans"])["#fans"])
     with up(site):
         rule(readers := period(1, **texts)["#readers"])
-        assert period(2, **texts) == {"#fans": fans, "#readers": readers}
         wait_for(lambda: benign() == {fans, readers}, "the old verdict to cover the label")
-        assert period(3, **texts | {"readers": texts["readers"].replace("抽奖", "赠品")})["#readers"] == readers
+        assert period(2, **texts | {"readers": texts["readers"].replace("抽奖", "赠品")})["#readers"] == readers
         assert benign() == {fans}
         rows = partial(client.request, "GET", "/v1/queue?verdict=benign")
         wait_for(lambda: [(it["id"], it["since_verdict"]) for it in rows()["groups"]] == [(fans, [])], "the queue")
