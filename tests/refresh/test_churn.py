@@ -16,13 +16,19 @@ from tests.support.scripted import END, START, chatter
 NODES = 5
 LEAD, OTHER, THIRD = (f"n{(END // 900 + turn) % NODES}" for turn in (0, 1, 3))
 HELD = """
-import pathlib, sys, time, shoal.refresh.churn as churn, shoal.refresh.work.seat as seat
+import asyncio, pathlib, sys, time, shoal.refresh.churn as churn, shoal.refresh.work.seat as seat
 
 folder, name = pathlib.Path(__file__).parent, pathlib.Path(sys.orig_argv[-1]).stem
 churn.JUST_STARTED_S = 3600 * (folder / f"{name}.is-new").exists()
 
 import shoal.refresh.lead.attempts as attempts
-attempts.CALM_AFTER_S = 5 if (folder / "is-soon-calm").exists() else 3600
+
+async def once_calm(self, *arguments, race=attempts.Attempts._once_calm):
+    while not (folder / "may-race").exists():
+        await asyncio.sleep(0.05)
+    return await race(self, *arguments)
+
+attempts.Attempts._once_calm, attempts.CALM_AFTER_S = once_calm, 1
 
 def handover(post, member, plan, settings, handover=seat.Handover):
     if member == plan.root * plan.cores:
@@ -157,18 +163,15 @@ def test_kills_that_end_every_attempt_narrow_it_until_most_kills_miss_it(folder,
 
 
 def test_all_nodes_race_a_narrowed_attempt_once_the_kills_have_stopped(folder):
-    (folder / "is-soon-calm").touch()
     with rig(NODES, clock=START) as cluster:
         saved = begin_refresh(cluster, folder)
-        for name in OTHER, THIRD:
-            cluster.kill(name)
-            cluster.local.start(name)
-            wait_for(lambda: is_ready(cluster, name), "its return")  # noqa: B023
-        wait_for(lambda: len(attempts(folder)) > 3, "a race")
-        (_, few), (_, many) = attempts(folder)[2:4]
-        assert len(few) == 3 < len(many)
+        lead, few = narrow(cluster, folder, lambda lead, hosts: min(hosts - {lead}))
+        before = len(attempts(folder))
+        (folder / "may-race").touch()
+        [(_, many)] = wait_for(lambda: attempts(folder)[before : before + 1], "a race")
+        assert few < many
         (folder / "go").touch()
-        assert cluster.latest(node=LEAD)["messages"] == saved
+        assert cluster.latest(node=lead)["messages"] == saved
 
 
 def are_all_back(cluster):
