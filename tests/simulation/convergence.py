@@ -95,7 +95,7 @@ def _about_results(history, settings):
         if is_due and not any(each.start <= start < each.end for each in tiles):
             yield f"only interim versions cover {start}"
     for result in tiles:
-        if settings.slot(result.start) < history.page.floor + settings.slot(result.end - result.start):
+        if not all(map(history.is_kept, settings.slots(2 * result.start - result.end, 2 * result.end - result.start))):
             continue
         if result.coverage.alias_gaps or any(window.state == "missing" for window in result.coverage.windows):
             yield f"version {result.version} has missing windows, and is the newest of its range"

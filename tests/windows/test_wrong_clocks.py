@@ -206,7 +206,7 @@ def test_the_only_machine_keeps_its_messages_for_their_life_when_it_starts_fast_
         await asyncio.sleep(200)
         assert await send(world, machines[0], world.wall() + 3 * DAY)
         await asyncio.sleep(60)
-        assert history.page.floor > world.settings.slot(sent_at)
+        assert history.page.kept.oldest > world.settings.slot(sent_at)
 
     world, machines = world_of("aaa", retain_s=300)
     world.promises.history.was_up_between = lambda *_: 0
