@@ -1,10 +1,13 @@
-"""Somebody who was left out of a part's verdict by name stays out of its pool's, and the other way round.
+"""Somebody who was left out of a verdict by name stays out of every verdict on that group's kin.
 
-They also stay out if that verdict is undone.
+Two groups are kin if most of the smaller is in the larger, as with a pool and its part. The member lists show that for
+as long as they last, and the group records show it for a group that has changed its accounts. Somebody also stays out
+if the verdict is undone.
 """
 
 import asyncio
 import contextlib
+from itertools import compress
 
 from shoal.casework.decisions import Decisions, Ruling, Verdicts
 from shoal.casework.member_list import Cover, Lineup, ShownPerson
@@ -12,10 +15,10 @@ from shoal.casework.member_lists import MemberLists
 from shoal.casework.scope import carried_over
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
-from shoal.refresh.groups.record import with_founding_names
+from shoal.refresh.groups.record import GroupRecord, with_founding_names
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import or_none
+from shoal.runtime.tasks import or_none, together
 
 PATIENCE_S = 5.0
 
@@ -26,13 +29,11 @@ class Bystanders:
 
     async def among(self, result: Result, group: Group, own: Verdicts) -> set[str]:
         """Those of its members, but for any whom its `own` verdict has covered since they were left out."""
-        track = result.tracking.get(group.id)
-        ids = (track and track.parts) or await self._pools_with(group)
-        others = await self._decisions.verdicts_of(ids) if ids else []
-        sources = [(own, own.taken_back), *((each, it) for each in others for it in (each.last_given, each.taken_back))]
+        others = await self._excepting_kin(result, group, own)
+        sources = [(own, own.taken_back), *((each, it) for each in others for it in each.excepting)]
         if not (excepting := [(verdicts, it) for verdicts, it in sources if it and it.has_exceptions]):
             return set()
-        find = await self._member_lists.finder([own.group, *ids])
+        find = await self._member_lists.finder([own.group, *(each.group for each in others)])
         lineup, last, found = await asyncio.to_thread(Lineup.in_result, result, group), own.last_given, set[str]()
 
         async def cover(verdicts: Verdicts, ruling: Ruling) -> Cover:
@@ -60,17 +61,50 @@ class Bystanders:
         find = await self._member_lists.finder([own.group])
         return carried_over(await find(own.current_id, ruling), is_same_verdict=False)
 
-    async def _pools_with(self, group: Group) -> list[str]:
-        """A verdict can be given while the records are away, and then goes by the newest long result."""
-        if self._archive.long.head.version and await self._archive.groups.is_in_use():
-            with contextlib.suppress(RetryLater, TimeoutError):
-                finding = self._archive.groups.find(with_founding_names(group.members), ())
-                _, records = await asyncio.wait_for(finding, PATIENCE_S)
-                return [each.id for each in records if group.id in each.summary.parts]
-            with contextlib.suppress(TimeoutError):
-                if long := await asyncio.wait_for(self._archive.result(self._archive.long.head.latest), PATIENCE_S):
-                    return [id for id, track in long.tracking.items() if group.id in (track.parts or ())]
-        return []
+    async def _excepting_kin(self, result: Result, group: Group, own: Verdicts) -> list[Verdicts]:
+        """Raises RetryLater if a list that may be of its kin is away."""
+        every = await self._decisions.verdicts()
+        if not (others := [it for it in every if it.group == it.current_id != own.current_id and it.excepting]):
+            return []
+        find, recorded = await self._member_lists.finder([it.group for it in others]), await self._recorded_kin(group)
+        parts = track.parts or () if (track := result.tracking.get(group.id)) else ()
+        lineup = await asyncio.to_thread(Lineup.in_result, result, group)
+
+        async def is_kin(verdicts: Verdicts) -> bool:
+            is_so = verdicts.group in parts or verdicts.group in (recorded or ())
+            for ruling in verdicts.excepting:
+                try:
+                    listed = await find(verdicts.group, ruling)
+                except RetryLater as error:
+                    if (is_so or recorded is None) and not await self._member_lists.is_lost(verdicts, ruling):
+                        raise RetryLater(f"whom the verdict on {verdicts.group} left out cannot be read") from error
+                    return False
+                if listed and not is_so:
+                    cover = await asyncio.to_thread(listed.cover, lineup)
+                    is_so = _are_kin(len(cover.ruled) + len(cover.excepted), len(listed.people), len(group.members))
+            return is_so
+
+        return list(compress(others, await together(map(is_kin, others))))
+
+    async def _recorded_kin(self, group: Group) -> set[str] | None:
+        """None while the records are away."""
+        if not await self._archive.groups.is_in_use():
+            return set()
+        with contextlib.suppress(RetryLater, TimeoutError):
+            finding = self._archive.groups.find(with_founding_names(group.members), ())
+            _, records = await asyncio.wait_for(finding, PATIENCE_S)
+            return await asyncio.to_thread(lambda: {each.id for each in records if _is_kin_of(each, group)})
+        return None
+
+
+def _are_kin(shared: int, size: int, other_size: int) -> bool:
+    return shared > 1 and 2 * shared > min(size, other_size)
+
+
+def _is_kin_of(record: GroupRecord, group: Group) -> bool:
+    members = set(group.members)
+    rosters = (side.known.roster(each) for side in record.sides for each in side.known.appearances)
+    return group.id in record.summary.parts or any(_are_kin(len(it & members), len(it), len(members)) for it in rosters)
 
 
 def _came_before(ruling: Ruling, its: Verdicts, other: Ruling, others: Verdicts) -> bool:

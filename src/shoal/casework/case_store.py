@@ -6,6 +6,7 @@ copy on a disk whether it is wanted.
 
 import asyncio
 import math
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
@@ -201,9 +202,10 @@ class CaseStore:
         """What was read once that many erasures had ended lacks their people, but for what they have said since."""
         return Erased(each for each in self._calendar.erased.each if each.number > ended)
 
-    async def forget(self, groups: Sequence[str]) -> list[int]:
-        """Returns the numbers of their cases and member lists."""
-        await together(map(self.forget_one, pointers := await self._pointers_of(groups)))
+    async def forget(self, groups: Sequence[str], through: float = math.inf) -> list[int]:
+        """Returns the numbers of their cases and member lists. Those after the number `through` stay."""
+        pointers = [each for each in await self._pointers_of(groups) if each.number <= through]
+        await together(map(self.forget_one, pointers))
         return [each.number for each in pointers]
 
     async def give_up_unfinished(self, now: float) -> None:

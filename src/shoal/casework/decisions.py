@@ -158,6 +158,11 @@ class Verdicts(msgspec.Struct):
         return None if newest is self.last_given else newest
 
     @property
+    def excepting(self) -> list[Ruling]:
+        """The rulings whose exceptions still hold."""
+        return [each for each in (self.last_given, self.taken_back) if each and each.has_exceptions]
+
+    @property
     def overruled(self) -> Ruling | None:
         """The verdict that would stand if the standing one had never been given."""
         stack = list[Ruling]()

@@ -227,7 +227,9 @@ class Keeping:
         if verdicts.current_id in await self._decisions.with_unsent_events():
             raise RetryLater("nothing was changed: a webhook has yet to be told whom the group's verdicts covered")
         ids = (await self._archive.restored.read()).ids_of(id)
-        await self._filing.forget(ids, await self._store.forget(ids))
+        last = await self._store.last_number()
+        await self._member_lists.copy_exceptions(verdicts)
+        await self._filing.forget(ids, await self._store.forget(ids, last))
 
     async def keep_up(self, name: str) -> None:
         """Finishes what a failure left undone, and does the same for the verdicts of earlier releases.

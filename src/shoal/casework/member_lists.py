@@ -81,6 +81,16 @@ class MemberLists:
         )
         await self._store.add_member_list(replace(member_list, group=group), summary, self._store.erasures_ended)
 
+    async def copy_exceptions(self, verdicts: Verdicts) -> None:
+        """Before a group's lists are forgotten. Whoever was left out by name must stay out of a later verdict."""
+        find, id = await self.finder([verdicts.group]), verdicts.current_id
+        for ruling in verdicts.excepting:
+            if (whole := await or_none(find(id, ruling))) and ruling.basis:
+                excepted = [each for each in whole.people if each.is_excepted]
+                await self.copy_to(id, replace(whole, people=excepted), ruling.basis)
+            elif not await self.is_lost(verdicts, ruling):
+                raise RetryLater("nothing was changed: whom the last verdict left out cannot be read just now")
+
     async def with_places(self, group: str) -> list[tuple[KeptCase, MemberList]]:
         """The people of each of a group's lists and cases, with the result and the id under which they were shown."""
         stored = [each for some in (await self._by_group([group])).values() for each in some]
@@ -124,16 +134,21 @@ class MemberLists:
         ):
             return None
         try:
-            return await (await self.finder([verdicts.group]))(verdicts.current_id, last)
+            if member_list := await (await self.finder([verdicts.group]))(verdicts.current_id, last):
+                return member_list
         except RetryLater:
-            source = self._source(last, (await self._by_group([verdicts.group]))[verdicts.current_id])
-            if source and not await self._is_gone(source[0]):
+            if not await self.is_lost(verdicts, last):
                 raise
         if last.member_list and last.member_list.excepted and not (verdict.excepted or verdict.include):
             raise Conflict(
                 "nothing was changed: whom the last verdict left out is lost; leave them out or include them"
             )
         return None
+
+    async def is_lost(self, verdicts: Verdicts, ruling: Ruling) -> bool:
+        """Whether every node that could have the ruling's list says that it has not."""
+        source = self._source(ruling, (await self._by_group([verdicts.group]))[verdicts.current_id])
+        return not source or await self._is_gone(source[0])
 
     async def _is_gone(self, pointer: CasePointer) -> bool:
         names = {*pointer.holders, *self._calendar.placement().crews[pointer.lane]}.intersection(self._calendar.urls)

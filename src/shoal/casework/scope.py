@@ -57,6 +57,7 @@ def people_meant(
     excepted, included = (_called(names, other_names, group.id) for names in (verdict.excepted, verdict.include))
     if both := excepted & included:
         raise BadDecision(f'nothing was changed: "{min(both)}" cannot be both left out and included')
+    people += [ShownPerson((lineup.labels[name],), is_excepted=True) for name in sorted(excepted) if not places[name]]
     for name in sorted(excepted | included):
         for place in places[name]:
             people[place] = replace(people[place], is_excepted=name in excepted)

@@ -13,11 +13,13 @@ from typing import TypeVar
 import msgspec
 
 from shoal.access.audit import LOOSE, Batch, lost_events
+from shoal.casework.decisions import VERDICTS
 from shoal.ledger.cipher import LedgerKey
 from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, encrypted, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.refresh.everyone import Route, ask_the_rest
+from shoal.refresh.groups.markers import unfiled_marker
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, first_answer, first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
@@ -93,6 +95,9 @@ class Keyring:
         """Deletes those entries, and counts them. A peer may have just come back with their key."""
         await self._follow()
         for key in (keys := await self.unreadable()):
+            if key.startswith(VERDICTS):  # the marker stays for as long as the verdict cannot be read
+                marker = unfiled_marker(key.removeprefix(VERDICTS), b"given up")
+                await self._ledger.swap(next(iter(marker)), 0, b"1", marker)
             await self._ledger.delete(key, key + "\0")
         return len(keys)
 

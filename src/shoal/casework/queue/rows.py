@@ -55,6 +55,7 @@ class QueueRow(msgspec.Struct, kw_only=True, gc=False):
     `changes` are those since the time that was asked for, or else those of its last range. `since_verdict` are those
     of any range since it was ruled on, and `unseen` members were not shown then. A benign verdict that its last range
     outdates counts as none. `rule` is the benign rule that hides it. A pool has the ids of its `parts`.
+    The long result `long_version` has members, links or words under this id which the row's periods lack.
     """
 
     id: str
@@ -76,6 +77,7 @@ class QueueRow(msgspec.Struct, kw_only=True, gc=False):
     rule: str | None
     related: list[Related]
     parts: Sequence[str] = ()
+    long_version: int | UnsetType = UNSET
     members: list[str] | UnsetType = UNSET
 
 
@@ -197,6 +199,7 @@ class WholeQueue(NamedTuple):
             rule=self.rules.get(group.id),
             related=related,
             parts=group.parts,
+            long_version=group.long_version or UNSET,
         )
 
 

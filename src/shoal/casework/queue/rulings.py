@@ -129,7 +129,8 @@ def _is_stale(summary: GroupSummary, listed: int) -> bool:
 
 def _inputs(summary: GroupSummary, listed: int) -> int:
     """A hash of all that a comparison depends on, but for the verdict, whose changes have markers."""
-    return xxhash.xxh32_intdigest(msgspec.json.encode([listed, summary.newest_version, summary.size]))
+    inputs = listed, summary.newest_version, summary.long_version, summary.size
+    return xxhash.xxh32_intdigest(msgspec.json.encode(inputs))
 
 
 def _is_on_just(ruling: Ruling, summary: GroupSummary) -> bool:

@@ -21,7 +21,9 @@ from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.head import FIRST_LONG, is_long
 from shoal.refresh.archive.restored import SameGroups
+from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.groups.record import GroupRecord
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
@@ -33,6 +35,9 @@ MOST_HIDDEN = 10_000  # in one version, which is 400 kB of the ledger
 VERSIONS_A_SCAN = 1000
 PAUSES_S = 0, 0.5, 2.0  # before each try at a group's messages, since a node may be stopping just then
 VERSION_PATIENCE_S, READER_PATIENCE_S = 60.0, 3.0
+RECORDS_PATIENCE_S = 2.0
+
+Candidates = list[tuple[Group, list[BenignRule]]]
 
 
 class HiddenRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -67,6 +72,12 @@ def _key(version: int) -> str:
     return f"{HID}{version:012}"
 
 
+def _began_under(rule: BenignRule, past: Known) -> bool:
+    first = min(past.appearances)
+    made_after = rule.after_long_version if past.is_long else rule.after_version
+    return first.end <= past.first_seen and first.version > made_after
+
+
 async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
     messages = await inquiry.posts(result, group)
     return await asyncio.to_thread(Conduct, group, messages, is_long=bool(result.long))
@@ -75,7 +86,7 @@ async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
 class RuleHiding:
     """For one series of versions. `versions` is this node's copy of the decisions, as of its last `read`.
 
-    That of the long results is given that of the `periods`, since an escape in a period counts in both.
+    That of the long results is given that of the `periods`, since an escape in either series counts in both.
     """
 
     def __init__(
@@ -89,12 +100,14 @@ class RuleHiding:
         periods: "RuleHiding | None" = None,
     ) -> None:
         self._periods, long = periods, periods is not None
+        self._other = periods or self  # until that of the long results is made
+        self._other._other = self
         self._series, self._is_long = archive.long if long else archive, long
         self._decided_key, self._first = (LONG_DECIDED, FIRST_LONG) if long else (DECIDED, 0)
         self._ledger, self._archive, self._inquiry = ledger, archive, inquiry
         self._decisions, self._book = decisions, book
         self._deciding, self._reading = Once[None, int](), asyncio.Lock()
-        self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, set[str]()
+        self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, dict[str, BenignRule]()
         self._last_hidden, self._last_escape = dict[str, int](), dict[str, int]()  # versions, by the groups' ids
         self._unread, self._retrying = set[int](), Once[None, None]()
 
@@ -110,13 +123,21 @@ class RuleHiding:
     def has_escaped_after(self, ids: Sequence[str], version: int) -> bool:
         return any(self._last_escape.get(id, 0) > version for id in ids)
 
+    def has_escaped_since(self, ids: Sequence[str], version: int, rule: str) -> bool:
+        """For a group that the rule hid in this version. The other series may have been decided later."""
+        made = self._live.get(rule)
+        return self.has_escaped_after(ids, version) or bool(made and self._other._has_escaped_from(made, ids))
+
+    def _has_escaped_from(self, rule: BenignRule, ids: Sequence[str]) -> bool:
+        return self.has_escaped_after(ids, self._made_after(rule))
+
     def escaped_in(self, version: int) -> frozenset[str]:
         return self.versions[version].escaped if version in self.versions else frozenset()
 
     async def read(self, version: int) -> "RuleHiding":
         """Brings the copy up to date. It waits only briefly for this version to be decided."""
         rules = await self._book.read()
-        self._live = {each.id for each in rules if not each.is_removed}
+        self._live = {each.id: each for each in rules if not each.is_removed}
         if rules:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.decide_through(version), READER_PATIENCE_S)
@@ -190,8 +211,9 @@ class RuleHiding:
         rules = [each for each in await self._book.read() if not each.is_removed and self._made_after(each) < version]
         if self._periods:
             await self._periods.decide_through(self._periods.newest)
+        await self._other._read_decided()
         same, hidden, departing = await self._archive.restored.read(), dict[str, HiddenRow](), set[str]()
-        candidates = await asyncio.to_thread(self._candidates, result, rules, same)
+        candidates = await self._less_faulted(await asyncio.to_thread(self._candidates, result, rules, same), same)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(VERSION_PATIENCE_S):
                 for group, fitting in candidates[:MOST_HIDDEN]:
@@ -216,7 +238,7 @@ class RuleHiding:
 
     def _candidates(
         self, result: Result, rules: Sequence[BenignRule], same: SameGroups
-    ) -> list[tuple[Group, list[BenignRule]]]:
+    ) -> Candidates:
         """A group that has once escaped a rule stays in view, or it could leave the queue by behaving for a while."""
 
         def fits(rule: BenignRule, group: Group) -> bool:
@@ -228,13 +250,32 @@ class RuleHiding:
         return [(group, some) for group in result.groups if (some := [each for each in rules if fits(each, group)])]
 
     def _has_escaped(self, rule: BenignRule, ids: Sequence[str], last: int) -> bool:
-        """Most groups fit no rule, so a version lists those that it has no fault with. `last` is the group's last."""
-        if self._periods and self._periods.has_escaped_after(ids, rule.after_version):
-            return True
-        is_judged = is_long(last) == self._is_long and last >= self._after(self._made_after(rule))
-        if is_judged and not (last in self.versions and self.versions[last].has_no_fault_with(ids)):
-            return True
-        return self.has_escaped_after(ids, self._made_after(rule))
+        """`last` is the group's last version."""
+        return any(each._has_escaped_from(rule, ids) for each in (self, self._other)) or self._faults(rule, ids, last)
+
+    def _faults(self, rule: BenignRule, ids: Sequence[str], version: int) -> bool:
+        """For a version that has the group. Most groups fit no rule, so it lists those that it has no fault with."""
+        is_judged = is_long(version) == self._is_long and version >= self._after(self._made_after(rule))
+        return is_judged and not (version in self.versions and self.versions[version].has_no_fault_with(ids))
+
+    async def _less_faulted(self, candidates: Candidates, same: SameGroups) -> Candidates:
+        """One that the other series never hid has no escape there, so its record must say which version to ask."""
+        records, other = dict[str, GroupRecord](), self._other
+        if candidates and other._read_through:
+            with contextlib.suppress(RetryLater, TimeoutError):
+                finding = self._archive.groups.find((), {same.current(group.id) for group, _ in candidates})
+                records = {each.id: each for each in (await asyncio.wait_for(finding, RECORDS_PATIENCE_S))[1]}
+
+        def is_faulted(rule: BenignRule, id: str) -> bool:
+            pasts = [each.known for each in record.sides] if (record := records.get(same.current(id))) else []
+            if not self._is_long and not all(_began_under(rule, each) for each in pasts):
+                return False  # a long result may have what the group did before there was a rule
+            versions = (each.version for past in pasts if past.is_long != self._is_long for each in past.appearances)
+            last = max((each for each in versions if each <= other._read_through), default=0)
+            return other._faults(rule, same.ids_of(id), last)
+
+        left = ((group, [each for each in rules if not is_faulted(each, group.id)]) for group, rules in candidates)
+        return await asyncio.to_thread(lambda: [each for each in left if each[1]])
 
     async def _kept_to(self, result: Result, group: Group, rules: Sequence[BenignRule]) -> list[BenignRule] | None:
         """Whether or not they have run out. None if the group's messages cannot be read."""

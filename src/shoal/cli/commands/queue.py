@@ -90,6 +90,8 @@ def _print_page(page: QueuePage) -> None:
     for row in page.groups:
         if row.members:
             print(f"\n{row.id}:", harmless(" ".join(row.members)))
+    for row in (each for each in page.groups if each.long_version):
+        note(f"A long result has more of {row.id}. To see it: shoal group {row.id} --version {row.long_version}")
     if page.unread:
         note(f"{counted(len(page.unread), 'version')} could not be read, so some groups may be lacking.")
 

@@ -20,7 +20,14 @@ export function covering(group, first, end) {
   const members = new Map(group.members.map((name) => [digest(name), name]));
   const digests = () => fields.map(({ value }) => JSON.parse(value));
   const typed = () => digests().map((keys) => keys.flatMap((key) => members.get(key) ?? []));
+  const elsewhere = () => digests()[0].filter((key) => !members.has(key));
+  const tickedElsewhere = () => `You ticked ${counted(elsewhere().length, "name")} to leave out, which this result does not have.`;
 
+  /** She may have ticked them in another result, where they had another name. */
+  function toSave() {
+    if (elsewhere().length) throw new Error(`Nothing was saved. ${tickedElsewhere()} Rule where you ticked, or drop those ticks.`);
+    return typed();
+  }
   function part(spec, draw) {
     const holder = el(`${spec}.covering`, { redraw: () => fill(holder, draw()) });
     return holder.redraw();
@@ -35,8 +42,10 @@ export function covering(group, first, end) {
     if (now?.is_known) stillOut = now.excepted;
     redraw();
   }
-  /** For those whom the cover lacks: the exceptions of a pool, a part, or a verdict that no longer stands. */
-  function keepOut(names) {
+  /** For those whom the cover lacks: the exceptions of a pool, a part, or a verdict that no longer stands.
+   * The standing verdict also covers the `others`, whom she may have ticked in another result. */
+  function keepOut({ excepted: names, others = [] }) {
+    others.forEach((name) => members.set(digest(name), name));
     stillOut = [...excepted, ...names.filter((name) => group.members.includes(name))];
     redraw();
   }
@@ -63,6 +72,10 @@ export function covering(group, first, end) {
     const putBack = (name) => Object.assign(action("×", () => leaveOut(name, false), "button.plain"), { title: "Do not leave them out" });
     return [`It will cover ${counted(covered, "member")}, and leave out `, joined([...leftOut].map((name) => el("span", named(name), " ", putBack(name))), ", "), "."];
   }
+  function strayTicks() {
+    const drop = () => retype(fields[0], JSON.stringify(digests()[0].filter((key) => members.has(key))));
+    return elsewhere().length > 0 && [` ${tickedElsewhere()} `, action("Drop those ticks", drop, "button.plain")];
+  }
   function others({ verdict, member_list: list }) {
     const number = cover?.is_known && list ? list.members - cover.ruled.length : 0;
     return number > 0 && el("p.note", `It also covers ${count(number)} not shown here. They stay ${verdict} if you give that verdict again, and any other releases them.`);
@@ -78,5 +91,5 @@ export function covering(group, first, end) {
     ["Leave out", (row) => box(nameIn(row)), "tight"],
   ];
   show(first);
-  return { fields, typed, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", intent) };
+  return { fields, toSave, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", () => [intent(), strayTicks()]) };
 }

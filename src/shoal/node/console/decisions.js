@@ -133,7 +133,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       earlier.length > 0 && el("details", el("summary", "Earlier"), earlier.map((each) => el("p", line(each)))),
     ];
   }
-  const learnExceptions = () => get("reach", { ...source, group: id }).then(({ groups }) => cover.keepOut(groups[0].excepted), () => {});
+  const learnExceptions = () => get("reach", { ...source, group: id }).then(({ groups }) => cover.keepOut(groups[0]), () => {});
   function panel(verdicts) {
     const seen = el("input", { name: "seen", type: "hidden", value: verdicts.revision });
     const remembered = el("input", { name: "members", type: "hidden", value: JSON.stringify(members.slice(0, MOST_REMEMBERED).map(digest)) });
@@ -157,7 +157,7 @@ export function verdictPanel({ id, members }, source, cover, hasLapsed, onChange
       throw new Error(`Nothing was saved: ${claimant} has claimed this group. Click Save again to rule on it, which ends that claim.`);
     }
     async function save(values) {
-      const [[except, include], requireSamePerson] = [cover.typed(), asThisPerson()];
+      const [[except, include], requireSamePerson] = [cover.toSave(), asThisPerson()];
       const verdict = withReason({ verdict: values.verdict, reason: values.reason, by: values.by, except, shown: members });
       if (include.length) verdict.include = include;
       submitted = typed();

@@ -34,10 +34,12 @@ const nameOf = (field) => (field.form?.dataset.about ? field.name : `${field.for
 const keptFields = (main) => [...main.querySelectorAll(FIELDS)].filter((field) => !field.closest(".filters, .undrafted"));
 
 /** Each keystroke is noted at once, with its form's hidden fields, so no way of leaving or drawing a page can lose it.
- * A page's own form is noted whole when it is sent. One about a group may have been filled in from the cluster. */
+ * A page's own form is noted whole when it is sent. One about a group is noted whole at once, or what she left as it was
+ * would be filled in again from a colleague's later verdict. */
 function noteDraft({ target }) {
   const main = target.closest("main");
-  const isNoted = (each) => each === target || (each.form === target ? !target.dataset.about : each.type === "hidden" && each.form === target.form);
+  const goesWithIt = (each) => each.form === target.form && (each.type === "hidden" || (each.form?.dataset.about && each.required));
+  const isNoted = (each) => each === target || (each.form === target ? !target.dataset.about : goesWithIt(each));
   const fields = main ? keptFields(main).filter(isNoted) : [];
   if (!fields.length) return;
   change((drafts) => {

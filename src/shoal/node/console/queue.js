@@ -125,7 +125,7 @@ function list({ groups }, batch, claims) {
   const every = (isChosen) => groups.map(({ id }) => id).filter((id) => !isChosen || !claims.isColleagues(id));
   const columns = [
     [box("Choose all", every, ""), ({ id }) => box(`Choose ${id}`, () => [id], id), "tight"],
-    ["Group", (row) => [rowLink(row), kindOf(row), row.parts?.length > 0 && el("small", `pools ${counted(row.parts.length, "group")}`)], "id"],
+    ["Group", (row) => [rowLink(row), kindOf(row), row.parts?.length > 0 && el("small", `pools ${counted(row.parts.length, "group")}`), slowPart(row)], "id"],
     ["Members", (row) => count(row.size), "number"],
     ["Last seen", seen, "tight"],
     ["Keywords and rooms", (row) => [firstFew(linksFirst(row.keywords), 4, keywordLink), el("small", firstFew(row.rooms, 3, named))], "wide"],
@@ -135,6 +135,8 @@ function list({ groups }, batch, claims) {
   ];
   return el("div.undrafted", table(columns, groups, PAGE));
 }
+
+const slowPart = ({ id, long_version: version }) => version && el("small", link("group", { version, group: id }, "A long result has more"));
 
 const linksFirst = (keywords) => keywords.toSorted((one, other) => other.includes(".") - one.includes("."));
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from shoal.identity.relays import listable
 from shoal.refresh.archive.continuity import Continuity, notes_on
 from shoal.refresh.archive.freed import Freeings, add_freeings
-from shoal.refresh.archive.pooling import Pools, period_matches
+from shoal.refresh.archive.pooling import Pools, period_matches, query_matches
 from shoal.refresh.archive.tracking import Appearance, Known, bounded, give_ids, matches, reunited, track, track_in_both
 from shoal.refresh.delivery import with_unknown
 from shoal.refresh.result import CoveredRelays, Result
@@ -71,6 +71,8 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
             found = (pools := Pools(groups, others, result.groups, result.end)).matches()
         elif result.rooms:  # they may hold only part of a group, and no verdict must pass between it and the whole
             found = [each for each in matches(groups, result.groups, result.end) if each.likeness == 1]
+        elif result.version is None:
+            found = query_matches(groups, others, result.groups, result.end)
         else:
             found = period_matches(groups, others, result.groups, result.end)
         give_ids(result.groups, found, [*(each.id for each in (*groups, *others)), *self.stop_gaps])

@@ -32,8 +32,14 @@ def period_matches(own: Sequence[Known], long: Sequence[Known], groups: Sequence
     return sorted([*matches(own, groups, end), *sorted(across, reverse=True)], key=lambda each: not each.is_exact)
 
 
+def query_matches(periods: Sequence[Known], long: Sequence[Known], groups: Sequence[Group], end: int) -> list[IdMatch]:
+    """As for a period, but a query can pool known groups as a long result does."""
+    pools, found = Pools(long, periods, groups, end), period_matches(periods, long, groups, end)
+    return [each for each in found if each.is_exact or not pools.has_strangers(each.place, each.id)]
+
+
 class Pools:
-    """A long result's groups, beside what is known from earlier long results and from periods."""
+    """A long result's or a query's groups, beside what is known from earlier long results and from periods."""
 
     def __init__(self, own: Sequence[Known], periods: Sequence[Known], groups: Sequence[Group], end: int) -> None:
         self._own, self._groups, self._end = own, groups, end
@@ -47,13 +53,13 @@ class Pools:
         found = [
             each
             for each in matches(self._own, self._groups, self._end)
-            if each.id not in guarded or not (each.id in self._of_periods or self._has_strangers(each.place, each.id))
+            if each.id not in guarded or not (each.id in self._of_periods or self.has_strangers(each.place, each.id))
         ]
         found += [
             IdMatch.across(each.known, each.likeness, place)
             for place, some in enumerate(self._overlaps)
             for each in some
-            if each.likeness and each.known.id in self._of_periods and not self._has_strangers(place, each.known.id)
+            if each.likeness and each.known.id in self._of_periods and not self.has_strangers(place, each.known.id)
         ]
         return sorted(found, key=lambda each: (each.is_exact, each.id in self._ruled, each), reverse=True)
 
@@ -69,7 +75,8 @@ class Pools:
     def _parts_beside(self, place: int, id: str) -> list[_Overlap]:
         return [each for each in self._overlaps[place] if each.is_part and each.known.id != id]
 
-    def _has_strangers(self, place: int, id: str) -> bool:
+    def has_strangers(self, place: int, id: str) -> bool:
+        """Whether a group has a part of other people than those who have this id."""
         side = id, id not in self._of_periods
         own = _people_in(each for each in self._overlaps[place] if (each.known.id, each.known.is_long) == side)
         return any(2 * len(each.shared - own) > len(each.shared) for each in self._parts_beside(place, id))

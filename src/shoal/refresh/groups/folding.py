@@ -99,8 +99,9 @@ class Folding:
                 summary = replace(summary, returned_at=max(summary.returned_at, end))
             if not old.known.members.keys() >= set(track.joined):
                 summary = replace(summary, grown_at=max(summary.grown_at, end))
-        said = [] if result.interim else [GroupSaying(*now, tuple(group.keywords), len(group.members))]
-        self.records[id] = replace(old, summary=summary).having_said(said).knowing(known)
+        record, said = replace(old, summary=summary), GroupSaying(*now, tuple(group.keywords), len(group.members))
+        record = record.having_said_meanwhile(said) if result.interim else record.having_said([said])
+        self.records[id] = record.knowing(known)
 
     def _add_ruled(self, ruled: Known, oldest: int) -> None:
         """The members that came with a verdict count only if no retained version has the group."""

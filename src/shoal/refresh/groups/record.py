@@ -17,7 +17,7 @@ from shoal.refresh.result import Coverage, Result
 from shoal.windows.erasures import Erased
 
 NEVER = 1 << 62  # a version
-MOST_LINKS = 16
+MOST_LINKS, MOST_INTERIM_SAYINGS = 16, 8
 COMMON_RATE = 1e-3  # a link that is in this share of everybody else's messages says nothing of a crew
 
 
@@ -26,6 +26,7 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     `end` is that of the range that was ruled on, and `inputs` a hash of all else that the comparison went by.
     The `lasting` changes are those of any range since the verdict, each with the end of the last that had it.
+    That number is negative for a long result.
     """
 
     verdict: str
@@ -67,7 +68,8 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     `version` is 0 if only a query has found it. The four times are the ends of the last ranges in which it came back,
     gained members, posted a new link and changed its script. `links` are its last few rare ones, of any range.
     `newest_version` is always a period's. For a long result it is the one that it expires with, which is `as_of`.
-    Only a pool has `parts`, and members `outside_parts`.
+    Only a pool has `parts`, and members `outside_parts`. If it shows a period, `long_version` is any long result
+    that has members, links or words under this id which its periods lack.
     """
 
     id: str
@@ -94,6 +96,7 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     parts: tuple[str, ...] = ()
     outside_parts: int = 0
     is_in_both_series: bool = False
+    long_version: int = 0
 
     @property
     def verdict(self) -> str | None:
@@ -137,7 +140,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     """One that `is_in_doubt` got its id while some of the past could not be read, so it may be an earlier group.
 
     A group that both periods and long results have shown has a past in each. The `other` is the one that the queue
-    does not show. `sayings` are those of its last ranges but the interim ones, oldest first.
+    does not show. `sayings` are those of its last ranges but the interim ones, oldest first. Those come so often
+    that `interim_sayings` has only the newest with each set of keywords.
     """
 
     known: Known
@@ -145,6 +149,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     is_in_doubt: bool = False
     other: "GroupRecord | None" = None
     sayings: tuple[GroupSaying, ...] = ()
+    interim_sayings: tuple[GroupSaying, ...] = ()
 
     @classmethod
     def of(cls, known: Known) -> "GroupRecord":
@@ -165,7 +170,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         if not self.other:
             return [self]
         other = replace(self.other, known=replace(self.other.known, ruled_at=self.known.ruled_at))
-        return [replace(self, other=None).knowing(self.known), other.with_ruling(self.summary.ruling)]
+        own = replace(self, other=None, summary=replace(self.summary, long_version=0))
+        return [own.knowing(self.known), other.with_ruling(self.summary.ruling)]
 
     def beside(self, periods: "GroupRecord") -> "GroupRecord":
         """A campaign's record with that of the periods. This chooses the appearance that an id alone means.
@@ -179,6 +185,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         is_shown = (has_news and self.summary.last_seen > periods.summary.last_seen) or not periods.summary.version
         shown, other = (self, periods) if is_shown else (periods, self)
         shown = replace(shown, summary=replace(shown.summary, parts=(), outside_parts=0, is_in_both_series=True))
+        if not is_shown and (has_more or has_link or has_script):
+            shown = replace(shown, summary=replace(shown.summary, long_version=self.summary.version))
         if is_shown and has_more and not self.summary.grown_at:
             shown = replace(shown, summary=replace(shown.summary, grown_at=self.summary.last_seen))
         rulings = filter(None, (self.summary.ruling, periods.summary.ruling))
@@ -231,6 +239,10 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     def having_said(self, sayings: Iterable[GroupSaying]) -> "GroupRecord":
         by_end = {each.end: each for each in sorted((*self.sayings, *sayings))}
         return replace(self, sayings=tuple(by_end.values())[-MOST_APPEARANCES:])
+
+    def having_said_meanwhile(self, said: GroupSaying) -> "GroupRecord":
+        newest = {frozenset(each.keywords): each for each in sorted((*self.interim_sayings, said))}
+        return replace(self, interim_sayings=tuple(sorted(newest.values())[-MOST_INTERIM_SAYINGS:]))
 
     def with_ruling(self, ruling: RulingSummary | None) -> "GroupRecord":
         return replace(self, summary=replace(self.summary, ruling=ruling)).knowing(self.known)
