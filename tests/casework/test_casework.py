@@ -273,7 +273,7 @@ def test_a_filter_by_room_is_exact_and_searches_beyond_the_busiest_rooms(shift):
     (row,) = csv.DictReader(io.StringIO(shoal("export", "--format", "csv", "--status", "new", *at).stdout))
     assert json.loads(row["filter"])["by"] == {"status": "new"}
     answer = shoal("query", "--from", START, "--to", END, "--rooms", "room1", "#room1", *at).stdout
-    assert "No such room in this range: room1. " in answer
+    assert "No such room in this range: room1." in answer
 
 
 def test_a_name_that_hides_nobody_is_told_so(shift):

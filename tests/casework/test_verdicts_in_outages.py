@@ -11,6 +11,8 @@ import pytest
 from shoal.casework.decisions import MemberListSize, Reversal, Ruling
 from shoal.casework.ids.rulings import RuledOn, share_of, shared_out
 from shoal.casework.member_list import Label, MemberList, ShownPerson
+from shoal.ledger.key_file import KeyFile
+from shoal.ledger.sqlite.database import entries_at_rest
 from tests.casework.test_queue import until_filed
 from tests.support.campaigns import SETTINGS, crew_of, line_of, play
 from tests.support.cluster import rig, shoal, up, wait_for
@@ -140,6 +142,41 @@ def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
         with up(tmp_path / "copy"):
             tool.distinct(9)
     assert ban_list(tool.taken) == {ids[name]: ("coordinated", set(crews[name])) for name in crews if name != "given"}
+
+
+def test_a_restore_without_the_ledger_tells_a_ban_tool_of_every_group_that_a_backup_knows(tmp_path):
+    crews = {name: crew_of(name) for name in ("given", "changed", "withdrawn")}
+    with contextlib.ExitStack() as stack:
+        with rig(1, clock=float(START)) as cluster:
+            tool, desk = stack.enter_context(subscribed(cluster, *VERDICTS)), Desk(cluster.directory)
+            found = desk.quarter(0, *(turns(0, crews[it], line_of(it), 25 * n) for n, it in enumerate(crews)))
+            given, changed, withdrawn = (found[crew[0]] for crew in crews.values())
+            for id in changed, withdrawn:
+                desk.verdict(id, "coordinated", "a scam")
+            desk.withdraw_verdict(withdrawn)
+            for name, id in ("backup", given), ("later", withdrawn):
+                shoal("backup", "--out", tmp_path / name, "--cluster", cluster.directory)
+                desk.verdict(id, "coordinated", "a scam")
+            desk.verdict(changed, "benign", "ours")
+            tool.distinct(6)
+        said = shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--since", tmp_path / "later").stderr
+        assert "warning: no webhook" in said
+        with up(tmp_path / "copy"):
+            tool.distinct(9)
+    assert ban_list(tool.taken) == {changed: ("coordinated", set(crews["changed"]))}
+
+
+def test_a_verdict_that_is_given_up_with_its_key_leaves_the_queue():
+    with rig(1, clock=float(START)) as cluster:
+        id = (desk := Desk(cluster.directory)).quarter(0, turns(0, CREW, SCAM))[CREW[0]]
+        desk.verdict(id, "coordinated", "a scam")
+        wait_for(lambda: not entries_at_rest(cluster.directory / "ledger.db", ["unfiled/"]), "the verdict to be filed")
+        cluster.kill("n0")
+        KeyFile(cluster.directory / "n0").path.unlink()
+        cluster.local.start("n0")
+        wait_for(lambda: "without the key" in cluster.status()["summary"], "the loss to be told")
+        desk.request("DELETE", "/v1/lost-entries")
+        assert desk.open_ids() == {id}
 
 
 @pytest.fixture

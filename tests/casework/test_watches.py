@@ -27,6 +27,7 @@ from tests.support.traces import files_with
             ["evil.example", "see http://a.b.EVIL.example:81/x", "evil.example/?id=3", "http://bank@evil.example./"],
             ["devil.example/x", "evil.example.org/x", "http://evil.example@bank.example/x", "a.example/evil.example"],
         ),
+        ("hxxps://evil[.]example", ["https://a.evil.example/x", "at hxxps://evil[.]example"], ["devil.example"]),
         ("ev1l.example", ["ev1l.example/?id=3"], ["evil.example/?id=3"]),
         ("t.example/scam", ["https://t.example/scam?utm=1", "t.example/scam/12"], ["t.example/scampi", "t.example"]),
         ("free-nitro.example", ["https://a.free-nitro.example/x", "at Free-Nitro.example."], ["free nitro.example"]),

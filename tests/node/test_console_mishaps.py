@@ -220,9 +220,11 @@ def test_a_query_says_what_is_wrong_and_its_part_of_a_group_has_a_verdict_of_its
     expect(page.get_by_role("alert")).to_contain_text(
         "closes at 2026-01-01T02:00:02Z; ask again then, or end the range"
     )
+    query(page, "00:00", "00:15", "LAIR")
+    expect(page.locator("main")).to_contain_text("No such room in this range: LAIR")
     query(page, "00:00", "00:15", "DEN")
-    expect(page.locator("main")).to_contain_text("No such room in this range: DEN")
-    go(page, "Try #den", "Query: 1 group")
+    expect(page.locator("h1")).to_contain_text("Query: 1 group")
+    expect(page.locator("main")).to_contain_text("in #den ·")
     rule(cluster, cluster.horde, "coordinated", "all forty")
     (group,) = read(cluster, "/v1/report", room="#den", **{"from": START, "to": END})["groups"]
     assert group["members"] == IN_THE_DEN and group["id"] != cluster.horde

@@ -163,8 +163,8 @@ def test_a_conversation_fits_a_phone(page):
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A query takes its rooms' names exactly.")
 def test_a_query_understands_a_room_without_its_mark(cluster):
     span = {"from": START, "to": END}
     typed, meant = (get(cluster, "report", room=room, **span)["messages"] for room in ("fast", "#fast"))
-    assert typed == meant
+    assert typed == meant > 0
+    assert cluster.call("POST", "/v1/queries", span | {"rooms": ["fast"]}).json()["rooms"] == {"#fast": meant}

@@ -29,6 +29,17 @@ def turns(period, members, text, after_s=0):
     ]
 
 
+def slowly(period, members, text):
+    """Each posts the text once an hour, which no period shows."""
+    return [
+        sighting(
+            f"slow-{period}-{name}", start_of(period) + 60 + 210 * (at // 4), name, text, ROOMS[(7 * at + period) % 40]
+        )
+        for at, name in enumerate(members)
+        if at % 4 == period % 4
+    ]
+
+
 def ban_list(events):
     """The verdict and the people that a tool holds for each group, if it goes only by the events."""
     held = {}
@@ -44,13 +55,14 @@ class Desk(Client):
     def get(self, path, **asked):
         return self.request("GET", f"/v1/{path}?{urlencode(asked, doseq=True)}")
 
-    def quarter(self, period, *records):
+    def quarter(self, period, *records, steps=1):
         """Waits for its result, and for any long result that ends with it. Returns the id of each member's group."""
         start, end = start_of(period), start_of(period + 1)
         self.request("POST", "/v1/clock", json={"now": start + 3})
         self.request("POST", "/v1/records", json=[*chatter(300, start, end), *(it for some in records for it in some)])
-        self.request("POST", "/v1/clock", json={"now": end + 3})
-        result = self.ending("latest", end)
+        for step in range(1, steps + 1):
+            self.request("POST", "/v1/clock", json={"now": (until := start + (end - start) * step // steps) + 3})
+            result = self.ending("latest", until)
         if period % 4 == 3:
             self.ending("long", end)
         return {name: group["id"] for group in result["groups"] for name in group["members"]}

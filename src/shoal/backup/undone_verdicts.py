@@ -5,7 +5,7 @@ import contextlib
 import socket
 import sqlite3
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,10 +30,19 @@ def has_ban_tools(backup: Backup) -> bool:
     return any(key.startswith(SUBSCRIPTIONS) for key in backup.snapshot.entries)
 
 
+def is_backup(folder: Path) -> bool:
+    return (folder / FILE_NAME).exists()
+
+
+def in_doubt(backup: Backup, later: Iterable[Iterable[str]]) -> dict[str, bytes | None]:
+    """Stands in for a ledger that is lost. Any verdict that a backup knows of may have been changed in it."""
+    return dict.fromkeys(key for keys in (backup.snapshot.entries, *later) for key in keys if key.startswith(VERDICTS))
+
+
 def verdicts_in(folder: Path) -> dict[str, bytes | None] | None:
     """The entries of a backup or a stopped cluster's ledger, if it has one. A value is None if its key is lost."""
     with contextlib.suppress(CommandError, OSError, sqlite3.Error):
-        if (folder / FILE_NAME).exists():
+        if is_backup(folder):
             entries = BackupFolder(folder).read().snapshot.entries
             return {key: value for key, value in entries.items() if key.startswith(VERDICTS)}
         if (file := LocalFolder(folder).ledger_file).exists():

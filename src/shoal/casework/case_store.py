@@ -6,7 +6,6 @@ copy on a disk whether it is wanted.
 
 import asyncio
 import math
-import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial

@@ -408,11 +408,11 @@ def events_going_back(
     newest = max(others, key=lambda each: each.sequence or 0)
     if all(later) and (newest.sequence or 0) <= (own.sequence or 0):
         return {}
-    deed, told = Ruling(None, "", "shoal", int(now)), Verdicts(group, newest.rulings)
+    deed, told = Ruling(None, "", "shoal", int(now)), Verdicts(group, newest.rulings or own.rulings)
     undone = replace(deed, verdict=last.verdict, member_list=last.member_list) if (last := told.last_given) else deed
     step = _Step("verdict.withdrawn", undone, None, deed)
     if standing := Verdicts(group, own.rulings).standing:
-        step = _Step("verdict.given", standing, told.standing and undone, deed)
+        step = _Step("verdict.given", standing, undone if newest.rulings and told.standing else None, deed)
     return entries_for([step.logged(max(int(1000 * now), *((it.sequence or 0) + 1 for it in (own, newest))), group)])
 
 

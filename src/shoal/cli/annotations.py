@@ -75,7 +75,7 @@ def about(group: Group, result: Result, *, full: bool = False) -> Iterator[str]:
 def hidden_lines(result: Result) -> Iterator[str]:
     """What the result leaves out."""
     if empty := [room for room, messages in (result.rooms or {}).items() if not messages]:
-        yield harmless(f"No such room in this range: {some(empty, 10)}. Names are exact, with their case and any #.")
+        yield harmless(f"No such room in this range: {some(empty, 10)}.")
     if isinstance(result, Report) and result.filter:
         yield f"The filter left out {counted(result.filter.left_out, 'group')}."
         if result.filter.busiest_rooms_only:

@@ -31,7 +31,10 @@ async def account(
 
     found = await of(name)
     if not found.total and (meant := await meanings.name(name)) != name:
-        found = await of(meant)
+        if await casework.has_nothing_on(Term("user", name)):
+            found = await of(meant)
+        else:  # somebody of just that name is known, although their messages have expired
+            meanings.notes.clear()
     person = found.older[0].user if found.older else found.users[0]
     if others := [each for each in found.users if each != person]:
         found = await search.find(asked._replace(people={person}))

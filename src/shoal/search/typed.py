@@ -16,7 +16,7 @@ from shoal.search.answers import SearchResult
 from shoal.search.service import MessageSearch, SearchAsked, SearchOutcome
 
 RECENT_S = 900  # a busy room is found there, which spares counting all its messages
-RULE_PATIENCE_S = 8.0
+ROOMS_PATIENCE_S = 8.0
 
 
 class Meanings:
@@ -50,14 +50,14 @@ class Meanings:
         self.notes += was_read_as(typed, meant) if meant else [f'No sealed message is in a room "{typed}".{hint}']
         return meant or typed
 
-    async def rooms(self, typed: Sequence[str]) -> tuple[str, ...]:
-        """For a rule, which may be made before its room is. Each may be several with commas."""
+    async def rooms(self, typed: Sequence[str], *, may_be_lists: bool = True) -> tuple[str, ...]:
+        """One that nobody has heard of stays as typed, since a rule may be made before its room is."""
         meant = dict[str, list[str]]()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RULE_PATIENCE_S):
+            async with asyncio.timeout(ROOMS_PATIENCE_S):
                 for each in dict.fromkeys(typed):
                     parts = [part.strip() for part in each.split(",") if part.strip()]
-                    if not parts[1:] or await _first(room_readings(each), self._may_be_room):
+                    if not (may_be_lists and parts[1:]) or await _first(room_readings(each), self._may_be_room):
                         parts = [each]
                     meant[each] = [await self.room(part) for part in parts]
                     self.notes += was_read_as(each, *parts)

@@ -236,9 +236,7 @@ class RuleHiding:
         row = self.versions[last].groups.get(id) if last in self.versions else None
         return bool(row and row.rule in rules) and not self.has_escaped_after(ids, last)
 
-    def _candidates(
-        self, result: Result, rules: Sequence[BenignRule], same: SameGroups
-    ) -> Candidates:
+    def _candidates(self, result: Result, rules: Sequence[BenignRule], same: SameGroups) -> Candidates:
         """A group that has once escaped a rule stays in view, or it could leave the queue by behaving for a while."""
 
         def fits(rule: BenignRule, group: Group) -> bool:

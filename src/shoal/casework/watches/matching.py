@@ -1,9 +1,12 @@
 """Which messages of a sealed object have what is watched for. No I/O; it runs in a child process."""
 
 from collections.abc import Sequence
+from functools import reduce
 
 import numpy as np
+from numpy.typing import NDArray
 
+from shoal.casework.readings import refanged
 from shoal.identity.arrivals import repeats_among
 from shoal.identity.clocks import Clocks
 from shoal.identity.copies import sharing
@@ -22,8 +25,13 @@ def matching(blob: bytes, texts: Sequence[str]) -> list[bytes]:
     """
     columns, addresses = Columns.of(blob), list[str]()
     hashes = keyword_hashes(blob, columns.store.starts[columns.places], addresses)
-    rows = (rows_having(terms, hashes, addresses) if terms else np.empty(0, np.intp) for terms in map(terms_in, texts))
-    return [blob_at([columns.store], columns.places[each]) for each in rows]
+
+    def rows_with(text: str) -> NDArray[np.intp]:
+        """A link that was pasted with `[.]` stands for the whole one too. Spammers break links in the same way."""
+        readings = filter(None, map(terms_in, {text, refanged(text)}))
+        return reduce(np.union1d, (rows_having(terms, hashes, addresses) for terms in readings), np.empty(0, np.intp))
+
+    return [blob_at([columns.store], columns.places[rows_with(each)]) for each in texts]
 
 
 def matching_in(texts: Sequence[str], keys: Numbers | None, stored: bytes) -> list[bytes]:

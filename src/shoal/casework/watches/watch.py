@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.casework.orders import NewOrder, StandingOrder, Typed
+from shoal.casework.readings import refanged
 from shoal.records.phrases import readings_of
 from shoal.records.typed_terms import terms_in, typed_keywords
 from shoal.windows.erasures import MASK, Erased
@@ -37,7 +38,8 @@ class TextWatch(StandingOrder, frozen=True, kw_only=True):
 
     @property
     def essence(self) -> Hashable:
-        return frozenset(readings_of(term)[0].tokens for term in terms_in(self.text) if self.keywords)
+        terms = *terms_in(self.text), *terms_in(refanged(self.text))
+        return frozenset(readings_of(term)[0].tokens for term in terms if self.keywords)
 
     @property
     def wording(self) -> Sequence[str]:

@@ -9,7 +9,7 @@ from shoal.backup.entries import restored_level
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.records import surviving
 from shoal.backup.restoring import old_hosts, restore_here, restore_on_hosts
-from shoal.backup.undone_verdicts import has_ban_tools, still_answers, verdicts_in, with_events
+from shoal.backup.undone_verdicts import has_ban_tools, in_doubt, is_backup, still_answers, verdicts_in, with_events
 from shoal.cli import options
 from shoal.cli.commands.init import require_hosts, say_next_steps
 from shoal.deploy.hosts import parse_host, read_hosts
@@ -84,9 +84,14 @@ def _telling_ban_tools(backup: Backup, folders: Sequence[Path]) -> tuple[Backup,
             backup,
             f"The old cluster still answers, so webhooks keep its verdicts. If you replace it, {compare}",
         )
-    if not (later := [found for each in folders if (found := verdicts_in(each)) is not None]):
-        return backup, f"warning: no webhook can be told which later verdicts are undone, so {compare}"
-    backup, groups = with_events(backup, later)
+    later = {each: found for each in folders if (found := verdicts_in(each)) is not None}
+    if all(map(is_backup, later)):
+        backup, groups = with_events(backup, [*later.values(), in_doubt(backup, later.values())])
+        return backup, (
+            f"warning: no webhook can be told of a group that was first ruled on after the last backup, so {compare} "
+            f"Webhooks will be told again how it stands with {counted(groups, 'group')}."
+        )
+    backup, groups = with_events(backup, list(later.values()))
     return backup, f"Found later verdicts on {counted(groups, 'group')}. Webhooks will be told that those are undone."
 
 

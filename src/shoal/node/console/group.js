@@ -23,7 +23,7 @@ export async function groupPage(parameters, view) {
   const report = await readReport(parameters, view, { group: id }).catch((error) => followDraft(id, parameters, error));
   const [group] = report.groups;
   const list = link("groups", { ...report.source, kept: null, last_seen: null, ...filterOf(parameters) }, titleOf(report));
-  const rooms = report.rooms && [" · only in ", some(report.source.room, 5)];
+  const rooms = report.rooms && [" · only in ", some(Object.keys(report.rooms), 5)];
   const back = el("p.note", list, ` · ${span(report)} UTC`, rooms);
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
 

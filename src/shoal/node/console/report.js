@@ -56,7 +56,7 @@ export function nextLong({ now, long }) {
 
 /** `onScreen` gives the report that the page shows now, for its exports. */
 export function heading(report, title, onScreen = () => report) {
-  const rooms = report.source.room?.length > 0 && ["in ", some(report.source.room, 5)];
+  const rooms = report.source.room?.length > 0 && ["in ", some(report.rooms ? Object.keys(report.rooms) : report.source.room, 5)];
   const age = live("span", (status, failure) =>
     failure ? " · age unknown" : ` · ended ${duration(status.now - report.to)} ago · ${(report.long ? nextLong : nextRefresh)(status)}`);
   const totals = `${counted(report.messages, "message")} from ${counted(report.users, "user")}`;
@@ -67,15 +67,9 @@ export function heading(report, title, onScreen = () => report) {
   ];
 }
 
-/** A room's name is exact, so a slip in one is offered the usual spelling. */
-function emptyRooms({ rooms = {}, source }) {
+function emptyRooms({ rooms = {} }) {
   const empty = Object.keys(rooms).filter((room) => !rooms[room]);
-  if (!empty.length) return null;
-  const usual = (room) => (empty.includes(room) ? `#${room.replace(/^#/, "").toLowerCase()}` : room);
-  const others = empty.map(usual).filter((room) => !(room in rooms));
-  const retry = others.length > 0 && link("groups", { ...source, room: source.room.map(usual) }, "Try ", some(others, 9));
-  const hint = ". Names are exact, with their case and any #. ";
-  return el("p.callout.warn", el("strong", "No such room in this range: "), some(empty, 9), hint, retry);
+  return empty.length ? el("p.callout.warn", el("strong", "No such room in this range: "), some(empty, 9), ".") : null;
 }
 
 /** For an export that failed. */

@@ -22,11 +22,12 @@ from shoal.casework.filters import Filter, Text
 from shoal.casework.history import AFTER_EVERY_LONG, PAGE_VERSIONS
 from shoal.casework.keeping import Found
 from shoal.casework.queue.bulk import GROUP_ID, GroupId
-from shoal.casework.readings import name_readings, refanged, was_read_as
+from shoal.casework.readings import name_readings, refanged, room_readings, was_read_as
 from shoal.casework.report import Report, fingerprint
 from shoal.casework.search import Term
 from shoal.identity.names import as_shown
 from shoal.node.http.auditing import BODY
+from shoal.node.http.query_rooms import in_rooms_meant
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, may_search, read_json, read_parameters
@@ -88,7 +89,8 @@ class ResultAsked(Filter, kw_only=True):
 
     def holds(self, case: KeptCase) -> bool:
         if span := self.range:
-            return (case.start, case.end, set(case.rooms)) == (*span.seconds, set(self.room))
+            rooms = {next(filter(case.rooms.__contains__, room_readings(each)), each) for each in self.room}
+            return (case.start, case.end, set(case.rooms)) == (*span.seconds, rooms)
         return self.version in (None, case.version) and (not self.long or is_long(case.version or 0))
 
     @property
@@ -173,7 +175,8 @@ class LookUp(Paging):
 
 async def _result(request: web.Request, source: ResultAsked) -> Result:
     if span := source.range:
-        return await parts_of(request).casework.query(*span.seconds, source.room or None, source.allow_missing)
+        query = partial(parts_of(request).casework.query, *span.seconds, allow_missing=source.allow_missing)
+        return await in_rooms_meant(request, source.room, query)
     name = str(source.version or ("long" if source.long else "latest"))
     return msgspec.json.decode((await published(request, name)).result, type=Result)
 
@@ -277,7 +280,9 @@ async def read_case(request: web.Request) -> web.Response:
 
     async def read() -> CaseFile:
         report = _with_messages(request, _shown(await _of_one_group(request, asked, asked.group), asked.group))
-        origin = Origin(report.version, report.start, report.end, asked.room, asked.allow_missing, asked.filter)
+        origin = Origin(
+            report.version, report.start, report.end, tuple(report.rooms or ()), asked.allow_missing, asked.filter
+        )
         case = await parts_of(request).casework.case(report, origin)
         return case if case.evidence else await _kept(request, asked, asked.group) or case
 
@@ -304,7 +309,9 @@ async def read_evidence(request: web.Request) -> web.Response:
     async def read() -> Evidence:
         report = _with_messages(request, _shown(await _of_one_group(request, asked, asked.group), asked.group))
         require_member(report)
-        return await parts_of(request).casework.inquiry.evidence(report, report.groups[0], asked.room or None, member)
+        return await parts_of(request).casework.inquiry.evidence(
+            report, report.groups[0], tuple(report.rooms or ()) or None, member
+        )
 
     if isinstance(found := await _or_kept(request, asked, asked.group, read), Evidence):
         return json(found)

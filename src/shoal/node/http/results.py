@@ -4,11 +4,13 @@ import logging
 import math
 from collections.abc import AsyncIterator
 from contextlib import aclosing
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import web
 
+from shoal.node.http.query_rooms import in_rooms_meant
 from shoal.node.http.records import Epoch
 from shoal.node.http.rooms import ROOMS
 from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_parameters, reset_if_closed, write
@@ -102,8 +104,8 @@ async def read_result(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def run_query(request: web.Request) -> web.Response:
     queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
-    rooms = tuple(map(str, query.rooms)) if query.rooms else None
-    return json(await queries.answer(*query.seconds, rooms, query.allow_missing, is_short=bool(query.coverage)))
+    answer = partial(queries.answer, *query.seconds, allow_missing=query.allow_missing, is_short=bool(query.coverage))
+    return json(await in_rooms_meant(request, tuple(map(str, query.rooms or ())), answer))
 
 
 @routes.get("/v1/messages")
