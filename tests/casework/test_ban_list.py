@@ -9,7 +9,7 @@ import pytest
 from tests.support.campaigns import crew_of, line_of
 from tests.support.cluster import rig, wait_for
 from tests.support.crews import start_of
-from tests.support.desk import RAFFLE, ROOMS, Desk, ban_list, slowly, turns
+from tests.support.desk import RAFFLE, ROOMS, LongDesk, ban_list, slowly, turns
 from tests.support.events import VERDICTS, subscribed
 from tests.support.scripted import START
 
@@ -100,7 +100,7 @@ def test_reports_the_queue_exports_and_events_agree_with_a_model(seed, steps):
     texts = {"ann": line_of("zork"), "bob": line_of("zork"), "cat": line_of("quux")}
     first = dict.fromkeys(texts, 0)
     with rig(1, clock=float(START), every_s=900 // steps) as cluster, subscribed(cluster, *VERDICTS) as tool:
-        (desk := Desk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
+        (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
         for period in PERIODS:
             records = turns(period, crew_of(f"fan{period % 3}x", 15), RAFFLE, 78)
             for place, crew in enumerate([rng.choice(["ann", "bob"]), "cat"][: rng.choice([1, 2, 2])]):

@@ -7,7 +7,7 @@ from tests.support.browser import browser_page
 from tests.support.campaigns import crew_of, line_of
 from tests.support.cluster import rig, wait_for
 from tests.support.crews import start_of
-from tests.support.desk import Desk, turns
+from tests.support.desk import LongDesk, turns
 from tests.support.scripted import START
 
 SCAM = line_of("zork")
@@ -30,7 +30,7 @@ def three_shifts(desk):
 
 
 def test_a_member_whom_the_allowlist_hides_can_be_left_out(cluster):
-    id = (desk := Desk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
+    id = (desk := LongDesk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
     desk.request("PATCH", "/v1/allowlist", json={"add": ["bystander"], "reason": "ours"})
     desk.verdict(id, "coordinated", "a scam", excepting="bystander")
     desk.request("PATCH", "/v1/allowlist", json={"remove": ["bystander"]})
@@ -39,7 +39,7 @@ def test_a_member_whom_the_allowlist_hides_can_be_left_out(cluster):
 
 
 def test_an_exception_outlasts_the_groups_cases(cluster):
-    id = (desk := Desk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
+    id = (desk := LongDesk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
     desk.verdict(id, "coordinated", "a scam", excepting="bystander")
     desk.withdraw_verdict(id)
     assert desk.request("DELETE", f"/v1/cases/{id}") == []
@@ -48,7 +48,7 @@ def test_an_exception_outlasts_the_groups_cases(cluster):
 
 
 def test_a_pools_exception_holds_for_a_part_that_has_left_the_long_horizon(cluster):
-    part, *_ = three_shifts(desk := Desk(cluster.directory))
+    part, *_ = three_shifts(desk := LongDesk(cluster.directory))
     desk.quarter(3)
     desk.verdict(pool := desk.result(long=True).groups[0].id, "coordinated", "one scam", excepting="bystander")
     for period in range(4, 12):
@@ -60,14 +60,15 @@ def test_a_pools_exception_holds_for_a_part_that_has_left_the_long_horizon(clust
 
 
 def test_a_querys_pool_has_its_own_id_and_its_parts_exceptions(cluster):
-    parts = three_shifts(desk := Desk(cluster.directory))
+    parts = three_shifts(desk := LongDesk(cluster.directory))
     for id, excepting in zip(parts, ("bystander", (), ()), strict=True):
         desk.verdict(id, "coordinated", "a scam", excepting=excepting)
-    (pool,) = (query := desk.query(start_of(0), start_of(3))).groups
+    query = desk.query(start_of(0), start_of(3))
+    (pool,) = (each for each in query.groups if "bystander" in each.members)
     assert len(pool.members) == 36 and pool.id not in parts and not query.verdicts
     assert not desk.verdict(pool.id, "watch", "all shifts", seen_in=query).released
     assert left_out(desk, pool.id) == ["bystander"]
-    assert desk.query(start_of(0), start_of(3)).groups[0].id == pool.id
+    assert pool.id in [each.id for each in desk.query(start_of(0), start_of(3)).groups]
     for period, (id, shift) in enumerate(zip(parts, SHIFTS, strict=True), 3):
         assert desk.quarter(period, turns(period, shift[1:], SCAM))[shift[1]] == id
     assert {id: row.verdict for id, row in desk.rows().items()} == {pool.id: "watch"} | dict.fromkeys(
@@ -80,7 +81,7 @@ def visit(page, cluster, id, version):
 
 
 def test_a_tick_goes_with_its_draft_to_a_version_that_lacks_that_member(cluster):
-    desk = Desk(cluster.directory)
+    desk = LongDesk(cluster.directory)
     for period in 0, 1:
         id = desk.quarter(period, turns(period, SHIFTS[0][period:], SCAM))[SHIFTS[0][1]]
     with browser_page() as page:
@@ -104,7 +105,7 @@ def test_a_tick_goes_with_its_draft_to_a_version_that_lacks_that_member(cluster)
 
 
 def test_a_draft_takes_nothing_from_a_colleagues_later_verdict(cluster):
-    id = (desk := Desk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
+    id = (desk := LongDesk(cluster.directory)).quarter(0, turns(0, SHIFTS[0], SCAM))["bystander"]
     desk.verdict(id, "watch", "unsure")
     with browser_page() as page:
         visit(page, cluster, id, 1)

@@ -5,7 +5,7 @@ import pytest
 from tests.support.campaigns import crew_of, line_of
 from tests.support.cluster import rig, shoal
 from tests.support.crews import start_of
-from tests.support.desk import PHISH, RAFFLE, ROOMS, Desk, slowly, turns
+from tests.support.desk import PHISH, RAFFLE, ROOMS, LongDesk, slowly, turns
 from tests.support.scripted import START, sighting
 
 BOTS, SCAM = crew_of("bot"), line_of("zork")
@@ -23,7 +23,7 @@ def an_hour_of_raffles(desk):
 
 @pytest.mark.parametrize("is_in_every_period", [False, True])
 def test_a_link_that_only_long_results_show_opens_a_row_until_the_next_verdict(cluster, is_in_every_period):
-    id = an_hour_of_raffles(desk := Desk(cluster.directory))
+    id = an_hour_of_raffles(desk := LongDesk(cluster.directory))
     desk.verdict(id, "benign", "ours")
     for period in range(4, 16):
         desk.quarter(period, slowly(period, BOTS, SCAM), turns(period, BOTS * is_in_every_period, RAFFLE))
@@ -38,7 +38,7 @@ def test_a_link_that_only_long_results_show_opens_a_row_until_the_next_verdict(c
 
 
 def test_slow_newcomers_open_the_row_of_a_group_that_is_in_every_period(cluster):
-    desk, slow = Desk(cluster.directory), crew_of("slow", 4)
+    desk, slow = LongDesk(cluster.directory), crew_of("slow", 4)
     for period in range(12):
         drops = slowly(period, slow * (period > 3), SCAM)
         id = desk.quarter(period, turns(period, BOTS, SCAM), drops)[BOTS[0]]
@@ -53,7 +53,7 @@ def test_slow_newcomers_open_the_row_of_a_group_that_is_in_every_period(cluster)
 
 @pytest.mark.parametrize("raffles", [0, 1, 4])
 def test_a_crowd_that_departs_from_a_rule_in_a_long_result_is_not_hidden_by_its_next_period(cluster, raffles):
-    (desk := Desk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
+    (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
     for period in range(16):
         desk.quarter(period, turns(period, BOTS, RAFFLE) if period < raffles else slowly(period, BOTS, SCAM))
     (id,) = desk.open_ids()
@@ -62,7 +62,7 @@ def test_a_crowd_that_departs_from_a_rule_in_a_long_result_is_not_hidden_by_its_
 
 
 def test_a_crowd_that_departs_in_every_period_is_not_hidden_in_a_long_result(cluster):
-    (desk := Desk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
+    (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
     thieves, crowd = crew_of("thief", 3), crew_of("fan", 62)
     for period in range(4):
         on_duty = turns(period, [*thieves, *crowd[4 * period :][:50]], RAFFLE)
@@ -78,7 +78,7 @@ def test_a_link_that_only_an_interim_version_shows_keeps_the_row_open():
         for at, name in enumerate(BOTS[:4])
     ]
     with rig(1, clock=float(START), every_s=450) as cluster:
-        desk = Desk(cluster.directory)
+        desk = LongDesk(cluster.directory)
         desk.verdict(id := desk.quarter(0, turns(0, BOTS, RAFFLE), steps=2)[BOTS[0]], "benign", "ours")
         for period in 1, 2:
             desk.quarter(period, turns(period, BOTS, RAFFLE), links[period - 1 :: 2], steps=2)

@@ -52,6 +52,8 @@ def ban_list(events):
 
 
 class Desk(Client):
+    varies_chatter = False  # chatter that repeats itself has groups too, after some hours
+
     def get(self, path, **asked):
         return self.request("GET", f"/v1/{path}?{urlencode(asked, doseq=True)}")
 
@@ -59,7 +61,8 @@ class Desk(Client):
         """Waits for its result, and for any long result that ends with it. Returns the id of each member's group."""
         start, end = start_of(period), start_of(period + 1)
         self.request("POST", "/v1/clock", json={"now": start + 3})
-        self.request("POST", "/v1/records", json=[*chatter(300, start, end), *(it for some in records for it in some)])
+        talk = chatter(300, start, end, period * self.varies_chatter)
+        self.request("POST", "/v1/records", json=[*talk, *(it for some in records for it in some)])
         for step in range(1, steps + 1):
             self.request("POST", "/v1/clock", json={"now": (until := start + (end - start) * step // steps) + 3})
             result = self.ending("latest", until)
@@ -87,3 +90,7 @@ class Desk(Client):
         wait_for(
             lambda: all(it["through"] >= version and not it["waiting"] for it in self.get("webhooks")), "the calls"
         )
+
+
+class LongDesk(Desk):
+    varies_chatter = True

@@ -69,7 +69,8 @@ class MemberLists:
         is_referred_to = any(each.member_list_id == member_list.id for each in verdicts.rulings)
         own = (await self._by_group([verdicts.group]))[verdicts.current_id] if is_referred_to else ()
         same = [pointer for pointer, _ in own if pointer.member_list == member_list.id]
-        if not same or await or_none(self._store.read_member_list(same[-1])) is None:
+        stored = await or_none(self._store.read_member_list(same[-1])) if same else None
+        if stored is None or len(stored.people) < len(member_list.people):  # a forgotten one has only its exceptions
             await self._store.add_member_list(member_list, summary, ended)
 
     async def copy_to(self, group: str, member_list: MemberList, basis: Basis) -> None:

@@ -21,7 +21,7 @@ from shoal.detector.findings import Group
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.head import FIRST_LONG, is_long
 from shoal.refresh.archive.restored import SameGroups
-from shoal.refresh.archive.tracking import Known
+from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.record import GroupRecord
 from shoal.refresh.queries import NotRetained
@@ -73,9 +73,19 @@ def _key(version: int) -> str:
 
 
 def _began_under(rule: BenignRule, past: Known) -> bool:
-    first = min(past.appearances)
     made_after = rule.after_long_version if past.is_long else rule.after_version
-    return first.end <= past.first_seen and first.version > made_after
+    return len(past.appearances) < MOST_APPEARANCES and min(past.appearances).version > made_after
+
+
+def _has_shown_more(record: GroupRecord, long: Appearance, rule: BenignRule) -> bool:
+    """Whether a departure in a long result is in its keywords, or has opened the group's row.
+
+    In a whole day, three members of any crowd link to one site. That alone must not end its rule in periods.
+    """
+    sides = {each.known.is_long: each for each in record.sides}
+    said = (each.keywords for each in sides[True].sayings if each.version > rule.after_long_version)
+    was_row = record.known.is_long or (record.summary.long_version and long.end not in record.known.ends)
+    return bool(was_row) or not all(rule.may_fit(each, rule.rooms) for each in said)
 
 
 async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
@@ -107,7 +117,7 @@ class RuleHiding:
         self._ledger, self._archive, self._inquiry = ledger, archive, inquiry
         self._decisions, self._book = decisions, book
         self._deciding, self._reading = Once[None, int](), asyncio.Lock()
-        self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, dict[str, BenignRule]()
+        self.versions, self._read_through, self._live = dict[int, HiddenIn](), 0, set[str]()
         self._last_hidden, self._last_escape = dict[str, int](), dict[str, int]()  # versions, by the groups' ids
         self._unread, self._retrying = set[int](), Once[None, None]()
 
@@ -123,11 +133,6 @@ class RuleHiding:
     def has_escaped_after(self, ids: Sequence[str], version: int) -> bool:
         return any(self._last_escape.get(id, 0) > version for id in ids)
 
-    def has_escaped_since(self, ids: Sequence[str], version: int, rule: str) -> bool:
-        """For a group that the rule hid in this version. The other series may have been decided later."""
-        made = self._live.get(rule)
-        return self.has_escaped_after(ids, version) or bool(made and self._other._has_escaped_from(made, ids))
-
     def _has_escaped_from(self, rule: BenignRule, ids: Sequence[str]) -> bool:
         return self.has_escaped_after(ids, self._made_after(rule))
 
@@ -137,7 +142,7 @@ class RuleHiding:
     async def read(self, version: int) -> "RuleHiding":
         """Brings the copy up to date. It waits only briefly for this version to be decided."""
         rules = await self._book.read()
-        self._live = {each.id: each for each in rules if not each.is_removed}
+        self._live = {each.id for each in rules if not each.is_removed}
         if rules:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.decide_through(version), READER_PATIENCE_S)
@@ -249,7 +254,7 @@ class RuleHiding:
 
     def _has_escaped(self, rule: BenignRule, ids: Sequence[str], last: int) -> bool:
         """`last` is the group's last version."""
-        return any(each._has_escaped_from(rule, ids) for each in (self, self._other)) or self._faults(rule, ids, last)
+        return bool(self._periods and self._periods._has_escaped_from(rule, ids)) or self._faults(rule, ids, last)
 
     def _faults(self, rule: BenignRule, ids: Sequence[str], version: int) -> bool:
         """For a version that has the group. Most groups fit no rule, so it lists those that it has no fault with."""
@@ -257,7 +262,7 @@ class RuleHiding:
         return is_judged and not (version in self.versions and self.versions[version].has_no_fault_with(ids))
 
     async def _less_faulted(self, candidates: Candidates, same: SameGroups) -> Candidates:
-        """One that the other series never hid has no escape there, so its record must say which version to ask."""
+        """Less the rules that each has departed from in the other series. Its record says which version to ask."""
         records, other = dict[str, GroupRecord](), self._other
         if candidates and other._read_through:
             with contextlib.suppress(RetryLater, TimeoutError):
@@ -265,12 +270,17 @@ class RuleHiding:
                 records = {each.id: each for each in (await asyncio.wait_for(finding, RECORDS_PATIENCE_S))[1]}
 
         def is_faulted(rule: BenignRule, id: str) -> bool:
-            pasts = [each.known for each in record.sides] if (record := records.get(same.current(id))) else []
-            if not self._is_long and not all(_began_under(rule, each) for each in pasts):
-                return False  # a long result may have what the group did before there was a rule
-            versions = (each.version for past in pasts if past.is_long != self._is_long for each in past.appearances)
-            last = max((each for each in versions if each <= other._read_through), default=0)
-            return other._faults(rule, same.ids_of(id), last)
+            if not ((record := records.get(same.current(id))) and (ids := same.ids_of(id))):
+                return False
+            pasts = [each.known for each in record.sides]
+            theirs = (each for past in pasts if past.is_long != self._is_long for each in past.appearances)
+            if not (last := max((each for each in theirs if each.version <= other._read_through), default=None)):
+                return False
+            if self._is_long:
+                return other._faults(rule, ids, last.version)
+            # A long result may have what the group did before there was a rule.
+            is_since = other._has_escaped_from(rule, ids) or all(_began_under(rule, each) for each in pasts)
+            return is_since and other._faults(rule, ids, last.version) and _has_shown_more(record, last, rule)
 
         left = ((group, [each for each in rules if not is_faulted(each, group.id)]) for group, rules in candidates)
         return await asyncio.to_thread(lambda: [each for each in left if each[1]])

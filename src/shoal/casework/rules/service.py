@@ -104,7 +104,7 @@ class BenignRules:
         """The rule that hid a group in its last version, unless it has escaped in another, such as a reissue."""
         hiding = self.hiding_in(version)
         rule = next(filter(None, (hiding.rule_for(id, version) for id in ids)), None)
-        return None if rule and hiding.has_escaped_since(ids, version, rule) else rule
+        return None if rule and hiding.has_escaped_after(ids, version) else rule
 
     async def read_newest(self) -> None:
         """Brings this node's copy of both series' decisions up to the heads that it knows."""
