@@ -254,7 +254,8 @@ class RuleHiding:
 
     def _has_escaped(self, rule: BenignRule, ids: Sequence[str], last: int) -> bool:
         """`last` is the group's last version."""
-        return bool(self._periods and self._periods._has_escaped_from(rule, ids)) or self._faults(rule, ids, last)
+        series = filter(None, (self, self._periods))
+        return any(each._has_escaped_from(rule, ids) for each in series) or self._faults(rule, ids, last)
 
     def _faults(self, rule: BenignRule, ids: Sequence[str], version: int) -> bool:
         """For a version that has the group. Most groups fit no rule, so it lists those that it has no fault with."""
