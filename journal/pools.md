@@ -37,3 +37,13 @@ Every new field is one that 0.5.0 passes over, so none of this waits for a forma
 
 A verdict on a long result reads the group's messages before it is written, and not after. A further verdict is refused while the last member list cannot be read.
 A change of the allowlist has every verdict compared again. None of these was measured.
+
+
+## Kin, and what the two series tell each other
+
+Exceptions first followed a pool's list of parts. That list is only the newest long result's, and a query has none. Now two groups are kin if over half of the
+smaller is in the larger, by the member lists or by the records. An exception for every group was rejected: "he is not one of our bots" would spare him in an unrelated scam.
+Each verdict now scans the verdicts and reads every list that has exceptions, which are cached. That was not measured.
+
+A long result has a whole day, so comparing it with a verdict would reopen a row for what the analyst has just dealt with. Only what no period, and no long result
+up to the verdict, has had is a change. For the same reason not every departure from a rule in a long result counts in periods: in a day, three members of any crowd link to one site.

@@ -318,6 +318,17 @@ def test_an_id_that_passed_to_strangers_comes_back_once_the_renames_are_known():
     assert shift.publish(2, names, held_since=dict.fromkeys(names, 1000))[0][0] == theirs
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A group is known only by its latest words.")
+def test_a_reissue_for_late_renames_has_the_id_of_a_group_that_has_changed_since():
+    shift, names, grown = Shift(), people(0, 10), people(5, 25)
+    renamed = {"held_since": dict.fromkeys(names, 1000)}
+    for period in 1, 2:
+        shift.publish(period, names)
+    [(theirs, _)] = shift.publish(3, grown, **renamed)
+    shift.publish(4, grown, words="c d", **renamed)
+    assert shift.publish(2, names, **renamed)[0][0] == theirs
+
+
 def test_each_member_of_a_lasting_group_is_looked_up_as_often_in_its_last_range_as_in_its_second(monkeypatch):
     shift, bots, looked_up = Shift(), people(0, 50), []
     name_now = Continuity.name_now
