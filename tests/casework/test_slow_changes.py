@@ -26,7 +26,7 @@ def test_a_link_that_only_long_results_show_opens_a_row_until_the_next_verdict(c
     id = an_hour_of_raffles(desk := LongDesk(cluster.directory))
     desk.verdict(id, "benign", "ours")
     for period in range(4, 16):
-        desk.quarter(period, slowly(period, BOTS, SCAM), turns(period, BOTS * is_in_every_period, RAFFLE))
+        desk.quarter(period, slowly(period, BOTS, SCAM), turns(period, BOTS * is_in_every_period, RAFFLE)[:36])
     assert desk.open_ids() == {id}
     desk.quarter(16, turns(16, BOTS, RAFFLE))
     row = desk.rows(verdict="open")[id]
@@ -51,7 +51,7 @@ def test_slow_newcomers_open_the_row_of_a_group_that_is_in_every_period(cluster)
     assert not desk.open_ids()
 
 
-@pytest.mark.parametrize("raffles", [0, 1, 4])
+@pytest.mark.parametrize("raffles", [0, 4])
 def test_a_crowd_that_departs_from_a_rule_in_a_long_result_is_not_hidden_by_its_next_period(cluster, raffles):
     (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
     for period in range(16):

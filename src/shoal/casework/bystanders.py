@@ -27,9 +27,13 @@ class Bystanders:
     def __init__(self, archive: Archive, decisions: Decisions, member_lists: MemberLists) -> None:
         self._archive, self._decisions, self._member_lists = archive, decisions, member_lists
 
-    async def among(self, result: Result, group: Group, own: Verdicts) -> set[str]:
+    async def with_exceptions(self) -> list[Verdicts]:
+        """It reads every verdict, so a call on many groups asks once."""
+        return [each for each in await self._decisions.verdicts() if each.group == each.current_id and each.excepting]
+
+    async def among(self, result: Result, group: Group, own: Verdicts, with_exceptions: list[Verdicts]) -> set[str]:
         """Those of its members, but for any whom its `own` verdict has covered since they were left out."""
-        others = await self._excepting_kin(result, group, own)
+        others = await self._kin_among([it for it in with_exceptions if it.group != own.current_id], result, group)
         sources = [(own, own.taken_back), *((each, it) for each in others for it in each.excepting)]
         if not (excepting := [(verdicts, it) for verdicts, it in sources if it and it.has_exceptions]):
             return set()
@@ -61,10 +65,9 @@ class Bystanders:
         find = await self._member_lists.finder([own.group])
         return carried_over(await find(own.current_id, ruling), is_same_verdict=False)
 
-    async def _excepting_kin(self, result: Result, group: Group, own: Verdicts) -> list[Verdicts]:
+    async def _kin_among(self, others: list[Verdicts], result: Result, group: Group) -> list[Verdicts]:
         """Raises RetryLater if a list that may be of its kin is away."""
-        every = await self._decisions.verdicts()
-        if not (others := [it for it in every if it.group == it.current_id != own.current_id and it.excepting]):
+        if not others:
             return []
         find, recorded = await self._member_lists.finder([it.group for it in others]), await self._recorded_kin(group)
         parts = track.parts or () if (track := result.tracking.get(group.id)) else ()

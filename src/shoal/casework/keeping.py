@@ -151,7 +151,9 @@ class Keeping:
             raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
         is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
         carried = carried_over(earlier, is_same_verdict=is_same)
-        nearby, undone = await self.bystanders.among(result, group, before), await self.bystanders.taken_back(before)
+        nearby, undone = set[str](), await self.bystanders.taken_back(before)
+        if not {*verdict.excepted, *verdict.include}.issuperset(shown):
+            nearby = await self.bystanders.among(result, group, before, await self.bystanders.with_exceptions())
         if nearby or undone:
             lineup = Lineup.in_result(result, replace(group, members=sorted(nearby)))
             carried = await asyncio.to_thread(leaving_out, carried, lineup, undone)

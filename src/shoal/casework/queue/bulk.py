@@ -137,6 +137,7 @@ class BulkRuling:
 
     async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[GroupReached]]:
         verdicts = {each.group: each for each in await self._decisions.verdicts_of(ids)}
+        with_exceptions = await self._keeping.bystanders.with_exceptions()
         allowlist, claims, find = await asyncio.gather(
             self._decisions.allowlist(), self._claims.read(), self._member_lists.finder(ids)
         )
@@ -149,7 +150,7 @@ class BulkRuling:
                 member_list = await find(own.current_id, last)
             elif ruling:
                 member_list = await or_none(find(own.current_id, ruling))
-            nearby = await self._keeping.bystanders.among(result, group, own)
+            nearby = await self._keeping.bystanders.among(result, group, own, with_exceptions)
 
             def described() -> GroupReached:
                 shown = set(members_shown(result, group, allowlist))
