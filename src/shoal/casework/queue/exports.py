@@ -8,7 +8,7 @@ from shoal.casework.exports import Facts, as_table
 from shoal.casework.queue.rows import DayCount, QueueRow
 from shoal.runtime.terminal import moment
 
-_COLUMNS = [name for name in QueueRow.__struct_fields__ if name != "members"]
+_COLUMNS = [name for name in QueueRow.__struct_fields__ if name not in ("members", "long_version")]
 
 
 def rows_as_csv(rows: Sequence[QueueRow]) -> bytes:
