@@ -1,7 +1,7 @@
 // Which of a group's members its verdict is on, and which the analyst leaves out of her next one.
 
 import { digest } from "./digests.js";
-import { action, el, fill, joined, named, some } from "./dom.js";
+import { action, el, fill, joined, named, place, some } from "./dom.js";
 import { retype } from "./drafts.js";
 import { count, counted } from "./format.js";
 import { memberLink } from "./report.js";
@@ -20,7 +20,9 @@ export function covering(group, first, end) {
   const members = new Map(group.members.map((name) => [digest(name), name]));
   const digests = () => fields.map(({ value }) => JSON.parse(value));
   const typed = () => digests().map((keys) => keys.flatMap((key) => members.get(key) ?? []));
-  const elsewhere = () => digests()[0].filter((key) => !members.has(key));
+  // Somebody who is gone from the very version in which she ticked them has been erased or allowlisted, and will not be covered.
+  const [version, tickedIn] = [place()[1].get("version"), el("input", { name: "ticked_in", type: "hidden", oninput: redraw })];
+  const elsewhere = () => (tickedIn.value === version ? [] : digests()[0].filter((key) => !members.has(key)));
   const tickedElsewhere = () => `You ticked ${counted(elsewhere().length, "name")} to leave out, which this result does not have.`;
 
   /** She may have ticked them in another result, where they had another name. */
@@ -50,10 +52,11 @@ export function covering(group, first, end) {
     redraw();
   }
   function leaveOut(name, isOut) {
+    if (!elsewhere().length) retype(tickedIn, version ?? "");
     const [ticked, unticked] = digests().map((keys) => keys.filter((each) => each !== digest(name)));
     if (isOut) ticked.push(digest(name));
     else if (stillOut.includes(name)) unticked.push(digest(name));
-    [ticked, unticked].forEach((keys, place) => retype(fields[place], JSON.stringify(keys)));
+    [ticked, unticked].forEach((keys, at) => retype(fields[at], JSON.stringify(keys)));
   }
   /** Once they are saved, they must not undo what a colleague decides later. */
   const forgetTicks = () => fields.forEach((each) => (each.value = "[]"));
@@ -91,5 +94,5 @@ export function covering(group, first, end) {
     ["Leave out", (row) => box(nameIn(row)), "tight"],
   ];
   show(first);
-  return { fields, toSave, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", () => [intent(), strayTicks()]) };
+  return { fields: [...fields, tickedIn], toSave, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", () => [intent(), strayTicks()]) };
 }
