@@ -66,7 +66,7 @@ class Bystanders:
         return carried_over(await find(own.current_id, ruling), is_same_verdict=False)
 
     async def _kin_among(self, others: list[Verdicts], result: Result, group: Group) -> list[Verdicts]:
-        """Raises RetryLater if a list that may be of its kin is away."""
+        """Raises RetryLater if the list of one that is known to be kin is away."""
         if not others:
             return []
         find, recorded = await self._member_lists.finder([it.group for it in others]), await self._recorded_kin(group)
@@ -74,12 +74,12 @@ class Bystanders:
         lineup = await asyncio.to_thread(Lineup.in_result, result, group)
 
         async def is_kin(verdicts: Verdicts) -> bool:
-            is_so = verdicts.group in parts or verdicts.group in (recorded or ())
+            is_so = verdicts.group in parts or verdicts.group in recorded
             for ruling in verdicts.excepting:
                 try:
                     listed = await find(verdicts.group, ruling)
                 except RetryLater as error:
-                    if (is_so or recorded is None) and not await self._member_lists.is_lost(verdicts, ruling):
+                    if is_so and not await self._member_lists.is_lost(verdicts, ruling):
                         raise RetryLater(f"whom the verdict on {verdicts.group} left out cannot be read") from error
                     return False
                 if listed and not is_so:
@@ -89,15 +89,19 @@ class Bystanders:
 
         return list(compress(others, await together(map(is_kin, others))))
 
-    async def _recorded_kin(self, group: Group) -> set[str] | None:
-        """None while the records are away."""
+    async def _recorded_kin(self, group: Group) -> set[str]:
+        """A verdict can be given while the records are away, and then goes by the newest long result."""
         if not await self._archive.groups.is_in_use():
             return set()
         with contextlib.suppress(RetryLater, TimeoutError):
             finding = self._archive.groups.find(with_founding_names(group.members), ())
             _, records = await asyncio.wait_for(finding, PATIENCE_S)
             return await asyncio.to_thread(lambda: {each.id for each in records if _is_kin_of(each, group)})
-        return None
+        with contextlib.suppress(TimeoutError):
+            head = self._archive.long.head
+            if head.version and (long := await asyncio.wait_for(self._archive.result(head.latest), PATIENCE_S)):
+                return {id for id, track in long.tracking.items() if group.id in (track.parts or ())}
+        return set()
 
 
 def _are_kin(shared: int, size: int, other_size: int) -> bool:
