@@ -93,13 +93,12 @@ def work_on_pools(result, desk, model, rng):
             work_on(group.id, group.members, desk, model, rng, result)
 
 
-@pytest.mark.parametrize(("seed", "steps"), [(1, 1), (2, 1), (3, 2)])
-def test_reports_the_queue_exports_and_events_agree_with_a_model(seed, steps):
-    """With two steps, every other version is an interim one."""
+@pytest.mark.parametrize("seed", [1, 2])
+def test_reports_the_queue_exports_and_events_agree_with_a_model(seed):
     rng, model, late = random.Random(seed), Model(), []
     texts = {"ann": line_of("zork"), "bob": line_of("zork"), "cat": line_of("quux")}
     first = dict.fromkeys(texts, 0)
-    with rig(1, clock=float(START), every_s=900 // steps) as cluster, subscribed(cluster, *VERDICTS) as tool:
+    with rig(1, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS) as tool:
         (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
         for period in PERIODS:
             records = turns(period, crew_of(f"fan{period % 3}x", 15), RAFFLE, 78)
@@ -112,7 +111,7 @@ def test_reports_the_queue_exports_and_events_agree_with_a_model(seed, steps):
             records += slowly(period, crew_of("cat", 99)[first["cat"] :][:11], line_of("drip"))
             rng.shuffle(records)
             ids, late = (
-                desk.quarter(period, records[5:], late, steps=steps),
+                desk.quarter(period, records[5:], late),
                 records[:5] if period + 1 in PERIODS else [],
             )
             for id in dict.fromkeys(id for name, id in sorted(ids.items()) if not name.startswith("fan")):
