@@ -142,7 +142,8 @@ def await_complete(cluster, chat):
     since = time.time()
 
     def is_complete(relay):
-        end = int(time.time() - 0.3) // SLOT_S * SLOT_S
+        """The slot moves at half the clock's pace, so it gets past any gap, and no lag keeps the feed behind it."""
+        end = int(min(time.time() - 0.3, (since + time.time()) / 2 + SLOT_S)) // SLOT_S * SLOT_S
         result = cluster.query(end - SLOT_S, end, rooms=[f"#{relay}"])
         if delivery(result).get(relay, {}).get("state") != "complete":
             return False
