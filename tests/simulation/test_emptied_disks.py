@@ -427,3 +427,20 @@ def test_failed_tries_at_a_seal_keep_no_records_until_the_next_collection():
         assert held() < before + 10
 
     perform_with_loss(script)
+
+
+def test_a_replaced_process_that_starts_late_leaves_its_successors_disk_whole():
+    async def script(stage):
+        old, successor = stage.a, stage.world.new_machine(stage.a.name)
+        old.hung += 1
+        await stage.restart(old)
+        stage.blame(old, spoiled=True)
+        await stage.change_roster(lambda roster: roster.joined_by(successor.member))
+        await stage.restart(successor)
+        old.hung -= 1
+        await asyncio.sleep(3)
+        await stage.restart(successor)
+        assert not successor.node.keeper.member._lineage._is_emptied
+        await stage.close()
+
+    perform(script)

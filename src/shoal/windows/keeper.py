@@ -102,6 +102,7 @@ class Keeper:
         )
         self._leaving = Leaving(me.name, calendar, ledger, disk, self.seals, self.storage.catalogs)
         self.tenure = Tenure(me, calendar, self._leaving)
+        self.member.is_listed = lambda: self.tenure.is_listed
         roles = (
             self.member,
             self.objects,

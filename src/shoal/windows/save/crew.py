@@ -89,6 +89,7 @@ class CrewMember:
         """`life` tells this process from the node's earlier ones."""
         self._life = life
         self.on_append: Callable[[], None] = lambda: None
+        self.is_listed: Callable[[], bool] = lambda: True
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
         self._seals, self._lineage = seals, Lineage(name, ledger, disk)
@@ -231,7 +232,14 @@ class CrewMember:
                 self._disk.give_up_unread_batches()
             raise
 
+    async def _require_listed(self) -> None:
+        """If the life that it has read is a successor's, a later one would make that node's disk pass for emptied."""
+        await self._calendar.refresh()
+        if not self.is_listed():
+            raise RetryLater(f"{self._name} has been replaced")
+
     async def _begin_life(self) -> None:
+        await keep_trying(self._require_listed, "note this start")
         await keep_trying(self._lineage.begin, "note this start")
         self._may_confirm.set()
         self._has_begun = True
