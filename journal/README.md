@@ -41,11 +41,13 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Segments: which windows have a name or a word](segments.md)
 - [Sealing from a crew's last survivor](last-survivor.md)
 - [Only an admin gives up uncounted messages](giving-up-ranges.md)
+- [Keeping one range while the rest expires](held-ranges.md)
 - [Manifests and packs: keeping a month of windows](manifests.md)
 - [A month of use](a-month-of-use.md)
 - [A calendar that does not grow](small-calendar.md)
 - [Telling read errors and torn writes from damage](read-errors-are-not-damage.md)
 - [Every place that deletes, overwrites or ignores a failure](what-may-be-deleted.md)
+- [Leads on disks that showed no bug](leads-on-disks.md)
 
 ## Counting
 

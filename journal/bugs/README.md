@@ -3,13 +3,16 @@
 Each entry records one bug, its cause and its fix. [The design decisions](../README.md) are listed apart.
 
 - [After a backlog, a small node refused nearly every query for good](a-backlog-starves-queries-of-memory.md)
+- [An erasure or a look-up held all the messages of its names](a-busy-name-was-read-whole.md)
 - [A campaign's page led to a case that was not kept](a-campaigns-page-led-to-a-case-that-was-not-kept.md)
 - [The ledger's files had a kept case's keywords as plain text](a-cases-keywords-were-plain-in-the-ledger.md)
 - [A colleague's draft or claim went silently](a-colleagues-draft-or-claim-went-silently.md)
 - [A conversation lacked the names that lines were said under](a-conversation-lacked-the-names-that-lines-were-said-under.md)
 - [A damaged last copy was deleted](a-damaged-last-copy-was-deleted.md)
 - [A draft brought an erased name back](a-draft-brought-an-erased-name-back.md)
+- [A draft changed by itself](a-draft-changed-by-itself.md)
 - [A dropped interim version lived on in a cache](a-dropped-interim-version-lived-on-in-a-cache.md)
+- [A disk that could not be erased still gave its old objects](a-failed-disk-served-erased-objects.md)
 - [A verdict's form counted somebody whom the verdict left out](a-form-counted-somebody-whom-it-left-out.md)
 - [A form named one analyst and recorded another](a-form-named-one-analyst-and-recorded-another.md)
 - [A greeting hid raiders who padded their text](a-greeting-hid-raiders-who-pad.md)
@@ -17,13 +20,19 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A follower vouched for a log that it had never been able to open](a-log-that-was-never-opened-was-vouched-for.md)
 - [A name in an earlier range opened a stranger's account](a-name-in-an-earlier-range-opened-a-strangers-account.md)
 - [A query counted without the aliases of windows that came back under it](a-query-lacked-returned-aliases.md)
+- [A query took its rooms exactly](a-query-took-its-rooms-exactly.md)
+- [A query's pool took a part's id](a-querys-pool-took-a-parts-id.md)
 - [A repeated claim or change of a webhook undid a colleague's](a-repeated-claim-or-change-of-a-webhook-undid-a-colleagues.md)
 - [A restore undid verdicts with no event](a-restore-undid-verdicts-with-no-event.md)
 - [A restore undid an erasure and a revocation that were made over HTTP](a-restore-undid-what-was-asked-over-http.md)
+- [A restore without the old ledger sent no events](a-restore-without-the-ledger-sent-no-events.md)
+- [A row that a long result had opened closed by itself](a-row-that-a-long-result-opened-closed.md)
+- [A row that an interim version had opened closed by itself](a-row-that-an-interim-version-opened-closed.md)
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
 - [A restore on the wall clock erased a stranger](a-slow-restore-erased-a-stranger.md)
 - [A slow relay that was too small for the sample gave messages its time](a-small-slow-relay-gave-its-time.md)
 - [One line from a third relay hid the gap between two others](a-third-relay-hid-a-pairs-gap.md)
+- [A watch took a broken link as text](a-watch-took-a-broken-link-as-text.md)
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
@@ -32,6 +41,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An erased name stayed in watches and rules](an-erased-name-stayed-in-watches-and-rules.md)
 - [One erasure filled every disk, and the cluster then refused all records](an-erasure-filled-the-disks.md)
 - [A command's error wrote a user's escape codes to the terminal](an-error-steered-the-terminal.md)
+- [A departure from a rule counted in only one series](an-escape-counted-in-only-one-series.md)
+- [An expired `@ann` opened `ann`](an-expired-name-opened-the-bare-one.md)
 - [An export differed from its page](an-export-differed-from-its-page.md)
 - [An older verdict overruled a newer exception](an-older-verdict-overruled-a-newer-exception.md)
 - [A first result that counted too many was never reissued](an-owed-reissue-never-came.md)
@@ -41,8 +52,10 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [`shoal analyze` dropped a busy name's lines](analyze-dropped-a-busy-name.md)
 - [Pages that differ after `#` were one link](anchor-that-chooses-a-page-was-dropped.md)
 - [Another container's memory kill counted against an analysis](another-containers-kill-counted.md)
+- [A relay's token could vouch for any relay](any-token-vouched-for-any-relay.md)
 - [Arrays of messages were skipped without a word](arrays-of-messages-skipped.md)
 - [The audit log cut calls short, and took different reads for repeats](audit-log-cut-calls-short.md)
+- [The authors of replayed lines were members](authors-of-replayed-lines-were-members.md)
 - [Messages that a first result awaited were never counted](awaited-messages-never-counted.md)
 - [Backlog was shared unfairly](backlog-was-shared-unfairly.md)
 - [Backlog with a long first message passed for live](backlog-with-a-long-first-message-passed-for-live.md)
@@ -55,6 +68,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An update replaced a whole backup with one that lacked objects](backup-update-made-the-folder-worse.md)
 - [Backups under random faults, and with a full ledger](backups-under-random-faults.md)
 - [Bad lines filled a node](bad-lines-filled-a-node.md)
+- [One unreadable sector kept a node from starting](bad-sector-kept-a-node-from-starting.md)
 - [A benign verdict on a campaign lapsed at once](benign-campaign-lapsed-unchanged.md)
 - [A benign verdict covered a new page on a known site](benign-verdict-covered-a-new-page.md)
 - [A benign verdict covered a link that a reissue added](benign-verdict-covered-a-reissued-link.md)
@@ -102,12 +116,15 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A CSV export said nothing of an outage](csv-export-hid-an-outage.md)
 - [A cut copy at a range's edge hid the whole text](cut-copy-hid-the-whole-text.md)
 - [A followed log without ids was miscounted when it was cut or emptied](cut-log-counted-twice.md)
+- [A damaged last copy gave none of its records](damaged-files-could-not-be-salvaged.md)
 - [One damaged byte in a pack's table cost the whole pack](damaged-table-cost-a-whole-pack.md)
+- [One damaged record of withdrawals made a backup unrestorable](damaged-withdrawal-blocked-a-restore.md)
 - [A day of renames ended all three nodes of a crew](day-of-renames-ended-every-node.md)
 - [Some dates were guessed against the day order](day-order-ignored.md)
 - [One dead connection stopped a feed for good](dead-connection-stopped-feed.md)
 - [A disk that died under a running node gave its mates no proof](dead-disk-gave-no-proof.md)
 - [Element's decryption errors were read as users' text](decryption-errors-read-as-text.md)
+- [Late records waited for files that had been deleted](deleted-copies-stayed-in-doubt.md)
 - [Sites that differ in digits joined unrelated crews](digits-joined-unrelated-crews.md)
 - [A message that Discord failed to save counted as delivered](discord-dropped-an-alert-unseen.md)
 - [Discord's rate limit silenced a webhook for half an hour](discord-pause-was-a-thousand-times-too-long.md)
@@ -115,6 +132,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A time with a dot lost its minutes](dotted-time-lost-its-minutes.md)
 - [A drain that was stopped could not be run again](drain-cut-short-could-not-finish.md)
 - [A drained lead published a failed version](drained-lead-published-a-failure.md)
+- [Regulars who warned of a raid early were its members](early-warners-were-a-second-crew.md)
 - [An edit outvoted a right clock, and other people's edits vanished](edit-outvoted-a-right-clock.md)
 - [Edits made a slow relay seem to restyle texts](edits-made-a-slow-relay-seem-to-restyle.md)
 - [Windows were sealed from emptied disks](emptied-disks-were-witnesses.md)
@@ -152,20 +170,25 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An escape from a rule raised no alert](escape-was-not-announced.md)
 - [An escaped path was another link](escaped-path-was-another-link.md)
 - [An escape in a reissue was forgotten, and a lapse counted as one](escapes-were-inferred.md)
+- [An etcd leader with a slow disk or processor kept its role](etcd-leader-on-a-slow-machine.md)
 - [Two etcd members that joined together hung](etcd-members-hung-joining-together.md)
 - [A restart and one lost disk ended the ledger](etcd-restart-gave-up-a-good-disk.md)
 - [The evidence for a version of 0.1.0 lacked a renamed member](evidence-of-the-first-release-lacked-a-member.md)
+- [An exception for a hidden member was dropped](exception-of-a-hidden-member-was-dropped.md)
+- [Exceptions were lost between a pool and its part](exceptions-were-lost-between-pool-and-part.md)
 - [Evidence did not say that part of it had expired](expired-evidence-went-unsaid.md)
 - [A row could not be closed once its versions had expired](expired-row-could-not-be-closed.md)
 - [Expiry deleted a whole sound pack](expiry-deleted-a-whole-pack.md)
 - [Messages expired uncounted while their nodes were away](expiry-gave-up-on-absent-nodes.md)
 - [An export could go out unlogged](export-went-out-unlogged.md)
+- [Exports lost the targets of masked links](exports-lost-masked-targets.md)
 - [A range that failed once was never published if an earlier window was lost](failed-range-never-published-beside-a-gap.md)
 - [Failed ranges were given up](failed-ranges-were-given-up.md)
 - [A far clock was missed in a large cluster, or after a restart](far-clock-in-unwatched-lanes.md)
 - [The lead did not always look for far clocks](far-clock-was-not-looked-for.md)
 - [A far clock was not found if its relay altered texts](far-clock-with-altered-texts.md)
 - [A far clock's rename applied hours early](far-clocks-rename-applied-early.md)
+- [Far copies beyond a cap counted twice for good](far-copies-beyond-a-cap.md)
 - [Far clocks past the sixteenth were dropped without a word](far-errors-were-capped-silently.md)
 - [A fast relay's copy gave a message its time](fast-copy-prevailed.md)
 - [A founder with a fast clock put off every result](fast-founder-put-off-every-result.md)
@@ -180,6 +203,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A followed log without ids was miscounted](followed-log-without-ids-miscounted.md)
 - [A follower lost logs that it could have read](follower-lost-sight-of-logs.md)
 - [A follower took over another log](follower-took-over-another-log.md)
+- [Forgetting a group's cases forgot its exceptions](forgetting-cases-forgot-exceptions.md)
 - [Strangers inherited a verdict on `NAME (until T)`](former-holder-taken-for-a-stranger.md)
 - [A cluster could be founded with gaps between its ranges](founded-with-gaps-between-ranges.md)
 - [A name's change of hands was forgotten long before its earlier holder was](freeings-expired-before-what-named-them.md)
@@ -196,6 +220,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A copy in a hidden folder doubled an export](hidden-copies-counted.md)
 - [A verdict on a group that the allowlist hid kept no case](hidden-group-kept-no-case.md)
 - [`shoal host` left a node down that was stopped on its own](host-left-a-stopped-node-down.md)
+- [A restore undid what had been withdrawn over HTTP on a cluster of hosts](hosts-recorded-no-withdrawals.md)
 - [One number crashed a feed at every start](huge-exponent-crashed-feed.md)
 - [One node's hung analysis failed a range](hung-analysis-failed-a-range.md)
 - [One hung disk stopped every result](hung-disk-stopped-results.md)
@@ -205,6 +230,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Indexes outlived the release that made them](indexes-outlived-their-release.md)
 - [`send` lost or changed several kinds of input, with exit 0](inputs-changed-by-send.md)
 - [An international site was not found by its own spelling](international-site-was-not-found.md)
+- [An interrupted erasure was not recorded](interrupted-erasure-was-not-recorded.md)
 - [The listener took two rooms for one](irc-caret-and-tilde.md)
 - [The listener dropped an invitation](irc-invitation-dropped.md)
 - [Two IRC connections became one person after the listener reconnected](irc-listener-forgot-its-aliases.md)
@@ -226,9 +252,11 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A listener that was killed while its disk was full lost lines](killed-on-a-full-disk.md)
 - [A known group was called new](known-group-was-called-new.md)
 - [A masked link's label ended a rule at the upgrade](label-ended-an-old-rule.md)
+- [A masked link's label ended a benign verdict at the upgrade](label-ended-an-old-verdict.md)
 - [A relay with a varying lag hid another's slow clock](lagging-relay-hid-a-slow-clock.md)
 - [A freeing that only a lagging relay saw merged two holders](lagging-relay-merged-holders.md)
 - [A lagging relay's copy under a person's later name counted as a stranger's](lagging-relay-used-the-later-name.md)
+- [A search with very many matches counted cut copies](large-search-missed-cut-copies.md)
 - [A line said just before a rename counted twice](last-line-before-rename-counted-twice.md)
 - [Late finds in the readers](late-finds-in-the-readers.md)
 - [Nodes of 0.2.0 that started after the upgraded ones stopped much of ingest](late-old-nodes-stopped-ingest.md)
@@ -247,6 +275,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A link took the host of an address in its path](link-took-the-host-in-its-path.md)
 - [A linked folder was skipped](linked-folder-skipped.md)
 - [A linked log lost the lines that were rotated while the feed was stopped](linked-log-lost-its-rotations.md)
+- [Names in a watch's matches and in a group's changes opened the next holder](listed-names-opened-the-next-holder.md)
 - [A listener vouched for rooms that it did not hear](listener-vouched-for-unheard-rooms.md)
 - [Two listeners vouched for a room that had reopened without them](listeners-vouched-for-a-reopened-room.md)
 - [A listing gave a person's messages after their erasure](listing-outlasted-an-erasure.md)
@@ -259,6 +288,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A long range's group counted messages twice](long-range-counted-acts-twice.md)
 - [A long range's keyword rates were false](long-range-rates-were-false.md)
 - [A long result named the next holders of its spammers' nicks](long-result-blamed-the-next-holder.md)
+- [A long result checked only about 500 quoters](long-result-checked-only-some-quoters.md)
 - [A long result counted messages that were said after its end](long-result-counted-later-messages.md)
 - [The newest long result left out late records](long-result-left-out-late-records.md)
 - [A long result split a renamed person whose line only a slow clock saw](long-result-split-a-renamed-person.md)
@@ -275,7 +305,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A look-up of `NAME (until T)` missed that person's earlier versions](look-up-of-a-former-holder-missed-their-past.md)
 - [One lost part made the whole audit log unreadable](lost-audit-part-hid-the-log.md)
 - [Lost batches of an open window were never copied again](lost-batches-were-never-copied-again.md)
+- [The audit log passed for whole after its key was lost](lost-key-left-no-trace-in-the-audit-log.md)
 - [The allowlist read as empty once every disk was lost](lost-key-read-as-empty.md)
+- [A lost key made webhooks skip later events](lost-key-restarted-the-events-numbers.md)
 - [The lost end of a log passed for a torn write](lost-log-end-passed-for-torn.md)
 - [A lost etcd member kept the ledger full](lost-member-kept-its-space-alarm.md)
 - [Hundreds of lagging relays stalled a range](many-lagging-relays-stalled-a-range.md)
@@ -285,11 +317,14 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A mention after a site hid the site](mention-after-a-site-hid-it.md)
 - [One campaign kept two rows](merged-campaigns-kept-two-rows.md)
 - [With a slow relay, messages were in no range, or in two](message-in-no-range.md)
+- [A time with mixed marks was given an offset](mixed-marks-gave-an-offset.md)
 - [A cut copy counted twice while releases were mixed](mixed-releases-stamps-did-not-meet.md)
 - [A moderator's comments on a record were counted as chat](moderators-comments-counted.md)
 - [Names as people type them found nothing](names-as-people-type-them-found-nothing.md)
+- [A file vouched for the end of the lost one before it](next-file-vouched-for-a-lost-ones-end.md)
 - [On conda's Python the demo failed](no-memfd-on-conda.md)
 - [A cluster on one shared core gave no result for two minutes](no-result-on-a-shared-core.md)
+- [A node without the ledger held its senders](node-without-the-ledger-held-its-senders.md)
 - [Nodes in one container each counted on all its memory](nodes-each-counted-on-a-whole-container.md)
 - [The nodes of one machine each sized their caches for all of it](nodes-of-one-machine-each-cached-for-all-of-it.md)
 - [Records just after a range changed it, and nothing reissued it](nothing-reissued-a-ranges-edge.md)
@@ -311,7 +346,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [One listing killed a node](one-listing-killed-a-node.md)
 - [One of a relay's logs still vouched for another](one-log-vouched-for-another.md)
 - [One of two logs vouched for both](one-log-vouched-for-two.md)
+- [One object that could not be read held up every erasure](one-lost-object-held-up-every-erasure.md)
 - [Crews that posted at one time became one group](one-moment-joined-unrelated-crews.md)
+- [One uncounted range stopped all expiry](one-range-stopped-all-expiry.md)
 - [One row with a room got the rest of its file rejected](one-row-decided-ids-and-rooms.md)
 - [After a power cut, one silent etcd member makes the rest wait](one-silent-member-after-a-power-cut.md)
 - [One token could fill a lane, and a new owner forgot its quotas](one-token-filled-a-lane.md)
@@ -350,8 +387,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A quiet hour covered a file that was left out](quiet-hour-covered-a-missing-file.md)
 - [Lines were lost from a quiet log that moved to another folder](quiet-log-moved-away.md)
 - [Quotations and previews inside a line of Shoal's own were counted](quotations-in-own-lines-counted.md)
+- [Those who quoted a padded raid were its members](quoters-of-a-padded-raid-were-members.md)
 - [Raiders who padded their text were taken for quoters](raiders-who-padded-were-taken-for-quoters.md)
-- [Random kills starve the refresh](random-kills-starve-the-refresh.md)
+- [Random kills starved the refresh](random-kills-starve-the-refresh.md)
 - [Reactions, edits and forwards were counted as replies](reactions-counted-as-replies.md)
 - [A read error at a start condemned sound logs](read-error-at-a-start-condemned-logs.md)
 - [Two seconds of read errors deleted every open window](read-errors-deleted-open-windows.md)
@@ -363,6 +401,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Refusals in the console gave no way on](refusals-in-the-console-gave-no-way-on.md)
 - [A batch that a proxy refused was vouched for](refused-batch-was-vouched-for.md)
 - [Refused queries kept their tables](refused-queries-kept-their-tables.md)
+- [Regulars' accounts that padded a raid were dropped](regulars-accounts-that-padded-were-dropped.md)
 - [A long reissue was cut short by every refresh](reissue-cut-short.md)
 - [A long reissue dropped what had been found of clocks meanwhile](reissue-dropped-findings.md)
 - [A reissue gave a ruled group a new id](reissue-gave-a-ruled-group-a-new-id.md)
@@ -371,18 +410,21 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Relays a few seconds apart split everybody who renamed](relays-apart-split-a-renamer.md)
 - [Two releases read one search differently](releases-read-a-search-differently.md)
 - [Two releases could share one analysis](releases-shared-an-analysis.md)
+- [A host that had been removed kept some access](removed-hosts-kept-access.md)
 - [A renamed group shed its id when its aliases expired](renamed-group-shed-its-id-when-aliases-expired.md)
 - [Renamed members shed their verdict, and strangers inherited it](renames-shed-a-verdict.md)
 - [A renewal that was stopped locked the ledger](renew-cut-short-locked-the-ledger.md)
 - [A repeated drain failed just as its node left](repeated-drain-failed-as-the-node-left.md)
 - [A second erasure with the same time erased nothing](repeated-erasure-with-a-time-erased-nothing.md)
 - [A repeated verdict overruled a colleague](repeated-verdict-overruled-a-colleague.md)
+- [A replaced process made its successor's disk pass for emptied](replaced-process-blanked-its-successor.md)
 - [Replies beside a count were dropped](replies-beside-a-count-were-dropped.md)
 - [Replies that could not be read were not named](replies-in-another-form-unnamed.md)
 - [Replies inside a line of Shoal's own were skipped](replies-in-own-lines-skipped.md)
 - [A query's report left out acknowledged records](report-of-a-query-was-stale.md)
 - [Those who reported a padded raid were its members](reporters-of-a-padded-raid-were-members.md)
 - [People who reported a raid became its members](reporters-of-a-raid-were-members.md)
+- [A rescued pack never expired](rescued-pack-never-expired.md)
 - [Respelt keywords shed a verdict](respelt-keywords-shed-a-verdict.md)
 - [A node that restarted beside a dead mate could not catch up](restart-beside-a-dead-mate.md)
 - [A listener's restart merged two people, or split one](restart-confused-irc-clones.md)
@@ -391,6 +433,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A restore crashed on hosts with punycode names](restore-crashed-on-punycode-hosts.md)
 - [After a restore without messages, one late line emptied published ranges](restore-emptied-published-ranges.md)
 - [A restore erased only the name that had been typed](restore-erased-only-the-typed-name.md)
+- [A restore forgot a stopped feed](restore-forgot-a-stopped-feed.md)
 - [A restore without messages forgot the wrong clocks](restore-forgot-wrong-clocks.md)
 - [A restore hid that a lost window may have had renames](restore-hid-lost-renames.md)
 - [A restore onto more nodes than lanes left some holding nothing](restore-left-new-nodes-idle.md)
@@ -400,11 +443,15 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A restore brought back tokens that the cluster had forgotten revoking](restore-revived-forgotten-tokens.md)
 - [Windows that a backup left out came back as sealed and empty](restore-sealed-lost-windows-as-empty.md)
 - [A restore left out 125 entries of the ledger](restore-skipped-a-batch.md)
+- [A restore undid an erasure by nick](restore-undid-an-erasure-by-nick.md)
 - [A restore brought back revoked tokens and erased people](restore-undid-revocations-and-erasures.md)
 - [A restore used version numbers a second time](restore-used-version-numbers-twice.md)
 - [A restored cluster said that it could go back to 0.2.0, which refused it](restored-cluster-could-not-go-back.md)
+- [A restored cluster could not update a backup that lacked an object](restored-cluster-could-not-update-its-backup.md)
 - [A restored cluster waited for objects that its backup had lacked](restored-cluster-waited-for-lost-objects.md)
 - [A result used the aliases of a window that it listed as a gap](result-used-aliases-of-its-gap.md)
+- [A returned node waited seconds for a roll call](returned-node-waited-for-a-roll.md)
+- [A crew that had been away missed late records for ten seconds](returning-crew-missed-late-records.md)
 - [A ruled group returned without its verdict in an outage](returning-group-lacked-its-verdict.md)
 - [A node that returned from a cut marked its mates away](returning-node-marked-its-mates-away.md)
 - [A revoked host kept its etcd connections while a member was down](revoked-host-kept-its-connections.md)
@@ -419,6 +466,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A rotated log was skipped because its name gave the wrong compression](rotated-log-misnamed-packing.md)
 - [A rotated log was skipped because it began like an old one](rotated-log-taken-for-old.md)
 - [A plain rotation in a flood was taken for a cut, and lost lines](rotation-taken-for-a-cut.md)
+- [Rows beside an empty array were left out](row-taken-for-an-empty-page.md)
 - [A user could forge rows in a table parted by tabs](rows-forged-between-tabs.md)
 - [A rule hid a campaign that added a scam](rule-hid-a-campaign-with-a-scam.md)
 - [A rule hid a page that differed only in another script](rule-hid-a-page-in-another-script.md)
@@ -429,8 +477,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Salvage gave nothing if one window's whole crew was down](salvage-failed-for-one-crew.md)
 - [Salvaged lines lost their relays, which were then called silent](salvaged-lines-lost-their-relays.md)
 - [Lines that were saved were reported as over quota](saved-lines-reported-over-quota.md)
+- [A search and a query gave one range two digests](search-and-query-had-two-digests.md)
 - [A search gave a line to the name's earlier holder](search-gave-a-line-to-the-earlier-holder.md)
-- [A search for a renamed user's line has the whole cluster run a query](search-runs-a-query.md)
+- [A search for a renamed user's line had the whole cluster run a query](search-runs-a-query.md)
 - [A search could take two names for one](search-took-two-names-for-one.md)
 - [Four searches of long texts used up a node's memory](searches-of-long-texts-used-up-memory.md)
 - [Searches used up open files, and nodes exited](searches-used-up-open-files.md)
@@ -438,6 +487,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A second crew inherited the first one's id and verdict](second-crew-took-a-verdict.md)
 - [A second CSV header was skipped, and columns swapped](second-header-swapped-columns.md)
 - [Erasing a person by a second name took that name's other holder](second-name-erased-its-other-holder.md)
+- [Accounts that added a word or a link to a text were dropped](second-script-was-taken-for-quoters.md)
 - [On one machine, a second long stop expired the messages from before the first](second-stop-expired-messages.md)
 - [`send` exited with 0 though it had rejected lines](send-passed-with-rejected-lines.md)
 - [`send` stopped at a cut file](send-stopped-at-cut-file.md)
@@ -463,6 +513,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A row's second place for its room was used too late](spare-room-came-too-late.md)
 - [A sparse file beside the log hung a feed](sparse-file-hung-feed.md)
 - [Search and watches missed spellings that open a site](spellings-of-a-link-were-missed.md)
+- [A query that split a campaign counted only some posts](split-campaign-counted-some-posts.md)
 - [Long runs of accents failed a range](stacked-marks-failed-a-range.md)
 - [One stale read from etcd would have stopped a node](stale-read-would-stop-a-node.md)
 - [Status forgot a failing webhook at a restart](status-forgot-a-failing-webhook.md)
@@ -472,6 +523,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Status passed while a running node's objects were damaged](status-passed-over-rewritten-objects.md)
 - [Status showed users' text to a metrics token](status-quoted-users-text.md)
 - [Status passed for five seconds after an etcd member had gone](status-remembered-a-dead-etcd-member.md)
+- [Status was silent when expiry stopped](status-was-silent-when-expiry-stopped.md)
+- [Status was slow to tell of an erased person's line](status-was-slow-to-tell-of-an-erased-line.md)
 - [A steady reader of a listing was cut off](steady-reader-of-a-listing-was-cut-off.md)
 - [A stop-gap id was given back by names, not by people](stop-gap-ids-ignored-renames.md)
 - [A stopped feed cannot find a cluster whose nodes have all changed](stopped-feed-lost-the-cluster.md)
@@ -483,6 +536,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A call that got a 2xx answer was repeated without end](taken-webhook-call-repeated.md)
 - [Those with the least evidence were ranked as the strongest](talkers-ranked-strongest.md)
 - [Texts were compared as names are](texts-compared-as-names.md)
+- [The queue showed verdicts that had been given up](the-queue-showed-verdicts-that-were-given-up.md)
 - [The queue's draft lost its groups](the-queues-draft-lost-its-groups.md)
 - [Three texts under one id displaced strangers' messages](three-texts-displaced-strangers.md)
 - [A date or the time of day beside it was dropped](time-of-day-dropped.md)
@@ -490,9 +544,12 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Rooms with an id and a title were one room](titled-rooms-were-one-room.md)
 - [The lease on tokens stood still in a suspend](token-lease-slept-through-suspend.md)
 - [A power cut that tore only unsynced bytes left open windows missing](torn-write-condemned-open-windows.md)
+- [The trials allowed too much](trials-allowed-too-much.md)
+- [A truncation while the feed was stopped left no gap](truncation-while-stopped-left-no-gap.md)
 - [A member with twenty nicks made a node load every alias](twenty-nicks-loaded-every-alias.md)
 - [A backlog of 30,000 messages met a cap of two million](twin-cap-met-early.md)
 - [A node without the ledger said that its lanes had no twins](twin-search-by-an-old-calendar.md)
+- [The search for twins paused its node](twin-search-paused-its-node.md)
 - [A search for twins that lacked a window was never repeated](twin-search-with-a-gap-was-final.md)
 - [A change of the horizon made far copies count twice](twins-and-a-changed-horizon.md)
 - [Copies over 1,024 slots late counted twice](twins-beyond-1024-slots.md)
@@ -517,12 +574,14 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An unreadable member list looked absent](unreadable-member-list-looked-absent.md)
 - [One unreadable version blocked every later webhook call](unreadable-version-blocked-webhooks.md)
 - [An unreadable version undid a rule for good](unreadable-version-undid-a-rule.md)
+- [A log that came and went unseen was vouched for](unseen-log-was-vouched-for.md)
 - [A power cut could empty a new cluster's keys](unsynced-folders.md)
 - [An unused array of objects made `send` five times as costly](unused-arrays-slowed-send.md)
 - [An update destroyed the only copy of what a restore had lost](update-destroyed-the-only-copy.md)
 - [An update of a backup with a damaged description dropped its messages](update-dropped-messages-after-damage.md)
 - [The upgrade trial failed now and then](upgrade-trial-failed-now-and-then.md)
 - [A filter by user hid groups when its search failed](user-filter-hid-groups-on-error.md)
+- [A verdict covered a page that differed only in another script](verdict-covered-a-page-in-another-script.md)
 - [A verdict covered 48 people after 12 were shown](verdict-covered-an-unseen-campaign.md)
 - [A verdict given during a refresh was on no result](verdict-during-a-refresh-was-orphaned.md)
 - [After many reissues a verdict landed on an old range](verdict-landed-on-an-old-range.md)
@@ -534,6 +593,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [`verify` failed a sound version after an erasure](verify-failed-after-an-erasure.md)
 - [`shoal verify` refused a version whose messages were retained](verify-refused-retained-messages.md)
 - [Vowel marks hid a Hebrew or Arabic word](vowel-marks-hid-a-word.md)
+- [A watch missed masked links in the lanes of old nodes](watch-missed-masked-links-in-old-lanes.md)
 - [A watch passed over expired windows without counting them](watch-skipped-expired-windows.md)
 - [Watches counted copies twice, and missed messages](watches-had-their-own-idea-of-a-message.md)
 - [After a restore with 0.3.0, the next upgrade took every disk for emptied](way-back-by-restore-emptied-every-disk.md)
@@ -546,3 +606,4 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [One relay's wrong clock dropped other relays' renames](wrong-clock-dropped-real-renames.md)
 - [Two relays with one wrong clock outvoted the right ones](wrong-relays-outvoted-right-ones.md)
 - [A rotated log of several zstd frames was read short](zstd-frames-read-short.md)
+- [Zulip's messages had no room, and some of Telegram's notices counted](zulip-rooms-and-telegram-notices.md)
