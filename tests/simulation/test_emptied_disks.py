@@ -441,6 +441,6 @@ def test_a_replaced_process_that_starts_late_leaves_its_successors_disk_whole():
         await asyncio.sleep(3)
         await stage.restart(successor)
         assert not successor.node.keeper.member._lineage._is_emptied
-        await stage.close()
+        await stage.close(through=successor)
 
     perform(script)

@@ -45,6 +45,7 @@ ASK_AFTER_S = 0.5  # the nodes that have not answered by then, whether they have
 LAST_ANSWER_S = LISTEN_S + 2.0
 STALE_AFTER_S = 10.0  # of a roll, for a caller that was paused or lost the ledger
 ROLL_GAP_S = LISTEN_S + 1.0
+WRITTEN_WITHIN_S = 0.25  # a roll is dated before the ledger has it
 MOST_GAPS_WHEN_AWAY, MOST_GAPS = 4, 16  # between the rolls that a node calls for the same complaint
 RETURNS_WITHIN_ROLLS = 2
 WRITABLE_FOR_S = 10.0  # a disk that has just been given room may soon be full again
@@ -165,7 +166,7 @@ class View:
             gaps = min(max(self._rolls.count - rolls_before - 1, 1) ** 2, most_gaps)
             age_s = self._loop.time() - self._rolled_at
             if complaint and complaint.is_away and self._rolls_while_away <= 1 and self._rolls.count == rolls_before:
-                age_s = max(age_s, self._wall() - self._roll.at)
+                age_s = max(age_s, self._wall() - self._roll.at - WRITTEN_WITHIN_S)
             if complaint and age_s >= gaps * ROLL_GAP_S:
                 self._roll_wanted.fire()
             await asyncio.sleep(LOOK_EVERY_S)
