@@ -9,6 +9,7 @@
 **Fix.** The call notes the member in the ledger, and the cluster revokes it once the node has left and most members run without it. Nodes read the secret from their
 configuration for each link, and `shoal up` or the drain writes a new one. A secret for each node was rejected, since nodes are added by copying a configuration.
 
-**What stays.** With `--keep-etcd` the host is not removed. A member of etcd takes part in every write, so no certificate can keep it from writing.
+**What stays.** The secret is kept while a node is silent. A model that tested this fix had a paused node of 0.5.0 cut off by the change.
+With `--keep-etcd` the host is not removed. A member of etcd takes part in every write, so no certificate can keep it from writing.
 
 **Test.** `tests/access/test_removed_over_http.py`.

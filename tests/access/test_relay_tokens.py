@@ -2,6 +2,9 @@
 
 import pytest
 
+from shoal.client.cluster import Cluster
+from shoal.client.watermarks import Voucher
+from shoal.records.watermark import Watermark
 from tests.support.cluster import call, json_lines, rig, shoal_json
 from tests.support.scripted import END, START, sighting
 from tests.test_known_issues import known
@@ -43,3 +46,11 @@ def test_a_token_sees_no_source_of_a_relay_that_has_its_own(cluster):
     tokens = own, cluster.local.tokens["admin"], cluster.local.tokens["relay"]
     assert [post(each, watermarks=marks).status for each in tokens] == [200, 200, 403]
     assert [b"secret.log" in post(each, wants_gaps=True).body for each in tokens] == [True, True, False]
+
+
+async def test_a_sender_says_once_that_its_token_cannot_vouch(cluster, capsys):
+    shoal_json("token", "add", "r5", "--role", "relay", "--cluster", cluster.directory)
+    async with Cluster.connect(cluster.local.urls, cluster.local.tokens["relay"]) as client:
+        voucher = Voucher(client)
+        assert [await voucher.say([Watermark("r5", END)]) for _ in range(2)] == [False, False]
+    assert capsys.readouterr().err.count("r5 has a token of its own") == 1

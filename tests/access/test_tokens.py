@@ -78,7 +78,12 @@ def test_a_node_that_is_cut_off_from_the_ledger_stops_taking_tokens():
         assert "cannot reach the ledger" in call(cluster.url("n2"), "GET", "/healthz").json()["error"]
         wait_for(lambda: statuses(cluster, token, "/v1/me") == {401, 503}, "the others to hear of the revocation")
         cluster.local.start("etcd2")
-        wait_for(lambda: 200 not in (seen := statuses(cluster, token, "/metrics")) and seen == {401}, "it to be back")
+
+        def is_refused_by_all():
+            with contextlib.suppress(ConnectionError):  # a node that has just learnt of it cuts the call off
+                return statuses(cluster, token, "/metrics") == {401}
+
+        wait_for(is_refused_by_all, "it to be back")
 
 
 def test_a_metrics_token_shows_no_user(cluster, tmp_path):

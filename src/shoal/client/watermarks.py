@@ -18,6 +18,7 @@ import xxhash
 from shoal.client.cluster import Cluster, Refused
 from shoal.records.watermark import LONGEST_RELAY, MOST_RELAYS, DeliveryGap, Watermark, Watermarks, WatermarksTaken
 from shoal.runtime.errors import CommandError
+from shoal.runtime.terminal import note
 
 LOOK_EVERY_S = 0.1
 SAY_EVERY_S = 1.0  # a node takes a late record for a repeat if it has been vouched for, so it should know soon
@@ -55,6 +56,7 @@ class Voucher:
     ) -> None:
         self._cluster, self._prefer = cluster, random.getrandbits(16) if prefer is None else prefer
         self._feed_started, self._started, self._on_answer = started, time.time(), on_answer
+        self._last_refusal = ""
         self.window_s: int | None = None  # once the cluster has answered
 
     async def begin(self, wants_gaps: bool = False, timeout_s: float = PATIENCE_S) -> list[DeliveryGap] | None:
@@ -74,6 +76,9 @@ class Voucher:
                 try:
                     await self._post(Watermarks(some, started, bool(self._feed_started)), timeout_s)
                 except Refused as refusal:
+                    if refusal.status == HTTPStatus.FORBIDDEN and refusal.reason != self._last_refusal:
+                        note(f"warning: the cluster has refused a watermark: {refusal.reason}")
+                        self._last_refusal = refusal.reason
                     if refusal.status != HTTPStatus.BAD_REQUEST or "source" not in refusal.reason:
                         raise
                     await self._post(Watermarks([msgspec.structs.replace(it, source="") for it in some]), timeout_s)

@@ -70,7 +70,7 @@ class LocalFolder:
     def retire(self, names: Iterable[str], staying: Sequence[_StayingNode]) -> None:
         """Removes the configuration of nodes that have left, and gives the others a secret that those never had.
 
-        The secret stays if a node would not follow, since it has an earlier release or a configuration elsewhere.
+        The secret stays if a node may not follow: it is silent, of an earlier release, or configured elsewhere.
         """
         if not (gone := [file for file in map(self.config_file, names) if file.exists()]):
             return
@@ -79,7 +79,7 @@ class LocalFolder:
             files = (each for each in self._configs.glob("*.json") if each not in gone)
             configs = {file: read_config(file, NodeConfig, "a node's configuration") for file in files}
             here, secret = {each.name for each in configs.values()}, new_secret()
-            if all(each.name in here and (each.level or NEW_SECRET_LEVEL) >= NEW_SECRET_LEVEL for each in staying):
+            if all(each.name in here and (each.level or 0) >= NEW_SECRET_LEVEL for each in staying):
                 for file, config in configs.items():
                     write_private(file, replace(config, peer_token=secret))
             for file in gone:
