@@ -1,8 +1,10 @@
 """An erasure that a restore brings along takes the person as the backup knows them."""
 
+import json
 import os
 import time
 
+from shoal.backup import record_files
 from tests.cluster.test_backup import restored
 from tests.erasure.test_finding import BOT, acting, much_later, publish, rename
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -117,8 +119,10 @@ def test_an_entry_that_does_not_say_whether_it_found_anybody_takes_the_backups_o
         shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
         much_later(old, START + 7200)
         shoal("erase", "ann", "--cluster", old.directory)
-    for file in tmp_path.glob("backup/objects/withdrawn/*.json"):  # as release 0.5.0 wrote it
-        file.write_text(file.read_text().replace('"found_nobody": true,', ""))
+    for file in list(tmp_path.glob("backup/objects/withdrawn/*.json")):  # as release 0.5.0 wrote it
+        record = json.loads(file.read_text().replace('"found_nobody": true,', ""))
+        file.unlink()
+        record_files.add(file.parent, record)
     with restored(tmp_path / "backup", tmp_path / "new") as new:
         wait_for(lambda: "erasure_incomplete" in str(new.status()["troubles"]), "status to ask")
         assert new.messages(START, END) == []
