@@ -33,6 +33,16 @@ Every run counted all 6,763,694 messages, and found 36 groups, none of them fals
 
 The sixteen more hops cost little on one machine. Between regions each would cost a crossing.
 
+After the fixes to expiry, far copies and quoters, commit 48cabebc was timed in the same way with seed 9127. Every run counted all
+6,765,640 messages, and found 36 groups, none of them false. The hops and the evidence were as above.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Lag of the first result | 1.57, 1.37 and 1.21 s | 1.36, 1.20 and 1.30 s |
+| Lag of its reissue | 1.23, 1.54 and 1.22 s | 1.42, 1.31 and 1.33 s |
+| Core-seconds for sealing and both | 34, 38 and 30 | 33, 30 and 32 |
+
 ## Not measured
 
-Long passes and searches have not been timed against 0.5.0. The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.
+Long passes and searches have not been timed against 0.5.0. Nor has a query's own search for twins when weeks are retained, or a
+verdict's search of all other verdicts for exceptions. The lags on real machines in [Performance](../docs/performance.md) are from before these fixes.

@@ -218,6 +218,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A document's header was taken for a broken row](header-taken-for-a-row.md)
 - [A disk that had healed counted as emptied at its next start](healed-disk-counted-as-emptied.md)
 - [A copy in a hidden folder doubled an export](hidden-copies-counted.md)
+- [A hidden crowd's row opened when its last version expired](hidden-crowd-opened-at-expiry.md)
 - [A verdict on a group that the allowlist hid kept no case](hidden-group-kept-no-case.md)
 - [`shoal host` left a node down that was stopped on its own](host-left-a-stopped-node-down.md)
 - [A restore undid what had been withdrawn over HTTP on a cluster of hosts](hosts-recorded-no-withdrawals.md)
