@@ -1,5 +1,7 @@
 """Somebody who was left out by name stays out, however the next verdict comes to them."""
 
+from itertools import count
+
 import pytest
 from playwright.sync_api import expect
 
@@ -74,6 +76,53 @@ def test_a_querys_pool_has_its_own_id_and_its_parts_exceptions(cluster):
     assert {id: row.verdict for id, row in desk.rows().items()} == {pool.id: "watch"} | dict.fromkeys(
         parts, "coordinated"
     )
+
+
+def crew_and_splinter(desk):
+    """The crew is ruled on with the bystander, who then goes off with six others. In version 3 all are back."""
+    stayers, leavers = crew_of("stay", 11), ["bystander", *crew_of("leave", 6)]
+    crew = desk.quarter(0, turns(0, stayers + leavers, SCAM))["bystander"]
+    desk.verdict(crew, "coordinated", "a scam")
+    splinter = desk.quarter(1, turns(1, stayers, SCAM), turns(1, leavers, line_of("quux"), 52))["bystander"]
+    assert desk.quarter(2, turns(2, stayers + leavers, SCAM))["bystander"] == crew != splinter
+    return crew, splinter
+
+
+def test_a_verdict_that_only_goes_on_covering_somebody_takes_back_no_exception(cluster):
+    crew, splinter = crew_and_splinter(desk := LongDesk(cluster.directory))
+    desk.verdict(splinter, "coordinated", "a scam", excepting="bystander")
+    desk.verdict(crew, "coordinated", "those who stayed", seen_in=desk.result(2))
+    assert desk.verdict(crew, "coordinated", "all of them").released == left_out(desk, crew) == ["bystander"]
+
+
+def test_a_withdrawal_takes_back_no_exception_of_the_same_second(cluster):
+    crew, splinter = crew_and_splinter(desk := LongDesk(cluster.directory))
+    apart, tries = desk.result(2), count()
+
+    def rule_on_both():
+        first = desk.verdict(crew, "coordinated", reason := f"try {next(tries)}", seen_in=apart)
+        return first.standing.at == desk.verdict(splinter, "watch", reason, excepting="bystander").standing.at
+
+    any(rule_on_both() for _ in range(5))  # a busy machine may never fit them in one, and the rest holds even so
+    desk.withdraw_verdict(crew)
+    desk.verdict_on_all(desk.reach(crew), "coordinated", "after all")
+    assert left_out(desk, crew) == ["bystander"]
+
+
+def test_an_inclusion_lasts_until_somebody_is_left_out_anew(cluster):
+    crew, splinter = crew_and_splinter(desk := LongDesk(cluster.directory))
+    desk.verdict(splinter, "coordinated", "a scam", excepting="bystander")
+    given = desk.verdict(crew, "watch", "one of them", including="bystander")
+    assert desk.verdict(crew, "watch", "one of them", including="bystander").revision == given.revision
+    desk.verdict(splinter, "coordinated", "still a scam")
+    desk.verdict_on_all(desk.reach(crew), "coordinated", "from the queue")
+    desk.verdict(crew, "coordinated", "those who stayed", seen_in=desk.result(2))
+    desk.withdraw_verdict(splinter)
+    assert not desk.verdict(crew, "coordinated", "all of them").released and not left_out(desk, crew)
+
+    desk.verdict(splinter, "coordinated", "a scam", including="bystander")
+    desk.verdict(splinter, "coordinated", "a scam", excepting="bystander")
+    assert desk.verdict(crew, "coordinated", "once more").released == ["bystander"]
 
 
 def visit(page, cluster, id, version):

@@ -7,12 +7,13 @@ if the verdict is undone.
 
 import asyncio
 import contextlib
+from collections import Counter
 from itertools import compress
 
 from shoal.casework.decisions import Decisions, Ruling, Verdicts
-from shoal.casework.member_list import Cover, Lineup, ShownPerson
+from shoal.casework.member_list import Lineup, ShownPerson
 from shoal.casework.member_lists import MemberLists
-from shoal.casework.scope import carried_over
+from shoal.casework.scope import LeftOut, carried_over
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.record import GroupRecord, with_founding_names
@@ -31,31 +32,31 @@ class Bystanders:
         """It reads every verdict, so a call on many groups asks once."""
         return [each for each in await self._decisions.verdicts() if each.group == each.current_id and each.excepting]
 
-    async def among(self, result: Result, group: Group, own: Verdicts, with_exceptions: list[Verdicts]) -> set[str]:
-        """Those of its members, but for any whom its `own` verdict has covered since they were left out."""
+    async def among(self, result: Result, group: Group, own: Verdicts, with_exceptions: list[Verdicts]) -> LeftOut:
+        """Those of its members. An analyst who includes one in its `own` verdict overrides the exceptions so far."""
         others = await self._kin_among([it for it in with_exceptions if it.group != own.current_id], result, group)
         sources = [(own, own.taken_back), *((each, it) for each in others for it in each.excepting)]
         if not (excepting := [(verdicts, it) for verdicts, it in sources if it and it.has_exceptions]):
-            return set()
+            return LeftOut(set(), {})
         find = await self._member_lists.finder([own.group, *(each.group for each in others)])
-        lineup, last, found = await asyncio.to_thread(Lineup.in_result, result, group), own.last_given, set[str]()
+        lineup, found = await asyncio.to_thread(Lineup.in_result, result, group), LeftOut(set(), {})
 
-        async def cover(verdicts: Verdicts, ruling: Ruling) -> Cover:
+        async def excepted(verdicts: Verdicts, ruling: Ruling) -> set[str]:
             member_list = await find(verdicts.current_id, ruling)
-            return await asyncio.to_thread(member_list.cover, lineup) if member_list else Cover([], [])
+            return set((await asyncio.to_thread(member_list.cover, lineup)).excepted if member_list else ())
 
-        decided = (await or_none(cover(own, last)) if last else None) or Cover([], [])
+        last = await or_none(find(own.current_id, own.last_given)) if own.last_given else None
+        included_over = await asyncio.to_thread(last.included_over, lineup) if last else {}
         for verdicts, ruling in excepting:
-            names = set((await cover(verdicts, ruling)).excepted)
-            included = set() if verdicts is own else names.intersection(decided.ruled)
-            back = verdicts.rulings[verdicts.rulings.index(ruling) :: -1]
-            for earlier in (each for each in back if each.verdict and included):
-                then = await or_none(cover(verdicts, earlier))
-                included.intersection_update(then.excepted if then else ())
-                if last and _came_before(earlier, verdicts, last, own):
-                    names -= included
-                    break
-            found |= names
+            names, back = await excepted(verdicts, ruling), _back_from(ruling, verdicts)
+            for name in names if verdicts is not own else ():
+                found.by.setdefault(name, set()).add(back[0][0])
+            ever_since = names & set[str]().union(*included_over.values())
+            for key, earlier in (each for each in back if ever_since):
+                ever_since &= await or_none(excepted(verdicts, earlier)) or set()
+                names -= ever_since.intersection(included_over.get(key, ()))
+                ever_since &= names
+            found.names.update(names)
         return found
 
     async def taken_back(self, own: Verdicts) -> list[ShownPerson]:
@@ -114,8 +115,12 @@ def _is_kin_of(record: GroupRecord, group: Group) -> bool:
     return group.id in record.summary.parts or any(_are_kin(len(it & members), len(it), len(members)) for it in rosters)
 
 
-def _came_before(ruling: Ruling, its: Verdicts, other: Ruling, others: Verdicts) -> bool:
-    """Within one second, the ledger's revisions put two groups' last rulings in order."""
-    if ruling.at != other.at:
-        return ruling.at < other.at
-    return its.revision < others.revision
+def _back_from(ruling: Ruling, verdicts: Verdicts) -> list[tuple[str, Ruling]]:
+    """This verdict and the group's earlier ones, newest first. Each has a key that tells it from those of its second."""
+    keyed, in_second = list[tuple[str, Ruling]](), Counter[int]()
+    for each in (each for each in verdicts.rulings if each.verdict):
+        in_second[each.at] += 1
+        keyed.append((f"{verdicts.current_id}/{each.at}/{in_second[each.at]}", each))
+        if each is ruling:
+            break
+    return keyed[::-1]

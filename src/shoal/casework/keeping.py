@@ -23,7 +23,7 @@ from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
-from shoal.casework.scope import carried_over, leaving_out, members_shown, people_meant
+from shoal.casework.scope import LeftOut, carried_over, leaving_out, members_shown, people_meant
 from shoal.detector.findings import Group
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
@@ -89,11 +89,12 @@ class Keeping:
         *,
         waits_for_case: bool = True,
         call: str | None = None,
+        nearby: LeftOut | None = None,
     ) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
         `ended` is how many erasures had ended before the group was `found`. The reason may have been written before
-        one, so it is cleared as those in the ledger were.
+        one, so it is cleared as those in the ledger were. A caller that has just found who is left out `nearby` says so.
         """
         verdict = replace(verdict, reason=self._calendar.erased.from_text(verdict.reason))
         if found is None:
@@ -101,7 +102,7 @@ class Keeping:
                 raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
             return await self._decisions.rule(id, verdict, by, seen, call=call)
         deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
-        verdicts = await self._give(id, verdict, found, by, seen, ended, call)
+        verdicts = await self._give(id, verdict, found, by, seen, ended, call, nearby)
         if waits_for_case:
             await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
         else:
@@ -109,13 +110,21 @@ class Keeping:
         return verdicts
 
     async def _give(
-        self, id: str, verdict: NewVerdict, found: Found, by: str, seen: int | None, ended: int, call: str | None
+        self,
+        id: str,
+        verdict: NewVerdict,
+        found: Found,
+        by: str,
+        seen: int | None,
+        ended: int,
+        call: str | None,
+        nearby: LeftOut | None,
     ) -> Verdicts:
         """A member list builds on the last one, so it is made again if a colleague has ruled meanwhile."""
         basis = await self._basis_of(*found)
         while True:
             before = await self._decisions.verdicts_on(id)
-            member_list = await self._store_member_list(verdict, before, *found, ended)
+            member_list = await self._store_member_list(verdict, before, *found, ended, nearby)
             try:
                 revision = before.revision if seen is None else seen
                 return await self._decisions.rule(id, verdict, by, revision, basis, member_list, call)
@@ -140,7 +149,7 @@ class Keeping:
             await self._keep(result, group, ended)
 
     async def _store_member_list(
-        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int
+        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int, nearby: LeftOut | None
     ) -> MemberListSize | UnsetType:
         """A verdict can do without one only if it is on just those whom its case will show."""
         lists, in_case = self._member_lists, members_shown(result, group, await self._decisions.allowlist())
@@ -151,13 +160,17 @@ class Keeping:
             raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
         is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
         carried = carried_over(earlier, is_same_verdict=is_same)
-        nearby, undone = set[str](), await self.bystanders.taken_back(before)
-        if not {*verdict.excepted, *verdict.include}.issuperset(shown):
-            nearby = await self.bystanders.among(result, group, before, await self.bystanders.with_exceptions())
-        if nearby or undone:
-            lineup = Lineup.in_result(result, replace(group, members=sorted(nearby)))
+        undone = await self.bystanders.taken_back(before)
+        if nearby is None:
+            finding = self.bystanders.among(result, group, before, await self.bystanders.with_exceptions())
+            names_everybody = {*verdict.excepted, *verdict.include}.issuperset(shown)
+            nearby = await (or_none(finding) if names_everybody else finding) or LeftOut(set(), {})
+        if nearby.names or undone:
+            lineup = Lineup.in_result(result, replace(group, members=sorted(nearby.names)))
             carried = await asyncio.to_thread(leaving_out, carried, lineup, undone)
         people = await asyncio.to_thread(people_meant, verdict, shown, result, group, carried)
+        if nearby.by:
+            people = await asyncio.to_thread(nearby.noted_in, people, result, group)
         excepted, others = sum(each.is_excepted for each in people), max(len(people) - len(shown), 0)
         needs_member_list = bool(excepted or others) or set(shown) != set(in_case)
         if not lists.can_store:

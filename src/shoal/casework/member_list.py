@@ -31,10 +31,14 @@ class Label(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
-    """One person. The first label is from the verdict's range, and the rest follow their renames since."""
+    """One person. The first label is from the verdict's range, and the rest follow their renames since.
+
+    `included_over` has the keys of the verdicts on other groups that left them out, and that an analyst has overridden.
+    """
 
     labels: tuple[Label, ...]
     is_excepted: bool = False
+    included_over: tuple[str, ...] = ()
 
     @property
     def name(self) -> str:
@@ -166,6 +170,14 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
         excepted = among(each for each in self.people if each.is_excepted)
         ruled = among(each for each in self.people if not each.is_excepted) - excepted
         return Cover(sorted(ruled), sorted(lineup.labels.keys() - ruled), sorted(excepted))
+
+    def included_over(self, lineup: Lineup) -> dict[str, set[str]]:
+        """The members who were included although another verdict had left them out, by that verdict's key."""
+        members = dict[str, set[str]]()
+        for person in (each for each in self.people if not each.is_excepted):
+            for key in person.included_over:
+                members.setdefault(key, set()).update(lineup.names_of(person))
+        return members
 
     def as_known(self, id: str, basis: Basis) -> Known:
         """The group as it was shown with the verdict that has this basis."""

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,6 +12,26 @@ from shoal.casework.report import Report, report_of
 from shoal.detector.findings import Group
 from shoal.identity.names import as_shown
 from shoal.refresh.result import Result
+
+
+class LeftOut(NamedTuple):
+    """The `names` of a group's members whom other verdicts keep out of its own.
+
+    `by` has the keys of the verdicts on its kin that leave each member out, even if an analyst has overridden them.
+    """
+
+    names: set[str]
+    by: dict[str, set[str]]
+
+    def noted_in(self, people: Iterable[ShownPerson], result: Result, group: Group) -> list[ShownPerson]:
+        """Whoever is covered in spite of those verdicts has been included by name, now or earlier."""
+        lineup = Lineup.in_result(result, group)
+
+        def noted(person: ShownPerson) -> ShownPerson:
+            keys = {key for name in lineup.names_of(person) for key in self.by.get(name, ())}
+            return replace(person, included_over=tuple(sorted(keys))) if keys else person
+
+        return [replace(each, included_over=()) if each.is_excepted else noted(each) for each in people]
 
 
 def members_shown(result: Result, group: Group, allowlist: Allowlist) -> list[str]:

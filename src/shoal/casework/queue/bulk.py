@@ -14,7 +14,7 @@ from shoal.casework.member_list import Lineup
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.queue.claims import Claims
 from shoal.casework.report import Report
-from shoal.casework.scope import members_shown
+from shoal.casework.scope import LeftOut, members_shown
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import few_at_a_time, or_none
 
@@ -101,7 +101,7 @@ class BulkRuling:
         reached = await self._reacher(ids)
 
         async def one(id: str) -> GroupReached:
-            return await reached(id, _known(id, await (find or self._keeping.meant_by)(id)))
+            return (await reached(id, _known(id, await (find or self._keeping.meant_by)(id))))[0]
 
         groups = sorted(await few_at_a_time(one, set(ids), AT_ONCE), key=lambda each: ids.index(each.id))
         return await asyncio.to_thread(VerdictReach.of, groups)
@@ -112,7 +112,7 @@ class BulkRuling:
 
         async def rule(shown: GroupSeen) -> None:
             found = await self._keeping.in_version(shown.version, shown.id) if shown.version else None
-            now = await reached(
+            now, nearby = await reached(
                 shown.id, found := found or _known(shown.id, await self._keeping.after_expiry(shown.id))
             )
             if now.assignee not in (None, by):
@@ -122,7 +122,9 @@ class BulkRuling:
             verdict = NewVerdict(
                 asked.verdict, asked.reason, asked.by, now.excepted, [*now.members, *now.excepted], now.members
             )
-            await self._keeping.rule(shown.id, verdict, found, by, shown.seen, ended, waits_for_case=False)
+            await self._keeping.rule(
+                shown.id, verdict, found, by, shown.seen, ended, waits_for_case=False, nearby=nearby
+            )
 
         async def refusal(shown: GroupSeen) -> tuple[str, str | None]:
             try:
@@ -135,14 +137,14 @@ class BulkRuling:
         await self._claims.release(ruled := [id for id, why in refusals.items() if not why])
         return BulkOutcome(ruled, {id: why for id, why in refusals.items() if why})
 
-    async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[GroupReached]]:
+    async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[tuple[GroupReached, LeftOut]]]:
         verdicts = {each.group: each for each in await self._decisions.verdicts_of(ids)}
         with_exceptions = await self._keeping.bystanders.with_exceptions()
         allowlist, claims, find = await asyncio.gather(
             self._decisions.allowlist(), self._claims.read(), self._member_lists.finder(ids)
         )
 
-        async def reached(id: str, found: Found) -> GroupReached:
+        async def reached(id: str, found: Found) -> tuple[GroupReached, LeftOut]:
             (result, group), own = found, verdicts[id]
             ruling, claim = own.standing, claims.get(own.current_id)
             last, member_list = own.last_given, None
@@ -155,7 +157,7 @@ class BulkRuling:
             def described() -> GroupReached:
                 shown = set(members_shown(result, group, allowlist))
                 lineup = Lineup.in_result(result, group)
-                left_out = nearby.union(member_list.cover(lineup).excepted if member_list else ())
+                left_out = nearby.names.union(member_list.cover(lineup).excepted if member_list else ())
                 covered = (
                     [each for each in member_list.people if not each.is_excepted] if member_list and ruling else []
                 )
@@ -173,6 +175,6 @@ class BulkRuling:
                     others=sorted({each.name for each in covered if shown.isdisjoint(lineup.names_of(each))}),
                 )
 
-            return await asyncio.to_thread(described)
+            return await asyncio.to_thread(described), nearby
 
         return reached

@@ -68,7 +68,9 @@ class GroupQueue:
         )
         shown = await asyncio.to_thread(_less_allowlist, groups, listed, allowlist)
         unruled = (each for each in shown.values() if not each.ruling)
-        by_rule = ((each.id, self._rules.rule_hiding(same.ids_of(each.id), each.version)) for each in unruled)
+        by_rule = (
+            (each.id, self._rules.rule_hiding(same.ids_of(each.id), each.version_from(head.oldest))) for each in unruled
+        )
         hidden = await asyncio.to_thread(lambda: {id: rule for id, rule in by_rule if rule})
         every = WholeQueue(shown, claims, hidden, head.oldest, len(groups) - len(shown), _unread(self._archive, head))
         return every, PooledRows(shown, hidden, same)

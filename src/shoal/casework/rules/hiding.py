@@ -130,6 +130,11 @@ class RuleHiding:
         row = self.versions[version].groups.get(group) if version in self.versions else None
         return row.rule if row and row.rule in self._live else None
 
+    def last_hiding(self, ids: Sequence[str]) -> int:
+        """The newest retained version in which a rule hid the group, or 0."""
+        last = max(self._last_hidden.get(id, 0) for id in ids)
+        return last if last >= self._series.head.oldest else 0
+
     def has_escaped_after(self, ids: Sequence[str], version: int) -> bool:
         return any(self._last_escape.get(id, 0) > version for id in ids)
 

@@ -100,8 +100,15 @@ class BenignRules:
         """That of the version's series."""
         return self._long_hiding if is_long(version) else self.hiding
 
-    def rule_hiding(self, ids: Sequence[str], version: int) -> str | None:
-        """The rule that hid a group in its last version, unless it has escaped in another, such as a reissue."""
+    def rule_hiding(self, ids: Sequence[str], version: int | None) -> str | None:
+        """The rule that hid a group in its last version, unless it has escaped in another, such as a reissue.
+
+        A long result or the reissue of an earlier range may outlast that version. The group then goes by those.
+        """
+        if version is None:
+            if self.hiding.has_escaped_after(ids, self.hiding.last_hiding(ids) or self._archive.head.oldest - 1):
+                return None
+            version = self.hiding.last_hiding(ids) or self._long_hiding.last_hiding(ids)
         hiding = self.hiding_in(version)
         rule = next(filter(None, (hiding.rule_for(id, version) for id in ids)), None)
         return None if rule and hiding.has_escaped_after(ids, version) else rule
