@@ -93,6 +93,26 @@ def work_on_pools(result, desk, model, rng):
             work_on(group.id, group.members, desk, model, rng, result)
 
 
+def until_reissued(desk, period):
+    """Its late records belong to the period before, and so to the long result too if that ended an hour."""
+
+    def has_them(**series):
+        own = [it["version"] for it in desk.get("results", **series)["versions"] if it["to"] == start_of(period)]
+        return desk.get(f"results/{max(own)}")["read_through"] > start_of(period)
+
+    wait_for(has_them, "the reissue")
+    if period % 4 == 0:
+        wait_for(lambda: has_them(long="true"), "the long result's reissue")
+
+
+def until_expired(desk, period):
+    """Those of the first two hours do. A later range may have been reissued since the gap."""
+    wait_for(
+        lambda: not period or all(it["to"] > start_of(8) for it in desk.get("results")["versions"]),
+        "the results to expire",
+    )
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_reports_the_queue_exports_and_events_agree_with_a_model(seed):
     rng, model, late = random.Random(seed), Model(), []
@@ -114,6 +134,7 @@ def test_reports_the_queue_exports_and_events_agree_with_a_model(seed):
                 desk.quarter(period, records[5:], late),
                 records[:5] if period + 1 in PERIODS else [],
             )
+            (until_reissued if period - 1 in PERIODS else until_expired)(desk, period)
             for id in dict.fromkeys(id for name, id in sorted(ids.items()) if not name.startswith("fan")):
                 shown = [name for name in ids if ids[name] == id]
                 model.crews.setdefault(id, {name[:-2] for name in shown})
