@@ -116,7 +116,7 @@ def _is_kin_of(record: GroupRecord, group: Group) -> bool:
 
 
 def _back_from(ruling: Ruling, verdicts: Verdicts) -> list[tuple[str, Ruling]]:
-    """This verdict and the group's earlier ones, newest first. Each has a key that tells it from those of its second."""
+    """This verdict and the group's earlier ones, newest first. Each has a key of its own."""
     keyed, in_second = list[tuple[str, Ruling]](), Counter[int]()
     for each in (each for each in verdicts.rulings if each.verdict):
         in_second[each.at] += 1

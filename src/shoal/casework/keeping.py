@@ -94,7 +94,7 @@ class Keeping:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
         `ended` is how many erasures had ended before the group was `found`. The reason may have been written before
-        one, so it is cleared as those in the ledger were. A caller that has just found who is left out `nearby` says so.
+        one, so it is cleared as those in the ledger were. A caller may know who is left out `nearby`.
         """
         verdict = replace(verdict, reason=self._calendar.erased.from_text(verdict.reason))
         if found is None:
