@@ -113,6 +113,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 
 - [The figures of release 0.1.0](figures-0.1.0.md)
 - [The shorter refresh on 400 machines](four-hundred-machines.md)
+- [Faults on a hundred nodes of one machine](hundred-nodes.md)
 - [From 319 machines to 400 and 1,000](thousand-machines.md)
 - [A third off a seat's CPU](seat-cpu.md)
 - [Seats as child processes, and failure that is seen and not inferred](seat-processes.md)
