@@ -2,7 +2,7 @@
 
 **Problem.** A power cut, a lost rack, a split, a frozen node and a start of everything at once had been tried on real machines only before the fixes of 0.6.0. No such machines were at hand for those fixes.
 
-**Method.** One machine with 32 cores ran 100 nodes with TLS, three zones and three etcd members. Other tests shared it, with a load of up to 44, and there was one run of each fault. So the counts are evidence, and the times are not a measure of the product.
+**Method.** One machine with 32 cores ran 100 nodes with TLS. For the faults they had three zones and three etcd members. The power cut kills every process at once, so it tears no writes. Other tests shared it, with a load of up to 44, and there was one run of each fault. So the counts are evidence, and the times are not a measure of the product.
 
     python -m benchmarks.starting --nodes 100
     python -m benchmarks.faults --nodes 100 --rate 2000 --periods 1 --faults power_cut third_silent split one_frozen
