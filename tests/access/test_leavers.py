@@ -151,6 +151,25 @@ async def test_two_drains_never_take_the_ledgers_quorum(site):
     assert (await site.nodes("renew", site.address(3)))[0] == 1
 
 
+async def test_a_drain_counts_the_member_of_a_host_that_is_draining_already(tmp_path):
+    with Site.at(tmp_path) as site:
+        settings = ["--clock", START, "--window", 10, "--every", 600]  # the clock stands, so no drain ends
+        assert (await shoal("init", *map(site.address, range(1, 6)), "--dir", site.operator, *settings))[0] == 0
+        for number in range(1, 6):
+            site.start(number)
+        await all_up(site)
+        assert (await site.nodes("drain", "n0", "--no-wait"))[0] == 0
+
+        async def states():
+            status = json.loads(await site.request("admin", "GET", "/v1/status"))
+            return [node["state"] for node in status["nodes"]]
+
+        await eventually(states, ["draining", *["up"] * 4])
+        status, said = await site.nodes("drain", "n1", "--no-wait")
+        assert status == 1 and "would stop without" in said
+        assert (await site.nodes("drain", "n4", "--no-wait"))[0] == 0
+
+
 async def test_a_client_with_an_old_file_sends_no_token_to_a_revoked_host_that_is_all_it_can_reach(site):
     async def old_host(request):
         tokens.append(request.headers.get("Authorization"))

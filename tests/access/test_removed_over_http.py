@@ -4,6 +4,8 @@ import asyncio
 import json
 import shutil
 
+import pytest
+
 from shoal.node.rpc.dialler import PATH
 from tests.access.test_leavers import site as site
 from tests.cluster.test_backup import restored
@@ -12,7 +14,8 @@ from tests.support.scripted import START, sighting
 from tests.support.site import Folder, eventually, shoal
 
 
-async def test_its_host_loses_the_etcd_member_as_soon_as_the_ledger_can_spare_that(site):
+@pytest.mark.parametrize("is_kept", [False, True])
+async def test_its_host_loses_the_etcd_member_as_soon_as_the_ledger_can_spare_that(site, is_kept):
     async def is_waiting():
         return b"would stop without the member on 127.0.0.1" in await site.request("admin", "GET", "/v1/status")
 
@@ -26,6 +29,11 @@ async def test_its_host_loses_the_etcd_member_as_soon_as_the_ledger_can_spare_th
     await site.request("admin", "DELETE", "/v1/nodes/n0")
     await eventually(is_waiting, True)
     assert 2 in await member.members() or 1 in await member.members()
+    if is_kept:
+        assert (await site.nodes("drain", "n0", "--keep-etcd"))[0] == 0
+        await eventually(is_waiting, False)
+        assert len(json.loads(await site.request("admin", "GET", "/v1/revocations"))["serials"]) == 1
+        return
 
     await site.stop(3)
     site.start(3)
@@ -67,5 +75,7 @@ def test_the_secret_that_a_node_of_shoal_up_had_opens_no_link_once_it_has_left(t
         assert links(old) and ask("DELETE", "/v1/nodes/n3").status == 200
         wait_for(has_left, "n3 to leave")
         assert not links(old) and links(json.loads((site / "config" / "n1.json").read_text())["peer_token"])
+        assert asyncio.run(shoal("nodes", "drain", "n3", "--cluster", site))[0] == 0
+        assert asyncio.run(shoal("nodes", "drain", "n9", "--cluster", site))[0] == 1
     with up(site):
         wait_for(lambda: ask("POST", "/v1/records", sighting("after", next(times) - 100)).status == 200, "a record")

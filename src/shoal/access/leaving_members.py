@@ -35,7 +35,9 @@ class LeavingMembers:
         """Before the node is drained, or given a new address. The last word on its member counts."""
         await self._calendar.refresh()
         roster, url = self._calendar.roster, self._calendar.urls.get(node)
-        for member in (each for each, at in self._urls.items() if url and URL(at).host == URL(url).host):
+        for member in (
+            each for each, at in self._urls.items() if (URL(at).host == URL(url).host if url else keep_etcd)
+        ):
             key, serial = f"{PREFIX}{member}/{node}", (await read_table(self._ledger))[0].members.get(member)
             await self._ledger.delete(key, key + "\1")
             if url and serial and not keep_etcd:

@@ -41,6 +41,15 @@ class _Nodes(msgspec.Struct):
     nodes: list[Member]
 
 
+class _State(msgspec.Struct):
+    name: str
+    state: str
+
+
+class _States(msgspec.Struct):
+    nodes: list[_State]
+
+
 async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool, keep_etcd: bool) -> None:
     """A node joins only once it answers: until then it would leave its crews a member short."""
     require_distinct(hosts)
@@ -148,7 +157,7 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
                 _require_listed(name, roster)
         if not keep_etcd:
             await _require_spare_members(directory, cluster, names, roster)
-        for name in [name for name in names if name in roster]:
+        for name in [name for name in names if name in roster or keep_etcd]:
             await _start_draining(cluster, name, keep_etcd)
         while roster.keys() & names:
             if not wait:
@@ -167,7 +176,7 @@ async def drain(directory: Path, names: Sequence[str], wait: bool, keep_etcd: bo
 
 
 async def _start_draining(cluster: Cluster, name: str, keep_etcd: bool) -> None:
-    """A node that was draining already can leave at any moment, also between two tries of this call."""
+    """The node may have left already. The call then only takes back a revocation of its member that still waits."""
     try:
         await cluster.request("DELETE", f"/v1/nodes/{quote(name, safe='')}" + KEEPING * keep_etcd)
     except Refused as refusal:
@@ -180,7 +189,7 @@ async def _start_draining(cluster: Cluster, name: str, keep_etcd: bool) -> None:
 def _was_made(directory: Path, name: str) -> bool:
     """Such a node may have left already, in a drain that is now run again."""
     if not (directory / DEPLOYMENT_FILE).exists():
-        return LocalFolder(directory).config_file(name).exists()
+        return LocalFolder(directory).has_had(name)
     return name in {f"n{number}" for number in range(Deployment.read(directory).names_used)}
 
 
@@ -190,8 +199,12 @@ async def _require_spare_members(
     leaving = [roster[name] for name in names if name in roster]
     staying = [node for node in roster.values() if node.name not in names]
     if (directory / DEPLOYMENT_FILE).exists():
-        members = members_leaving([folder_of(directory, node) for node in leaving], staying)
-        await require_spare(cluster, members, ", or give --keep-etcd to drain only the node")
+        states = (await cluster.get("/v1/status", _States)).nodes
+        draining = [node for node in staying if _State(node.name, "draining") in states]
+        folders = [folder_of(directory, node) for node in leaving + draining]
+        members = members_leaving(folders, (node for node in staying if node not in draining))
+        if members.keys() & folders[: len(leaving)]:
+            await require_spare(cluster, members, ", or give --keep-etcd to drain only the node")
         return
     machines = {address_of(node.url) for node in leaving} - {address_of(node.url) for node in staying}
     if with_member := sorted(machines & set(map(address_of, await ledger_members(cluster)))):

@@ -21,6 +21,7 @@ from shoal.runtime.syncing import sync
 from shoal.windows.settings import Member, Settings
 
 NEW_SECRET_LEVEL = 6  # a node of release 0.5.0 reads the secret only as it starts
+LEFT = ".left"  # an empty file takes the place of a drained node's configuration
 
 
 class _StayingNode(Struct):
@@ -47,6 +48,10 @@ class LocalFolder:
 
     def config_file(self, name: str) -> Path:
         return self._configs / f"{name}.json"
+
+    def has_had(self, name: str) -> bool:
+        file = self.config_file(name)
+        return file.exists() or file.with_suffix(LEFT).exists()
 
     def argv(self, name: str) -> list[str]:
         return [sys.executable, "-P", "-m", "shoal", "node", "--config", str(self.config_file(name))]
@@ -83,6 +88,7 @@ class LocalFolder:
                 for file, config in configs.items():
                     write_private(file, replace(config, peer_token=secret))
             for file in gone:
+                file.with_suffix(LEFT).touch()
                 file.unlink(missing_ok=True)
         finally:
             os.close(lock)
