@@ -34,6 +34,15 @@ def straddling(crew, border):
     ]
 
 
+def in_step(crew, border):
+    """They share no words, but three moments on each side, which are too few to make a group."""
+    return [
+        sighting(f"{name}-{moment}", border + moment, name, f"{name}at{abs(moment)}", f"#room{(number + wave) % 20}")
+        for number, name in enumerate(names_of(crew))
+        for wave, moment in enumerate((-262, -171, -58, 47, 133, 251))
+    ]
+
+
 def listed(directory):
     return {each["version"]: each for each in shoal_json("versions", "--cluster", directory)}
 
@@ -48,13 +57,14 @@ def ids_of(cluster):
 
 
 def test_a_group_that_no_other_result_has_is_forgotten_with_them():
-    """A long result would have it, as the next test shows."""
-    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, long_every_s=0) as cluster:
+    """Long results have no timing groups."""
+    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S) as cluster:
         for period in 0, 1:
-            live(cluster, period, straddling("brief", start_of(1)))
+            live(cluster, period, in_step("brief", start_of(1)))
         wait_for(lambda: kinds_with(cluster, "brief00") and rows(cluster), "its record")
         cluster.kill("n1")
         cluster.close_through(start_of(7))
+        assert not long_result(cluster, lambda each: each["to"] == start_of(4))["groups"]
         wait_for(lambda: not rows(cluster), "its row to go")
         cluster.local.start("n1")
         wait_for(
