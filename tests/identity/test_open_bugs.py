@@ -2,12 +2,13 @@
 
 import pytest
 
+import shoal
 from shoal.records.question import Question
 from tests.identity.test_contract import lines_of, ours, reported
 from tests.identity.test_people import count, path, rows, said
 from tests.identity.test_rules import AT, CUT, LONG, background
 from tests.support.cluster import rig
-from tests.support.scripted import END, START
+from tests.support.scripted import END, START, sighting
 from tests.test_known_issues import known
 
 
@@ -46,3 +47,16 @@ def test_ranges_count_far_copies_that_name_no_relay_as_the_whole_time_does():
     copies = [said("a", 110.0), said("a", 390.0)]
     ranges = [rows(count(copies, [], question=Question(at, at + 100), since=at - 100)) for at in (100, 200, 300)]
     assert sum(map(len, ranges)) == len(rows(count(copies, [], question=Question(100, 400))))
+
+
+@known("They may also be two spellings of one name.")
+def test_two_users_whose_ids_differ_only_in_case_are_two_people():
+    assert shoal.analyze([sighting(1, AT, "aB3x"), sighting(2, AT + 9, "Ab3X")]).users == 2
+
+
+@known("A relay that lags by that gap, beside one that cuts texts, gives the same records.")
+def test_edits_that_only_add_words_and_all_follow_by_one_gap_on_another_relay_each_count():
+    lines = []
+    for n in range(20):
+        lines += lines_of([("a", AT + 5 * n, f"w{n:02} says"), ("b", AT + 5 * n + 7, f"w{n:02} says more")], n)
+    assert shoal.analyze(lines).messages == 40
