@@ -174,6 +174,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two etcd members that joined together hung](etcd-members-hung-joining-together.md)
 - [A restart and one lost disk ended the ledger](etcd-restart-gave-up-a-good-disk.md)
 - [The evidence for a version of 0.1.0 lacked a renamed member](evidence-of-the-first-release-lacked-a-member.md)
+- [A withdrawal passed for taking back an exception](exception-lost-to-the-order-of-verdicts.md)
 - [An exception for a hidden member was dropped](exception-of-a-hidden-member-was-dropped.md)
 - [Exceptions were lost between a pool and its part](exceptions-were-lost-between-pool-and-part.md)
 - [Evidence did not say that part of it had expired](expired-evidence-went-unsaid.md)
@@ -196,6 +197,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [After an outage, feeds sent their oldest lines first](feed-replayed-oldest-first.md)
 - [The central run counted rows twice if their file was named twice](file-named-twice-counted-twice.md)
 - [Two rooms that hold only the same flood count as one](files-that-look-like-one-room.md)
+- [A drain of a local node could not be run again](finished-local-drain-was-unknown.md)
 - [A group's first case, and a new one, could be deleted](first-case-was-deleted.md)
 - [A CSV with `author_id` and `author.id` was refused](flattened-column-refused.md)
 - [One flipped bit kept a node down, and it blamed the ledger](flipped-bit-blamed-the-ledger.md)
@@ -401,6 +403,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A refresh waited behind tables that were out of date](refresh-waited-behind-old-tables.md)
 - [Refusals in the console gave no way on](refusals-in-the-console-gave-no-way-on.md)
 - [A batch that a proxy refused was vouched for](refused-batch-was-vouched-for.md)
+- [A drain that was refused still cost the ledger its member](refused-drain-still-revoked-a-member.md)
 - [Refused queries kept their tables](refused-queries-kept-their-tables.md)
 - [Regulars' accounts that padded a raid were dropped](regulars-accounts-that-padded-were-dropped.md)
 - [A long reissue was cut short by every refresh](reissue-cut-short.md)
