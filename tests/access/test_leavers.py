@@ -10,6 +10,7 @@ from aiohttp import web
 
 from shoal.access.gate import CONFIRM_EVERY_S
 from shoal.client.cluster import Cluster, Unavailable
+from tests.support.scripted import sighting
 from tests.support.site import PATIENCE_S, START, Folder, Site, all_up, eventually, shoal
 
 
@@ -153,11 +154,13 @@ async def test_two_drains_never_take_the_ledgers_quorum(site):
 
 async def test_a_drain_counts_the_member_of_a_host_that_is_draining_already(tmp_path):
     with Site.at(tmp_path) as site:
-        settings = ["--clock", START, "--window", 10, "--every", 600]  # the clock stands, so no drain ends
+        settings = ["--clock", START, "--window", 10, "--every", 600]  # the clock stands, so windows stay open
         assert (await shoal("init", *map(site.address, range(1, 6)), "--dir", site.operator, *settings))[0] == 0
         for number in range(1, 6):
             site.start(number)
         await all_up(site)
+        for user in range(40):
+            await site.request("admin", "POST", "/v1/records", json=sighting(str(user), START, f"user{user}"))
         assert (await site.nodes("drain", "n0", "--no-wait"))[0] == 0
 
         async def states():

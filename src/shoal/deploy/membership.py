@@ -43,7 +43,7 @@ class _Nodes(msgspec.Struct):
 
 class _State(msgspec.Struct):
     name: str
-    state: str
+    state: str = "up"
 
 
 class _States(msgspec.Struct):
