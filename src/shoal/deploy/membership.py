@@ -41,13 +41,13 @@ class _Nodes(msgspec.Struct):
     nodes: list[Member]
 
 
-class _State(msgspec.Struct):
+class _NodeState(msgspec.Struct):
     name: str
     state: str = "up"
 
 
-class _States(msgspec.Struct):
-    nodes: list[_State]
+class _NodeStates(msgspec.Struct):
+    nodes: list[_NodeState]
 
 
 async def add(directory: Path, hosts: Sequence[Host], replaced: str | None, wait: bool, keep_etcd: bool) -> None:
@@ -199,8 +199,8 @@ async def _require_spare_members(
     leaving = [roster[name] for name in names if name in roster]
     staying = [node for node in roster.values() if node.name not in names]
     if (directory / DEPLOYMENT_FILE).exists():
-        states = (await cluster.get("/v1/status", _States)).nodes
-        draining = [node for node in staying if _State(node.name, "draining") in states]
+        states = (await cluster.get("/v1/status", _NodeStates)).nodes
+        draining = [node for node in staying if _NodeState(node.name, "draining") in states]
         folders = [folder_of(directory, node) for node in leaving + draining]
         members = members_leaving(folders, (node for node in staying if node not in draining))
         if members.keys() & folders[: len(leaving)]:
