@@ -113,14 +113,17 @@ def test_while_nodes_are_killed_and_started_in_turn_those_that_have_had_their_tu
         wait_for(lambda: len(seated(folder, 1)) == NODES - 1, "the second attempt")
         cluster.local.start(victims[0])
         wait_for(lambda: are_all_back(cluster), "its return")
+        for path in folder.glob("*.sat-in-*"):
+            path.unlink()  # the lead may pass to a node that started later, which numbers its attempts anew
         cluster.kill(victims[1])
-        wait_for(lambda: len(seated(folder, 2)) == 3, "the third attempt")
-        assert victims[0] in seated(folder, 2)
-        for name in set(cluster.names) - seated(folder, 2) - {LEAD, victims[1]}:
+        wait_for(lambda: len(seated(folder, "*")) == 3, "the third attempt")
+        [(lead, hosts)] = attempts(folder)[2:]
+        assert {victims[0], lead} <= hosts == seated(folder, "*")
+        for name in set(cluster.names) - hosts - {victims[1]}:
             cluster.kill(name)
         (folder / "go").touch()
-        result = cluster.latest(node=LEAD)
-    assert (result["messages"], result["cost"]["attempts"]) == (saved, 3)
+        result = cluster.latest(node=lead)
+        assert (result["messages"], result["cost"]["lead"], len(attempts(folder))) == (saved, lead, 3)
 
 
 def attempts(folder):

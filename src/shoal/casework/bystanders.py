@@ -13,7 +13,7 @@ from itertools import compress
 from shoal.casework.decisions import Decisions, Ruling, Verdicts
 from shoal.casework.member_list import Lineup, ShownPerson
 from shoal.casework.member_lists import MemberLists
-from shoal.casework.scope import LeftOut, carried_over
+from shoal.casework.scope import KeptOut, carried_over
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.record import GroupRecord, with_founding_names
@@ -32,14 +32,14 @@ class Bystanders:
         """It reads every verdict, so a call on many groups asks once."""
         return [each for each in await self._decisions.verdicts() if each.group == each.current_id and each.excepting]
 
-    async def among(self, result: Result, group: Group, own: Verdicts, with_exceptions: list[Verdicts]) -> LeftOut:
+    async def among(self, result: Result, group: Group, own: Verdicts, with_exceptions: list[Verdicts]) -> KeptOut:
         """Those of its members. An analyst who includes one in its `own` verdict overrides the exceptions so far."""
         others = await self._kin_among([it for it in with_exceptions if it.group != own.current_id], result, group)
         sources = [(own, own.taken_back), *((each, it) for each in others for it in each.excepting)]
         if not (excepting := [(verdicts, it) for verdicts, it in sources if it and it.has_exceptions]):
-            return LeftOut(set(), {})
+            return KeptOut(set(), {})
         find = await self._member_lists.finder([own.group, *(each.group for each in others)])
-        lineup, found = await asyncio.to_thread(Lineup.in_result, result, group), LeftOut(set(), {})
+        lineup, found = await asyncio.to_thread(Lineup.in_result, result, group), KeptOut(set(), {})
 
         async def excepted(verdicts: Verdicts, ruling: Ruling) -> set[str]:
             member_list = await find(verdicts.current_id, ruling)

@@ -23,7 +23,7 @@ from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
-from shoal.casework.scope import LeftOut, carried_over, leaving_out, members_shown, people_meant
+from shoal.casework.scope import KeptOut, carried_over, leaving_out, members_shown, people_meant
 from shoal.detector.findings import Group
 from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
@@ -89,7 +89,7 @@ class Keeping:
         *,
         waits_for_case: bool = True,
         call: str | None = None,
-        nearby: LeftOut | None = None,
+        nearby: KeptOut | None = None,
     ) -> Verdicts:
         """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
 
@@ -118,7 +118,7 @@ class Keeping:
         seen: int | None,
         ended: int,
         call: str | None,
-        nearby: LeftOut | None,
+        nearby: KeptOut | None,
     ) -> Verdicts:
         """A member list builds on the last one, so it is made again if a colleague has ruled meanwhile."""
         basis = await self._basis_of(*found)
@@ -149,7 +149,7 @@ class Keeping:
             await self._keep(result, group, ended)
 
     async def _store_member_list(
-        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int, nearby: LeftOut | None
+        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int, nearby: KeptOut | None
     ) -> MemberListSize | UnsetType:
         """A verdict can do without one only if it is on just those whom its case will show."""
         lists, in_case = self._member_lists, members_shown(result, group, await self._decisions.allowlist())
@@ -164,7 +164,7 @@ class Keeping:
         if nearby is None:
             finding = self.bystanders.among(result, group, before, await self.bystanders.with_exceptions())
             names_everybody = {*verdict.excepted, *verdict.include}.issuperset(shown)
-            nearby = await (or_none(finding) if names_everybody else finding) or LeftOut(set(), {})
+            nearby = await (or_none(finding) if names_everybody else finding) or KeptOut(set(), {})
         if nearby.names or undone:
             lineup = Lineup.in_result(result, replace(group, members=sorted(nearby.names)))
             carried = await asyncio.to_thread(leaving_out, carried, lineup, undone)

@@ -14,7 +14,7 @@ from shoal.identity.names import as_shown
 from shoal.refresh.result import Result
 
 
-class LeftOut(NamedTuple):
+class KeptOut(NamedTuple):
     """The `names` of a group's members whom other verdicts keep out of its own.
 
     `by` has the keys of the verdicts on its kin that leave each member out, even if an analyst has overridden them.

@@ -14,7 +14,7 @@ from shoal.casework.member_list import Lineup
 from shoal.casework.member_lists import MemberLists
 from shoal.casework.queue.claims import Claims
 from shoal.casework.report import Report
-from shoal.casework.scope import LeftOut, members_shown
+from shoal.casework.scope import KeptOut, members_shown
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import few_at_a_time, or_none
 
@@ -137,14 +137,14 @@ class BulkRuling:
         await self._claims.release(ruled := [id for id, why in refusals.items() if not why])
         return BulkOutcome(ruled, {id: why for id, why in refusals.items() if why})
 
-    async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[tuple[GroupReached, LeftOut]]]:
+    async def _reacher(self, ids: Sequence[str]) -> Callable[[str, Found], Awaitable[tuple[GroupReached, KeptOut]]]:
         verdicts = {each.group: each for each in await self._decisions.verdicts_of(ids)}
         with_exceptions = await self._keeping.bystanders.with_exceptions()
         allowlist, claims, find = await asyncio.gather(
             self._decisions.allowlist(), self._claims.read(), self._member_lists.finder(ids)
         )
 
-        async def reached(id: str, found: Found) -> tuple[GroupReached, LeftOut]:
+        async def reached(id: str, found: Found) -> tuple[GroupReached, KeptOut]:
             (result, group), own = found, verdicts[id]
             ruling, claim = own.standing, claims.get(own.current_id)
             last, member_list = own.last_given, None
