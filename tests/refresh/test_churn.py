@@ -116,9 +116,9 @@ def test_while_nodes_are_killed_and_started_in_turn_those_that_have_had_their_tu
         for path in folder.glob("*.sat-in-*"):
             path.unlink()  # the lead may pass to a node that started later, which numbers its attempts anew
         cluster.kill(victims[1])
-        wait_for(lambda: len(seated(folder, "*")) == 3, "the third attempt")
-        [(lead, hosts)] = attempts(folder)[2:]
-        assert {victims[0], lead} <= hosts == seated(folder, "*")
+        wait_for(lambda: len(seated(folder, "[02]")) == 3, "the third attempt")
+        [(lead, hosts)] = wait_for(lambda: attempts(folder)[2:], "its root")
+        assert {victims[0], lead} <= hosts == seated(folder, "[02]")
         for name in set(cluster.names) - hosts - {victims[1]}:
             cluster.kill(name)
         (folder / "go").touch()
