@@ -180,11 +180,16 @@ def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
 
 
 def _check_damage(folders: Sequence[Path], own: Withdrawals, was_read: bool) -> None:
-    """A damaged record may be the only one, unless the ledger or a whole set of this cluster's records was read."""
+    """A damaged record may be the only one, unless the ledger or a whole set of this cluster's records was read.
+
+    The first folder is the backup. Once it has been moved it gets no more records, so its set is not whole.
+    """
     damaged, has_all = list[Path](), was_read
     for folder in folders:
         with contextlib.suppress(CommandError, OSError):  # `_found_in` has said so
             damaged += (some := damaged_in(folder))
+            if folder == folders[0] and all(folder.resolve() not in _backups_of(each) for each in folders[1:]):
+                continue
             has_all |= not some and any(map(own.is_of_cluster, _kept_in(folder) + _kept_in(folder / OBJECTS)))
     if damaged and not has_all:
         advice = "give the old cluster's folder as --since, or delete that file and revoke and erase again"
