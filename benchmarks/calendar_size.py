@@ -2,8 +2,7 @@
 
     python -m benchmarks.calendar_size
 
-No cluster runs. The page goes through the changes that nodes would make, with 30 days of retention. Level 4 is what
-release 0.4.0 stores.
+No cluster runs. The page goes through the changes that nodes would make, with 30 days of retention.
 """
 
 import argparse
@@ -13,7 +12,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Outage, Page, encode_page, entries_of, page_in
 from shoal.windows.calendar.stored import StoredPage
 from shoal.windows.seal.sealed_slots import SLOTS_A_PASS
@@ -40,11 +38,11 @@ def restarting(page, slot, _):
     return (page if start % 3600 else page.with_outage(Outage(start, start + 60))).opening([slot])
 
 
-def pages(life, level, days) -> Iterator[tuple[int, Page]]:
+def pages(life, days) -> Iterator[tuple[int, Page]]:
     """The page at the end of each of these days."""
     settings, random = Settings(lanes=len(NAMES), retain_s=30 * DAY_S), Random(0)
     first, slots_a_day = settings.slot(1_767_225_600), DAY_S // settings.window_s
-    page = Page(level=level, settings=settings, first=first, closed=first - 1, floor=0, clock=None)
+    page = Page(settings=settings, first=first, closed=first - 1, floor=0, clock=None)
     for count, slot in enumerate(range(first, first + max(days) * slots_a_day), 1):
         now = (slot + 1) * settings.window_s
         page = life(page, slot, random).closing_at(now + settings.grace_s)
@@ -67,16 +65,11 @@ def figures(page):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--days", type=int, nargs="+", default=[1, 30, 90])
-    parser.add_argument("--levels", type=int, nargs="+", default=[4, 5])
     arguments = parser.parse_args()
-    print("| Cluster | Level | Day | Each change: kB | Decoded in, ms | A start: kB | Decoded in, ms |")
+    print("| Cluster | Day | Each change: kB | Decoded in, ms | A start: kB | Decoded in, ms |")
     for life in (quiet, flapping, restarting):
-        for level in arguments.levels:
-            try:
-                for day, page in pages(life, level, arguments.days):
-                    print(f"| {life.__name__} | {level} | {day} | {figures(page)} |", flush=True)
-            except RetryLater as error:
-                print(f"| {life.__name__} | {level} | later | refused: {error} |")
+        for day, page in pages(life, arguments.days):
+            print(f"| {life.__name__} | {day} | {figures(page)} |", flush=True)
 
 
 if __name__ == "__main__":

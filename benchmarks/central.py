@@ -100,13 +100,20 @@ def stand_in(folder: Path, result: bytes) -> Iterator[str]:
 
         def do_GET(self) -> None:
             path = Path(urlsplit(self.path).path)
-            body = result if "results" in path.parts else (folder / path.name).read_bytes()
+            self.answer(result if "results" in path.parts else (folder / path.name).read_bytes())
+
+        def do_POST(self) -> None:
+            asked = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["digests"]
+            self.answer(msgspec.msgpack.encode({digest: (folder / digest).read_bytes() for digest in asked}))
+
+        def answer(self, body: bytes) -> None:
             self.send_response_only(200)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server, tempfile.TemporaryDirectory() as cluster:
+        server.socket.listen()
         threading.Thread(target=server.serve_forever, daemon=True).start()
         node = {"name": "n0", "url": f"http://127.0.0.1:{server.server_port}", "pid": 1, "dir": "", "argv": []}
         Path(cluster, "cluster.json").write_text(json.dumps({"token": "t", "nodes": [node]}))

@@ -13,8 +13,10 @@ import contextlib
 import functools
 import http.client
 import itertools
+import json
 import multiprocessing
 import os
+import select
 import sys
 import tempfile
 import threading
@@ -24,6 +26,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
+import numpy as np
 import psutil
 
 from benchmarks.refresh_figures import Refresh, print_answers
@@ -31,9 +34,10 @@ from shoal.deploy.local import cluster as local
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
+from shoal.traffic.spelling import room_names
 
 HORIZON_S, GRACE_S, STEP_S = 900, 2, 10
-BODY_BYTES = 4 << 20
+BODY_BYTES, QUERIES_BEGIN_S, ROOMS = 4 << 20, 4, 100
 network_of = functools.cache(Network)
 
 
@@ -108,6 +112,21 @@ def frozen_after(seconds, node):
                 each.resume()
 
 
+@contextlib.contextmanager
+def querying(nodes, count, end):
+    """Queries of many rooms together are like those of one very busy room. They have begun well before the close."""
+    with contextlib.ExitStack() as stack:
+        sockets = []
+        for number, (url, token) in zip(range(count), itertools.cycle(nodes)):
+            connection = stack.enter_context(contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc)))
+            question = {"from": end - HORIZON_S + number, "to": end, "rooms": room_names(np.arange(ROOMS))}
+            connection.request("POST", "/v1/queries", json.dumps(question), {"Authorization": f"Bearer {token}"})
+            sockets.append(connection.sock)
+        time.sleep(QUERIES_BEGIN_S * bool(count))
+        assert not select.select(sockets, [], [], 0)[0], "a query has ended before the close"
+        yield
+
+
 def replay(arguments, scenario, cluster, senders):
     """The first whole range only fills the cluster's look-back and its table of clocks."""
     nodes, window_s = [(url, cluster.tokens["admin"]) for url in cluster.urls], arguments.window
@@ -128,7 +147,10 @@ def replay(arguments, scenario, cluster, senders):
         before_s, lead = cpu_s_once_idle(processes), end // arguments.every % len(nodes)
         is_frozen = arguments.freeze is not None and end == last
         victim = processes[(lead + len(nodes) // 2) % len(nodes)]
-        with frozen_after(arguments.freeze, victim) if is_frozen else contextlib.nullcontext():
+        with (
+            querying(nodes, arguments.queries * (end == last), end - arguments.every),
+            frozen_after(arguments.freeze, victim) if is_frozen else contextlib.nullcontext(),
+        ):
             result, lag_s = timed_close(nodes[lead], end, version)
         print(f"{lag_s:.2f} s to {result.messages:,} messages{', with a node frozen' * is_frozen}; ", end="")
         print(
@@ -157,6 +179,7 @@ def main():
     add("--every", type=int, default=HORIZON_S)
     add("--refreshes", type=int, default=1, help="after the first whole range")
     add("--freeze", type=float, nargs="?", const=0.2, help="a node, so many seconds after the last close")
+    add("--queries", type=int, default=0, help="of busy rooms, that are under way at the last close")
     add("--etcd", action="store_true")
     arguments = parser.parse_args()
     stamping = {"own_times": True} if arguments.own_times else {}

@@ -29,14 +29,17 @@ from benchmarks.month import seconds_until, timed
 from benchmarks.month_of_chat import CREW_EVERY, DAY_S, PERIOD_S, START, period
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
-from shoal.casework.case_store import COUNTER, CasePointer, packed_case
-from shoal.casework.decisions import VERDICTS, MemberListSize, Ruling, Verdicts
+from shoal.casework.case_store import COUNTER, SEGMENT, CasePointer, packed_case
+from shoal.casework.decisions import MemberListSize, Ruling, Verdicts
 from shoal.casework.filters import Filter
 from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report
+from shoal.casework.verdicts.entries import LogSegment
+from shoal.casework.verdicts.log import LOG_HEAD, SEGMENTS, LogHead
 from shoal.deploy.local import cluster as local
 from shoal.detector.findings import Group
 from shoal.ledger.opening import open_ledger
+from shoal.migrations.verdicts.converting import RuledBefore, writes_for
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published
 from shoal.refresh.groups.files import GROUPS, GroupFiles
 from shoal.refresh.groups.index import place_of_case
@@ -120,7 +123,7 @@ def with_ledger(cluster, work):
 
 async def write_history(cluster, history, verdicts, ledger):
     await (calendar := Calendar(ledger)).refresh()
-    entries = {COUNTER: b"%d" % (2 * verdicts)}
+    entries, ruled = {COUNTER: b"%d" % (verdicts + 1)}, []
 
     def store(kind, serial, blob, **fields):
         crew = calendar.placement().crews[lane := serial % calendar.settings.founding_lanes]
@@ -133,15 +136,15 @@ async def write_history(cluster, history, verdicts, ledger):
         published = Published(1, msgspec.Raw(msgspec.json.encode(result)), msgspec.Raw(b"{}"))
         fields = {name: getattr(result, name) for name in ("version", "start", "end", "read_through", "signature")}
         store(Pointer, result.version, zstandard.compress(msgspec.json.encode(published), 1), **fields)
-    for each in range(verdicts):
-        (case, member_list), first, second = (
-            history.verdict(each * history.groups // verdicts),
-            2 * each + 1,
-            2 * each + 2,
-        )
-        entries[VERDICTS + case.group], kept = msgspec.json.encode(case.verdicts), KeptCase.of(case)
-        store(CasePointer, first, packed_case(member_list, first), number=first, case=kept, member_list=member_list.id)
-        store(CasePointer, second, packed_case(case, second), number=second, case=kept)
+    for number in range(1, verdicts + 1):
+        case, member_list = history.verdict((number - 1) * history.groups // verdicts)
+        ruled.append(RuledBefore(case.group, [(case.verdicts.standing, member_list)], number))
+        store(CasePointer, number, packed_case(case, number), number=number, case=KeptCase.of(case))
+    segment, number = LogSegment(writes_for(ruled, 0)), verdicts + 1
+    summary, position = KeptCase(SEGMENT, None, 0, 0, (), START, 0, None, ()), len(segment.writes)
+    store(CasePointer, number, segment.packed(number), number=number, case=summary, member_list=SEGMENT)
+    entries[LOG_HEAD] = msgspec.json.encode(LogHead(position, verdicts, position))
+    entries[SEGMENTS] = msgspec.json.encode([(position, number)])
     pairs, last = list(entries.items()), history.versions
     for first in range(0, len(pairs), KEYS_A_WRITE):
         await ledger.swap(pairs[first][0], 0, pairs[first][1], dict(pairs[first : first + KEYS_A_WRITE]))
@@ -234,7 +237,7 @@ def main():
         with_ledger(cluster, lambda ledger: write_history(cluster, history, arguments.verdicts, ledger))
         cluster.start(*cluster.configs)
         filing_s = seconds_until(lambda: with_ledger(cluster, files_in).has_verdicts, 0.5)
-        seconds_until(lambda: with_ledger(cluster, files_in).is_indexed(place_of_case(2 * arguments.verdicts)), 0.5)
+        seconds_until(lambda: with_ledger(cluster, files_in).is_indexed(place_of_case(arguments.verdicts + 1)), 0.5)
         files = with_ledger(cluster, files_in)
         sizes = Counter()
         for copy in files.copies:

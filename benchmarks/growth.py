@@ -2,6 +2,7 @@
 
     export OPENBLAS_NUM_THREADS=1 MALLOC_MMAP_THRESHOLD_=33554432 MALLOC_TRIM_THRESHOLD_=536870912  # as on a node
     python -m benchmarks.growth --seats 25 100 400
+    python -m benchmarks.growth --seats 400 --reducers 400 100 --direct-from 10000 0
 
 Some users speak under one or two guest names as well, as in a netsplit, and each seat looks back over a period for
 copies. Sealing is left out, and no ingest competes. A seat of 5,000 users needs about 130 MB.
@@ -9,7 +10,9 @@ copies. Sealing is left out, and no ingest competes. A seat of 5,000 users needs
 
 import argparse
 import functools
+import itertools
 import statistics
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -18,10 +21,12 @@ import xxhash
 from benchmarks.collectives import describe
 from benchmarks.refresh import USERS_A_NODE
 from benchmarks.seats import run_seats
+from shoal.collectives import team as teams
+from shoal.collectives.star import Star
 from shoal.identity.nearby import Nearby
 from shoal.records.question import Question
 from shoal.records.record import Alias, Heard, Message, Stamp, encode, mixed, stable_hashes
-from shoal.records.stamps import LEAST_SHARE, MARK, MARK_BITS
+from shoal.records.stamps import MARK, MARK_BITS
 from shoal.records.stubs import Stubs
 from shoal.records.table import Table
 from shoal.refresh.result import CoveredWindow
@@ -30,7 +35,9 @@ from shoal.traffic import spelling, text
 from shoal.traffic.chance import Chance
 from shoal.traffic.network import Network, relay_name
 from shoal.traffic.scenario import DEFAULT_START, Scenario
+from shoal.traffic.score import score
 from shoal.traffic.styles import PERIOD_S
+from shoal.traffic.truth import truth
 from shoal.windows.settings import Settings
 
 QUESTION = Question(DEFAULT_START, DEFAULT_START + PERIOD_S)
@@ -38,7 +45,7 @@ SPLIT_START, SPLIT_S = DEFAULT_START + 300, 60
 ONE_GUEST_IN = 67
 """The share of users whom the generator's usual netsplits rename in a period."""
 RELAYS, SIGHTINGS = 400, 20
-ONE_STAMP_IN = round(1 / LEAST_SHARE)
+ONE_STAMP_IN = 1024
 
 
 class _Line(msgspec.Struct):
@@ -63,8 +70,12 @@ class Traffic:
         self.names, cohorts = spelling.names(np.arange(scenario.users)), np.arange(self.people.cohorts)
         self.seat_of = self.seats_of(self.names)
         self.starts = range(QUESTION.start, QUESTION.end, self.settings.window_s)
-        self.chatter = [self.people.chatter(at, at + self.settings.window_s, cohorts) for at in self.starts]
+        with ThreadPoolExecutor(len(self.starts)) as threads:
+            self.chatter = list(
+                threads.map(lambda at: self.people.chatter(at, at + self.starts.step, cohorts), self.starts)
+            )
         self.script = network.script(QUESTION.start // PERIOD_S).between(QUESTION.start, QUESTION.end, cohorts >= 0)
+        self.planted = truth(network, QUESTION.start, QUESTION.end, chatter=False)
         self.aliases = [Alias(f"link{n + 1}", float(SPLIT_START), f"link{n}") for n in range(chain)]
         self.guests = [Message(f"link{chain}", "1", SPLIT_START + 1.0, "#chain", "hello")]
         for renames in (1, 2):
@@ -79,8 +90,11 @@ class Traffic:
         posts = self.chatter[self.starts.index(SPLIT_START)]
         during = (posts.ms >= start * 1000) & (posts.ms < (SPLIT_START + SPLIT_S) * 1000)
         posts = posts.take(np.flatnonzero(during & (posts.user % one_in == 0)))
-        records = records_of(posts, text.chat(posts, self.people, self.chance), renames)
+        records = records_of(posts, self._talk(posts), renames)
         self.guests += [msgspec.msgpack.decode(record, type=Message) for record in records]
+
+    def _talk(self, posts):
+        return text.with_walls(posts, text.chat(posts, self.people, self.chance), self.people, self.chance)
 
     def _own(self, records, seat):
         return [records[at] for at in np.flatnonzero(self.seats_of([each.user for each in records]) == seat)]
@@ -89,7 +103,7 @@ class Traffic:
         tables = []
         for posts in self.chatter:
             posts = posts.take(np.flatnonzero(self.seat_of[posts.user] == seat))
-            tables.append(Table.of(sorted(records_of(posts, text.chat(posts, self.people, self.chance)))))
+            tables.append(Table.of(sorted(records_of(posts, self._talk(posts)))))
         before = [Stubs.of_table(table)._replace(ts=table.ts - PERIOD_S, id=mixed(table.id)) for table in tables]
         acts = self.script.posts.take(at := np.flatnonzero(self.seat_of[self.script.posts.user] == seat))
         ordinary = text.chat(acts, self.people, self.chance)
@@ -111,11 +125,21 @@ class Traffic:
         )
 
 
-def analysed(settings, team, holdings):
-    if (result := examine(holdings, QUESTION, settings, team)) is None:
-        return None
+def analysed(settings, direct_from, team, holdings):
+    teams.DIRECT_FROM_KEYS = direct_from
+    return examine(holdings, QUESTION, settings, team)
+
+
+def checked(planted, answers):
+    result = next(filter(None, answers))
     digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(sorted(group.members for group in result.groups)))
-    return f"{result.cost.hops} hops; {result.messages:,} messages; {len(result.groups)} groups, {digest[:8]}"
+    marks = score(planted, [group.members for group in result.groups])
+    largest = max(marks.matches, key=lambda match: len(match.planted.members))
+    return (
+        f"{result.cost.hops} hops; {result.messages:,} messages; {len(result.groups)} groups, {digest[:8]}; "
+        f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}, of the largest {largest.f1:.5f}; "
+        f"{len(marks.false_groups)} false groups"
+    )
 
 
 def by_phase(runs):
@@ -134,9 +158,11 @@ def by_phase(runs):
         yield f"{name:12}{path * 1e3:9.0f}{hops:6.0f}{median * 1e3:24.0f}{most * 1e3:16.0f}{received / 1e6:11.1f}"
 
 
-def report(seats, runs):
-    total = sum(cost.received for cost in runs[0]) / 1e6
-    print(f"{seats:5} seats, {total:.0f} MB;", describe(runs, lambda answers: next(filter(None, answers))))
+def report(shape, runs, planted):
+    total, payloads = sum(cost.received for cost in runs[0]) / 1e6, sum(cost.payloads for cost in runs[0])
+    cpu_s = statistics.median(sum(cost.cpu_s for cost in run) for run in runs)
+    figures = describe(runs, functools.partial(checked, planted))
+    print(f"{shape}: {total:.0f} MB in {payloads:,} payloads, {cpu_s:.0f} core-s; {figures}")
     print(*by_phase(runs), sep="\n", flush=True)
 
 
@@ -145,14 +171,24 @@ def main():
     parser.add_argument("--seats", type=int, nargs="+", default=[25, 100])
     parser.add_argument("--users", type=int, default=USERS_A_NODE, help="for each seat")
     parser.add_argument("--chain", type=int, default=1, help="renames in a row, by one more user")
+    parser.add_argument("--reducers", type=int, nargs="+", default=[0], help="among the seats; by default, all")
+    parser.add_argument("--direct-from", type=int, nargs="+", default=[teams.DIRECT_FROM_KEYS], help="keys a payload")
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--raiders", type=int, help="a live event fills the range, with a raid of so many accounts")
     flags = parser.parse_args()
+    event = {"event": QUESTION.start, "raiders": flags.raiders} if flags.raiders else {}
     for seats in flags.seats:
-        traffic = Traffic(Scenario(users=flags.users * seats, seed=flags.seed), seats, flags.chain)
-        job = functools.partial(analysed, traffic.settings)
-        report(seats, run_seats(seats, flags.cores, traffic.holdings, [job] * (1 + flags.repeats))[1:])
+        traffic = Traffic(Scenario(users=flags.users * seats, seed=flags.seed, **event), seats, flags.chain)
+        jobs = {}
+        for reducers, direct_from in itertools.product(flags.reducers, flags.direct_from):
+            job = functools.partial(analysed, traffic.settings, direct_from)
+            job.star = Star.around([""] * seats, range(min(reducers, seats))) if reducers else Star.of(seats)
+            jobs[f"{seats} seats, {len(job.star.reducers)} reducers, direct from {direct_from} keys"] = job
+        _, *runs = run_seats(seats, flags.cores, traffic.holdings, [job, *list(jobs.values()) * flags.repeats])
+        for at, shape in enumerate(jobs):
+            report(shape, runs[at :: len(jobs)], traffic.planted)
 
 
 if __name__ == "__main__":

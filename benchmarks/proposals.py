@@ -22,7 +22,7 @@ from shoal.traffic.scenario import Scenario
 
 def screened(team, held):
     held["index"] = Index.of(held["table"], QUESTION, team)
-    held["entries"], _ = screen(held["index"], team)
+    held["entries"] = screen(held["index"], team).entries
 
 
 def scale(team, held):

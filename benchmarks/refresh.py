@@ -2,10 +2,8 @@
 
     python -m benchmarks.refresh --nodes 25 --faults kill-lead,kill-owner,pause
     python -m benchmarks.refresh --nodes 24 --etcd --regions --faults pause-zone
-    python -m benchmarks.refresh --cluster D --users 2000000 --relays 400 --reports 'reports/*.json'
 
-The first two run a cluster and its relays on this machine. The last watches a cluster that `shoal generate` is
-already feeding with the same network. It cannot reach those machines, so it prints each fault for you to cause.
+It runs a cluster and its relays on this machine. `benchmarks.trial` does so on many.
 """
 
 import argparse
@@ -37,11 +35,13 @@ from benchmarks.refresh_figures import (
 from shoal import Client
 from shoal.client.cluster import Cluster, Refused
 from shoal.deploy.local import cluster as local
+from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
 from shoal.refresh.result import Result
 from shoal.traffic.network import Network
 from shoal.traffic.report import FeedReport
 from shoal.traffic.scenario import Scenario
+from shoal.windows.calendar import page_in
 
 SHOAL = [sys.executable, "-m", "shoal"]
 FAULTS = ("kill-lead", "kill-owner", "pause", "pause-lead", "pause-zone")
@@ -51,8 +51,6 @@ USERS_A_NODE = 5000
 def read_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("--cluster", type=Path, help="watch this cluster, and start nothing")
-    add("--reports", help="with --cluster: a pattern for the files of `shoal generate --report`")
     add("--nodes", type=int, default=25)
     add("--users", type=int, help=f"default: {USERS_A_NODE} a node")
     add("--relays", type=int, default=400, help="each user is seen by 5%% of them")
@@ -69,19 +67,17 @@ def read_arguments():
     add("--verify", action=argparse.BooleanOptionalAction, default=True, help="check the last refresh centrally")
     arguments = parser.parse_args()
     arguments.users = arguments.users or USERS_A_NODE * arguments.nodes
-    if arguments.cluster:
-        arguments.own_times = bool(arguments.own_times)
     return arguments
 
 
 @contextlib.contextmanager
 def relays_feeding(arguments, directory):
-    """Splits the relays between a few processes, and leaves their reports where `--reports` says."""
+    """Splits the relays between a few processes, and leaves their reports where `reports` finds them."""
     arguments.reports, feeders = str(directory / "report-*.json"), []
     bounds = [arguments.relays * part // arguments.feeders for part in range(arguments.feeders + 1)]
     network = ["--users", arguments.users, "--relays", arguments.relays, "--seed", arguments.seed]
     network += ["--own-times"] * getattr(arguments, "own_times", False)
-    start = int(time.time())
+    start = arguments.start = int(time.time())
     span = ["--start", start, *(["--backfill", arguments.horizon] if arguments.backfill else [])]
     full_from = start if arguments.backfill else start + arguments.horizon
     try:
@@ -92,13 +88,21 @@ def relays_feeding(arguments, directory):
         while len(sent := reports(arguments)) < len(feeders) or not all(map(has_caught_up, sent)):
             assert all(feeder.poll() is None for feeder in feeders), "a relay stopped"
             time.sleep(1)
-        time.sleep(max(0, full_from - time.time()))
+        collected_by = asyncio.run(last_opened_slot(directory)).start if arguments.backfill else 0
+        time.sleep(max(0, full_from - time.time(), collected_by - time.time()))
         yield
     finally:
         for feeder in feeders:
             feeder.terminate()
         for feeder in feeders:
             feeder.wait()
+
+
+async def last_opened_slot(directory):
+    """Its seconds. A backlog may have been collected there."""
+    async with Cluster.open(directory) as cluster:
+        page = page_in((await cluster.get("/v1/backup", Snapshot)).entries)
+    return range(page.last_used * page.settings.window_s, (page.last_used + 1) * page.settings.window_s)
 
 
 def reports(arguments):
@@ -127,7 +131,7 @@ async def first_result(cluster, end, version, node):
 
 @contextlib.contextmanager
 def fault_at_period_end(fault, running, name):
-    if fault is None or running is None:
+    if fault is None:
         yield
         return
     zone = [other for other in running.configs if regions.zone_of(other) == regions.zone_of(name)]
@@ -154,8 +158,6 @@ async def watch(arguments, directory, running):
         status = await cluster.get("/v1/status", Status)
         every, names = status.settings.every_s, [node.name for node in status.nodes]
         end, refreshes, counts = (int(time.time() + 3) // every + 1) * every, [], []
-        for period, fault in enumerate([] if running else arguments.faults, end // every + arguments.refreshes):
-            print(f"at {period * every}, cause {fault} on {victim_of(fault, period, names)}")
 
         async def count_at(moment):
             await asyncio.sleep(moment - time.time())
@@ -199,28 +201,23 @@ def verified(directory, version):
 
 def measure(arguments):
     """Says whether the answers were right."""
-    running = None
     with contextlib.ExitStack() as stack:
-        if not arguments.cluster:
-            times = {"window_s": arguments.window, "every_s": arguments.window, "horizon_s": arguments.horizon}
-            folder = Path(tempfile.mkdtemp(prefix="shoal-"))
-            if arguments.regions:
-                stack.enter_context(regions.far_apart(folder, arguments.nodes, arguments.etcd, **times))
-            server = local.running(folder, arguments.nodes, times, etcd=arguments.etcd, scratch=True)
-            running = stack.enter_context(server)
-        directory = arguments.cluster or running.directory
-        with relays_feeding(arguments, directory) if running else contextlib.nullcontext():
+        times = {"window_s": arguments.window, "every_s": arguments.window, "horizon_s": arguments.horizon}
+        folder = Path(tempfile.mkdtemp(prefix="shoal-"))
+        if arguments.regions:
+            stack.enter_context(regions.far_apart(folder, arguments.nodes, arguments.etcd, **times))
+        running = stack.enter_context(local.running(folder, arguments.nodes, times, etcd=arguments.etcd, scratch=True))
+        with relays_feeding(arguments, directory := running.directory):
             refreshes, counts = asyncio.run(watch(arguments, directory, running))
             reissues = reissues_of(refreshes, directory)
         print_costs(counts)
-        if sent := reports(arguments):
-            print_acknowledgements(sent, counts[0][0], counts[1][0], refreshes)
+        print_acknowledgements(reports(arguments), counts[0][0], counts[1][0], refreshes)
         network = Network(
             Scenario(users=arguments.users, relays=arguments.relays, seed=arguments.seed, own_times=arguments.own_times)
         )
         right = print_answers(refreshes, network)
         print_reissues(reissues, network)
-        if running and arguments.verify:
+        if arguments.verify:
             restart(running)
         right &= not arguments.verify or verified(directory, refreshes[-1].result.version)
     checked = "counts and central check" if arguments.verify else "counts"

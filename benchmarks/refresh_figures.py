@@ -1,5 +1,6 @@
 """What the refresh benchmark prints."""
 
+import functools
 import math
 import statistics
 from typing import NamedTuple
@@ -88,20 +89,28 @@ def print_reissues(results, network):
         print(f"version {result.version}, a reissue: {result.messages:,} messages, which is the truth {surplus:+}")
 
 
-def print_answers(refreshes, network):
-    """Holds each result against the generator's truth."""
-    right = True
+def print_answers(refreshes, network, period_s=None, since=0):
+    """Holds each result against the truth of what was sent `since`. Ranges that overlap count each period once."""
+    right, count = True, functools.cache(lambda start, end: truth(network, start, end, workers=4).unique_messages)
     for refresh in refreshes:
         result = refresh.result
-        facts = truth(network, result.start, result.end, workers=4)
+        facts, step_s = truth(network, max(result.start, since), result.end, chatter=False), period_s or result.end
+        facts.unique_messages = sum(
+            count(max(at - step_s, facts.start), at) for at in range(result.end, facts.start, -step_s)
+        )
         marks = score(facts, [group.members for group in result.groups])
         share = result.messages / facts.unique_messages
         missing = sum(window.state == "missing" for window in result.coverage.windows)
         closed_within_s = max(math.ceil(refresh.lag_s - sum(result.cost.seconds.values())), CLOSED_WITHIN_S)
-        right &= is_whole(result.messages, facts, network, closed_within_s) and not missing
+        right &= (is_right := is_whole(result.messages, facts, network, closed_within_s) and not missing)
         print(
-            f"version {result.version}: {share:.3%} of sighted messages, {missing} windows missing; "
+            f"version {result.version}: {share:.3%} of sighted messages{'' if is_right else ' (WRONG)'}, "
+            f"{missing} windows missing; "
             f"F1 plain {marks.mean_f1('plain'):.3f}, hard {marks.mean_f1('hard'):.3f}; "
-            f"{len(marks.false_groups)} false groups"
+            f"{len(marks.false_groups)} false groups",
+            *(
+                f"({each.size} like {each.resembles}: {result.groups[each.reported].keywords[:3]})"
+                for each in marks.false_groups[:3]
+            ),
         )
     return right

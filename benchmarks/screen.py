@@ -80,12 +80,12 @@ def known_before(table, tail_s):
 def worked_ahead(tail_s, team, held):
     held["ahead"] = Ahead() if tail_s else None
     if tail_s:
-        prepare(known_before(held["table"], tail_s), QUESTION, team, held["ahead"])
+        prepare(known_before(held["table"], tail_s), QUESTION, held["ahead"])
 
 
 def timed(team, held):
     index = Index.of(held["table"], QUESTION, team, held["ahead"])
-    held["screened"] = index, *screen(index, team)
+    held["screened"] = index, *screen(index, team)[:2]
 
 
 def peak_memory(team, held):

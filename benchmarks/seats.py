@@ -18,12 +18,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from shoal.collectives.star import Star
 from shoal.collectives.team import Post, Team
 
-HOP_S = (0.001, 0.005)
+HOP_S = (0.0005, 0.002)
 LINK_S_PER_BYTE = 8e-9
-CPU_S_PER_BYTE = 3e-9
-CPU_S_PER_PAYLOAD = 100e-6
+CPU_S_PER_BYTE = 8e-9
+CPU_S_PER_PAYLOAD = 400e-6
+"""At each end, as measured with TLS between 400 one-core virtual machines, whose network costs CPU for each packet."""
 STEPS_A_JOB = 1 << 16
 
 _HEADER = struct.Struct("<IIId")
@@ -136,8 +138,8 @@ class SocketPost(Post):
 
 
 class TimedTeam(Team):
-    def __init__(self, post: SocketPost, seat: int, size: int) -> None:
-        super().__init__(post, seat, range(size), size, root=0)
+    def __init__(self, post: SocketPost, seat: int, size: int, star: Star | None) -> None:
+        super().__init__(post, seat, range(size), size, 0, star)
         self._post = post
 
     @contextlib.contextmanager
@@ -155,7 +157,10 @@ def _through_one_link(arrivals: list[tuple[float, int]]) -> float:
 
 
 def run_seats(size: int, cores: int, prepare: Callable[[int], Any], jobs: list[Callable]) -> list[list[Cost]]:
-    """For each `job(team, prepare(seat))` in turn, every seat's cost. At most `cores` seats compute at once."""
+    """For each `job(team, prepare(seat))` in turn, every seat's cost. At most `cores` seats compute at once.
+
+    A job may have a `star` for its team.
+    """
     fork = multiprocessing.get_context("fork")
     listeners = [
         socket.create_server((f"127.7.{seat // 250}.{seat % 250 + 1}", 0), backlog=256) for seat in range(size)
@@ -169,7 +174,12 @@ def run_seats(size: int, cores: int, prepare: Callable[[int], Any], jobs: list[C
             with free_cores:
                 data = prepare(seat)
             gc.freeze()
-            reports.put([post.timed(lambda job=job: job(TimedTeam(post, seat, size), data)) for job in jobs])
+            reports.put(
+                [
+                    post.timed(lambda job=job: job(TimedTeam(post, seat, size, getattr(job, "star", None)), data))
+                    for job in jobs
+                ]
+            )
             post.serve()
         except Exception as error:
             reports.put(error)

@@ -23,7 +23,8 @@ import numpy as np
 import zstandard
 
 from shoal.native import blobs
-from shoal.records.keywords import keyword_hash, keyword_hashes_in, tokens_of
+from shoal.records.keyword_columns import keyword_hashes_in
+from shoal.records.keywords import keyword_hash, tokens_of
 from shoal.records.parse import parse
 from shoal.records.record import Message, decode_message, stable_hash, stable_hashes
 from shoal.records.sightings import sighted
@@ -56,7 +57,7 @@ def lane_hour(users, own_times):
     for start in starts:
         parsed = parse(b"".join(each.body for each in network.parcels(start, start + WINDOW_S, range(RELAYS), 10**5)))
         parsed = parsed.only(parsed.name_hash % LANES == 0)
-        [(_, blob)], _ = parsed.deal(*[np.zeros(len(parsed.rows), np.int64)] * 2, level=5)
+        [(_, blob)], _ = parsed.deal(*[np.zeros(len(parsed.rows), np.int64)] * 2)
         for slot, some in by_slot(blob, WINDOW_S).items():
             slots[slot].append(union_of([some], WINDOW_S)[0])
     return [union_of(slots[start // WINDOW_S], WINDOW_S)[0] for start in starts]

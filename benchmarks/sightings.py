@@ -1,8 +1,8 @@
-"""What a message's twenty sightings cost one owner, in the formats of levels 4 and 5: bytes, and time on one core.
+"""What a message's twenty sightings cost one owner: bytes, and time on one core.
 
     python -m benchmarks.sightings --users 20000
 
-It plays one window of one lane, in the batches that the generator's relays would make. Stamps are left out, and so are
+It plays one window of one lane, in the batches that the generator's relays would make. It leaves out
 the network and the disk: `benchmarks.ingest` has those.
 """
 
@@ -38,7 +38,7 @@ def requests_of(network, gap_ms):
     return [parse(b"".join(bodies[turn])) for turn in sorted(bodies)]
 
 
-def measure(requests, level):
+def measure(requests):
     seconds, batches, sightings = Counter(), [], 0
 
     def timed(step, work, *arguments):
@@ -55,7 +55,7 @@ def measure(requests, level):
     tally = SlotTally(SLOT, Quota(SLOT, UNLIMITED, LANE_BYTES))
     for parsed in requests:
         together = np.zeros(len(parsed.rows), np.int64)
-        [(_, blob)], _ = parsed.deal(together, together, level=level)
+        [(_, blob)], _ = parsed.deal(together, together)
         blob = by_slot(blob, SETTINGS.window_s).get(SLOT, b"")
         sightings += blobs.count([blob])
         timed("the owner", save, timed("uniting", united, blob, SETTINGS.window_s))
@@ -72,7 +72,7 @@ def measure(requests, level):
     messages = len(np.unique(columns.id))
     sizes = {"batches": sum(map(len, batches)), "sealed": len(sealed), "unpacked": len(blob), "set": tally.saved.nbytes}
     print(
-        f"  level {level}: {len(columns.id) / messages:.1f} rows and {sightings / messages:.1f} sightings a message\n"
+        f"  {len(columns.id) / messages:.1f} rows and {sightings / messages:.1f} sightings a message\n"
         f"    bytes a message: {', '.join(f'{name} {size / messages:.0f}' for name, size in sizes.items())}\n"
         f"    ns a sighting: {', '.join(f'{step} {s / sightings * 1e9:.0f}' for step, s in seconds.items())}"
     )
@@ -87,8 +87,7 @@ def main():
         print("Each relay's own times" if own_times else "Equal times")
         network = Network(Scenario(users=arguments.users, relays=RELAYS, outages="none", own_times=own_times))
         requests = requests_of(network, arguments.gap_ms)
-        for level in 4, 5:
-            measure(requests, level)
+        measure(requests)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,12 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down or cut off from the ledger. Its /healthz says which."
+          summary: "{{ $labels.instance }} is down, or has had no ledger since its start or for an hour. Its /healthz says which."
+      - alert: ShoalLedgerUnavailable
+        expr: shoal_ledger_unavailable_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has had no ledger for {{ $value | humanizeDuration }}, and saves nothing."
       - alert: ShoalEtcdMemberDown
         expr: max by (member) (shoal_ledger_member_up) == 0
         for: 1m

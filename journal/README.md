@@ -4,6 +4,9 @@ Each entry records one design decision: the problem, the options that were tried
 says what was true when it was written, and [the manual](../README.md#documents) says what is true now. Entries about single bugs are in
 [bugs/](bugs/README.md).
 
+Most of release 0.7.0 entered the history as four large commits, dd17b47e to 30c2f49b, and its small steps before those were lost. An entry may name such a step, which git
+then cannot show. The name still tells which figures came from one build, but the code of a design that lost in that time has gone.
+
 ## The whole design
 
 - [Against the first version](first-version.md)
@@ -19,19 +22,36 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [The analysis's hops, bytes and CPU](depth.md)
 - [Which C to keep, and the rules back in Python](native-modules.md)
 - [One migration, and rolling upgrades only from the last release](one-migration.md)
+- [Migrate once, and delete the gates](migrations.md)
+- [Simulating the node that ships](whole-nodes.md)
+
+## The refresh
+
+- [Where the time goes on 400 machines](where-the-time-goes.md)
+- [A refresh that no node holds up](hedging.md)
+- [Replicas of a seat](replicas.md)
+- [Sums on a star of reducers](star.md)
+- [Fewer rounds that need every lane](fewer-rounds.md)
+- [One scheduler, in which no job ends another](scheduler.md)
+- [What a reissue costs](reissues.md)
+- [What held up the new refresh on 400 machines](tuning.md)
+- [What is left after the close](after-the-close.md)
+- [A live event](live-event.md)
 
 ## Saving, sealing and the ledger
 
 - [Who owns a window](rotation.md)
 - [Routing: two hops on a grid, or straight to the owner](routing.md)
 - [Hubs: a few calls a convoy, however wide the grid](hubs.md)
-- [Cheaper ingest: native quotas, convoys and log files](cheaper-ingest.md)
+- [Cheaper ingest: native quotas, convoys and log files, and where a node's own process spends its time](cheaper-ingest.md)
 - [A backfill of many relays, once every sighting is saved](backfill-in-step.md)
 - [Records as blobs](blobs.md)
 - [A restart, then another failure](catching-up.md)
 - [A backlog must not cost more memory than the chat that it holds](backlogs.md)
+- [Collecting a backlog](collecting-backlog.md)
 - [Reading a request's body, and filling a disk](request-bodies.md)
 - [The ledger: one clerk for SQLite, and etcd members that distrust their disks](ledger.md)
+- [Going on from one etcd member](recovery.md)
 - [Reading hundreds of lanes from a distant ledger](ledger-batches.md)
 - [Settings that change while the cluster runs](changing-settings.md)
 - [Backups while running, and upgrades with a way back](backup-and-upgrade.md)
@@ -48,6 +68,8 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Telling read errors and torn writes from damage](read-errors-are-not-damage.md)
 - [Every place that deletes, overwrites or ignores a failure](what-may-be-deleted.md)
 - [Leads on disks that showed no bug](leads-on-disks.md)
+- [A quota that stops an abuser, and not a busy hour](busy-hours.md)
+- [Checksums in the ledger's values](ledger-checksums.md)
 
 ## Counting
 
@@ -66,6 +88,9 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Counting by who reported each message](five-rules.md)
 - [Counting under load, and over weeks](counting-under-load.md)
 - [Watermarks: which relays had been delivered](watermarks.md)
+- [Ids as they were sent](ids-as-sent.md)
+- [Renewing the aliases of those who speak](renewing-aliases.md)
+- [Taking a clock's error off a message that nobody else saw](taking-off-a-clocks-error.md)
 
 ## The detector
 
@@ -88,6 +113,10 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Staged talks, and strangers who turn on one user](staged-talks.md)
 - [Links are read as a browser opens them](links-as-a-browser-opens-them.md)
 - [People who quote a raid](quoters.md)
+- [Floods that are most of a range](large-floods.md)
+- [The groups cover what the judge accepted, and a raid is judged whole](cover.md)
+- [Nobody is a member on plain words alone](marks.md)
+- [The search by facts](search-by-facts.md)
 
 ## Faults and overload
 
@@ -108,6 +137,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A lasting group must cost no more in its thirtieth range than in its second](lasting-groups.md)
 - [One supervisor for a node's endless loops](supervised-duties.md)
 - [Fault trials on a slow machine](trials-on-slow-machines.md)
+- [Two trials that failed on a slower machine](trials-that-ran-out-of-time.md)
 
 ## Speed and size
 
@@ -128,6 +158,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Analyze on nodes](analyze-on-nodes.md)
 - [The commands on large inputs](large-inputs.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
+- [Making the tests faster](faster-tests.md)
 
 ## Casework, access and erasure
 
@@ -136,6 +167,7 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [Verdicts that know what they were given on, and cases that outlast their messages](cases-that-last.md)
 - [Rulings, filters and look-ups that do not mislead](casework-conflicts.md)
 - [Access that can be taken away](access.md)
+- [Single sign-on](sign-on.md)
 - [A host that has left must open nothing](revoked-hosts.md)
 - [Erasing a person](erasing.md)
 - [Who is erased](who-is-erased.md)
@@ -143,17 +175,28 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [A verdict and its event are one write](verdict-events.md)
 - [Watching every message without a collector](watches.md)
 - [Exact search without pooling messages](search.md)
+- [Reads whose work follows their answer](row-index.md)
 - [A benign rule reads the messages](benign-rules.md)
 - [The console acts on what it shows, as the person whom it names](console-acts-on-what-it-shows.md)
 - [What must outlive an alias, and what a late one may change](what-outlives-an-alias.md)
 - [One record for each group](group-records.md)
 - [One queue for all retained groups](queue.md)
+- [A verdict that takes in newcomers](newcomers.md)
+- [Groups that analysts make](made-groups.md)
 - [Names stay out of the ledger's files, because their values are encrypted](names-out-of-the-ledger.md)
 - [A pool has an id of its own](pools.md)
+- [The console shows the node's preview, and works out nothing itself](console-previews.md)
+- [The hashes of erased names, under a key](erased-hashes-under-a-key.md)
+- [Erased names in the browser](erased-names-in-the-browser.md)
+- [Finding a room whatever its capitals](rooms-in-any-case.md)
+- [What a rule decided is in the group's record](rule-decisions-in-records.md)
+- [One log of decisions about people](one-log-of-decisions.md)
 
 ## Input and the manual
 
 - [Parsing and files](parsing.md)
+- [Fetching the objects for a check](verify.md)
+- [Where facts are stored](facts.md)
 - [Feeds that lose nothing](feeds.md)
 - [A network that any relay can make alone](generator.md)
 - [What was kept from the release that failed its checks](unreleased-work.md)
@@ -161,3 +204,5 @@ says what was true when it was written, and [the manual](../README.md#documents)
 - [People at a shared IRC address](irc-shared-addresses.md)
 - [Rejected lines, one series for each relay, and a log shipper](monitoring.md)
 - [Who may vouch for a relay](watermark-sources.md)
+- [A link may have several readings](readings-of-a-link.md)
+- [Reading a message as people saw it](what-people-saw.md)

@@ -65,3 +65,12 @@ refresh lost one, and each starting node took a share of the same four cores. I 
 
 The next release there is this one with its level raised by one, so its calendar is unreadable to this one. A test also
 takes a real 0.2.0 cluster forward, back and forward again on both ledgers, with late and unsealed records at each step.
+
+## Tokens and the exit status of a restore
+
+A token that was revoked over HTTP came back with a restore whenever no record had survived, and the command only warned. The backup looks the same either
+way, so the safe reading is now the default: unless the old ledger was read, every token gets a new secret under its old name and role. Dropping the tokens instead would have made an
+operator add a thousand relays' tokens by hand. The price is that relays wait, with their lines spooled, until they are given the new ones. `--keep-tokens` is for an operator who knows better.
+
+A restore that lacked objects exited with 0, so that a script would go on to start the cluster. But a nightly trial restore then passed on a backup with holes. It now exits with 1 unless the loss is
+allowed. Refusing to write the folder was rejected, since that cluster may be the only one to be had, and `shoal backup` likewise saves what it can and exits with 1.

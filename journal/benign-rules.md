@@ -44,3 +44,7 @@ three of twelve words, and the other a raid's greeting with a different streamer
 
 In those three, a quarter of the members added one link, all added a link of their own, or a quarter added four words. The same author wrote the rule and the crowds, so this
 shows that the parts work together, and not how often real crowds escape.
+
+## Since then
+
+Links no longer take a twentieth of the crowd, and the queue goes by [the group's record](rule-decisions-in-records.md).

@@ -87,3 +87,66 @@ We did not build these:
 - **Sending only a key for a message that the owner may have** needs a second round trip for each miss. Copies between nodes are under a tenth of the CPU.
 - **Reading TLS into a lasting buffer** would save about 1%.
 - **Letting the event loop nap** would warm the caches of small nodes too. It would also look like a slow link and a starved core to the node's own checks.
+
+## Where a node's own process spends its time, in release 0.7.0
+
+On 24 two-core machines with 83,000 users a node and a result every 30 s, a node's own process took about 0.8 of a core, and a backlog came in at only
+about real time. We suspected what this release had added: the row index, watches, previews and hand-overs. **That guess was wrong, and we found no large
+cost that could be cut without changing the protocol.**
+
+We ran `benchmarks.trial rehearse` with 83,000 users and 17 relays a node, 20 sightings a message, TLS, and windows and results of 30 s. For that, a copy
+of the trial raised `seen_by`. With 400 relays on three nodes, each node would get eight times its real share of requests. Each column is one run on six
+cores of a busy machine, in CPU seconds a node over 60 s, early in the cluster's life. The last column's run shared its cores with tests and another cluster.
+
+| | 0.6.0, six nodes | Before the changes | After them | Relays send every 1 s, not 0.4 s | Three nodes take a backlog |
+|---|---|---|---|---|---|
+| **The whole process** | **16.5** | **16.8** | **17.1** | **12.6** | **35.6** |
+| The thread of the batch logs | 1.5 | 1.6 | | | 6.0 |
+| The event loop | 11.9 | 11.9 | 12.3 | 8.0 | 21.9 |
+| Of that, HTTP | 2.82 | 2.91 | 2.95 | 1.86 | 3.53 |
+| TLS, with the system's reads | 2.03 | 1.70 | 1.94 | 1.45 | 2.68 |
+| Intake | 1.46 | 1.49 | 1.45 | 0.54 | 2.71 |
+| Parsing and dealing | 1.22 | 1.17 | 1.22 | 0.23 | 1.24 |
+| Calls between nodes | 1.17 | 1.08 | 1.27 | 0.94 | 2.15 |
+| Routing | 0.47 | 0.45 | 0.48 | 0.29 | 0.62 |
+| The owner's copies and quotas | 0.79 | 0.77 | 0.83 | 0.54 | 3.85 |
+| The crew's appends | 0.42 | 0.43 | 0.40 | 0.30 | 1.19 |
+| Watermarks | 0.21 | 0.28 | 0.29 | 0.21 | 0.87 |
+| Sealing and previews | 0.13 | 0.16 | 0.13 | 0.17 | 0.31 |
+| The memory budget | 0.06 | 0.14 | 0.13 | 0.11 | 0.41 |
+| The row index and segments | 0.02 | 0.05 | 0.04 | 0.04 | 0.08 |
+| Clock findings, twins and checkpoints | 0.02 | 0.02 | 0.02 | 0.02 | 0.08 |
+| The rest of the refresh | 0.23 | 0.34 | 0.34 | 0.41 | 0.75 |
+| The ledger, tasks and other duties | 0.87 | 0.87 | 0.87 | 0.85 | 1.43 |
+
+Hand-overs and watches took under 0.01 s, but no watch was set. The other threads took about 3 s, for sealing, for uniting and for parsing large bodies.
+So the fourth column's parsing has only moved there. The children that were alive at the end had used 7.4 s, against 2.8 s in 0.6.0. That leaves out
+children that had ended, so it is a lead to follow and not yet a finding.
+
+py-spy misled us on so busy a machine. Without pausing the process it lost a third of the stacks, and with pauses it overcounted system calls. The event
+loop's rows come from a signal on a timer of that thread's own CPU time.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Memory files are measured by their descriptors | One look at 500 files, ms | 2.4 | 0.55 |
+| | In the six nodes' runs, s | 0.028 | 0.017 |
+| A relay's gaps are found only if nothing cheaper shows a difference | One comparison that brings nothing new, or a late note, us | 26 | 0.15 |
+| | In the six nodes' runs, s | 0.087 | 0.074 |
+| A request's times are compared with the oldest allowed once | The whole check of times in the six nodes' runs, s | 0.36 | 0.32 |
+
+Together they save under half of one percent, which is less than two runs differ by. The first grows with the horizon's tables, and the second with late records.
+
+**We did not reproduce the real figure.** Here a node takes 0.28 of a core, and 0.6 during a backlog. These runs had six nodes and not 24, no full horizon, no
+shortage of memory and no real network. We did not build these:
+
+- **Fewer, larger requests** saved a quarter of the process, and cost a record up to 0.6 s more before it is sent. We changed only the generator's beat, which
+  makes no node cheaper, so it was not kept. A busy node could ask Shoal's own senders for a longer one.
+- **A reader of plain posts without aiohttp**, as the fronts have, could save part of HTTP's 17%.
+- **One pass of intake for a whole convoy** could save most of intake's 9%.
+- **Asking the disk for its free room once a beat**, and not at each append, would save about 1%. A full disk would be noticed a little later.
+- **Merging late records in a child.** `Source.fetch` merges them in the node's own process, and does it all again whenever another window adds to a slot. On the real
+  machines, the median node's reading grew from 1.5 to 5 s during the backlog. Our backlog was too short to show whether this is why.
+- **Giving back freed memory less often.** A node that is short of memory calls `malloc_trim` on its loop up to twice a second. The real nodes peaked at 6.5 to
+  7.5 GiB of 8, so profile one in that state first.
+
+By mistake, some runs had no ledger. Their nodes, which saved nothing, each took 0.25 to 0.36 of a core, about 70% of it in TLS handshakes with senders that kept trying.

@@ -59,6 +59,22 @@ For as long as an erasure's records could be sent again, each batch is checked o
 - **A paused node reads the calendar before it renews its lease on the tokens.** It can be passed over only after 5 s of
   silence, and by then that lease has lapsed. So it cannot answer a client from its old caches when it wakes.
 
+## Objects that come late
+
+A node clears its disk once after each erasure. A copy that reached it after that stayed until repair next dropped it. This could be a slow node's third copy,
+or the result of a lead that had been replaced and had stood still.
+
+| Rule | What it leaves open |
+|---|---|
+| Refuse what was sent before the erasure began | A node that has not yet heard of the erasure, or a lead that began before it, can send the name during it. |
+| Refuse what was sent before its end | A sender that stood still hears of the end, and then sends what it made before. A write that began in time can also end after the clearing. |
+| Refuse what was *made* before its end, and clear the disk only after the writes that had begun | Chosen. Repair's fetches go by the same rule. |
+
+A lead that began in the erasure's last step has a sound result, and refusing it would repeat the refresh. So a lead that sees a new step reads the head
+once. If it still leads, its result counts as made at that step. A refresh that no erasure touched makes no further call.
+
+The cost is that a sound object is refused if the erasure ends between its making and its arrival. Its maker then tries again, as after any failed write.
+
 ## What failed
 
 - **etcd's write-ahead log cannot be emptied.** Compacting and defragmenting cleared its database, but all three logs kept the

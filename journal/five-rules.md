@@ -4,7 +4,7 @@ Release 0.4.0 merged equal copies on arrival and forgot their relays. Stamps, ma
 from samples, and each new mix of faults needed another guess. Beside three right relays, one that was 30 s slow and cut texts, and another that
 only cut them, made 100 messages count as 200 with no clock listed. About twenty such ways to miscount were known.
 
-From format level 5 a message is saved with all its relays, so [five rules](../docs/counting.md) replace those guesses. This entry supersedes what
+From format level 5 a message is saved with all its relays, so [five rules](../docs/internals/counting.md) replace those guesses. This entry supersedes what
 [same-message.md](same-message.md), [clocks-are-found-once.md](clocks-are-found-once.md) and [far-clocks.md](far-clocks.md) say of clocks.
 
 ## How it was measured

@@ -44,7 +44,7 @@ to accounts.
 
 Each cell is mean member F1, then innocent groups a run, at a threshold of 0.7. "Plain English" is a scratch generator of 8
 campaigns and 6 crowds over real chat and a made-up stream, written apart from `training/` but by the same hand. We looked at all
-three sets while working, so these figures are kind. `docs/method.md` has those from other seeds.
+three sets while working, so these figures are kind. `docs/internals/method.md` has those from other seeds.
 
 | Judge | New scenes, F1 | Innocent | Plain English, F1 | Innocent |
 |---|---|---|---|---|

@@ -74,3 +74,8 @@ A pass begins after a refresh and lasts under 20 s, so the two seldom meet.
 
 One lane of 83,000 users had 7.5 million messages in its hour. With 1,700 MiB allowed, it was counted exactly in 78 s of CPU and 1,504 MiB. Counting each such hour twice would add 23% to
 such a node, so a large hour waits for the horizon after it. Once is still 12%, before the search.
+
+## A pass that its own range outdated
+
+A range starts at the edge of the retention, and a pass ended as soon as that edge had moved past its start. With a long result every 12 s, that left 18 s, so on a busy machine no pass ever ended.
+The cluster was minutes old, and nothing that the pass read had expired. On the wall clock, a pass now ends only when an opened slot of its range has expired. Beside other trials, passes then ended after up to 28 s, and their trial held.

@@ -55,6 +55,12 @@ A refresh moved 2,900 MB of counts, 780 MB of evidence and 46 MB of summaries. T
 What was kept limits only the dials of links that have failed. A limit on all would make a new link wait behind a lost region's silent
 hosts. That variant has not run on real machines.
 
+## A drill that judged the weather
+
+The small drill of the tests once ended with a range at 99.46%. The six messages that it lacked were exactly those of one of the generator's netsplits, which sent them 30 to 40 s into a watch of 45 s.
+They touched eight ranges, and a machine short of CPU had reissued all but one of the four that are judged. The generator goes by the wall clock, so the hour decided how long a record had, down to one period.
+The backlog is still due at the end of the watch. The drill then waits up to as long again for what netsplits have sent.
+
 ## What is still wrong
 
 - **A restart of hundreds of nodes under live relays is unproved.** It may meet the storm of dials above.

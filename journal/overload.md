@@ -163,3 +163,70 @@ quarter of an hour.
 
 With the window alone, the same flood gave a result in every period, after 27 to 56 s, and no node was listed as down. A first failure does not
 count, or the loss of one node would hold back live records. A sender that is not ours and never slows down can still do what the first run did.
+
+## Being slow added work
+
+The aim was that overload slows a cluster in proportion, and that it recovers by itself. All runs below were on a machine with a load of 50 to 100 on 32 cores, where one core's
+speed changed by about half within minutes. Each is one run, so only large differences mean anything.
+
+`python -m benchmarks.drill starve --nodes 4 --users 40000 --relays 100 --window 30 --horizon 120 --share 0.16 --feeders 1 --before 50 --lasts 600 --after 270` holds four nodes to one core. They use 0.87 of
+it for 5,270 sightings a second, and a real-time process then leaves them 0.16 for ten minutes.
+
+| Build | Sightings saved a second, from 100 s into the fault | Where it went |
+|---|---|---|
+| Before (61fe4173) | About 120, and falling | Late records were saved, and then refused, since their note to the watermarks' crew took over 5 s. |
+| Limits that stretch | About 160 | The generator's window had shrunk to one batch. 800 batches of a few dozen lines had been made up already, and each took a round trip of seconds. |
+| Also, an answer is slow only after 8 s | About 270 | The same |
+| Also, a batch is made up when its turn comes | 2,100 over the whole fault | The core |
+
+The first three were stopped after about three minutes of the fault. The last ran to its end, and was offered 2.5 times what it carried.
+
+| | Before the fault | During it | After it |
+|---|---|---|---|
+| Lag, s | 6.4 and 6.9 | 20 to 163, for nine results | 8.1 after 18 s, then 6.3 to 11.9 beside the reissues |
+| The relays were behind by | | Up to 670 s | Under 5 s after about 45 s |
+
+No node was listed as down, and no version failed. All 16 ranges that the fault touched came to 100.00% of their messages, and the last matched a central run. That last reissue came 322 s
+after the fault, when the drill allowed 270, so it exited with 1. The four last results of the fault were empty, and their lag says little: a generator that falls behind still sends its oldest lines first.
+
+With 0.3 of the core, both builds carried the whole load once they shed work, and about half of it until then. So shedding now begins after half a period, and not a whole one. The relays were then 26 s behind at most, against 38 s.
+
+### The changes
+
+Only the generator's was measured by itself. The rest were made together, each for a cause that a log or a profile had shown.
+
+| What slowness added | What happens now |
+|---|---|
+| Fixed limits gave up on a note of late records, fetched an object from a second holder after 0.5 s, and had a mate seal a window again after 8 s. | They grow with the lateness of the node's own loop, up to six times. The loop is timed all the time, and not only once a result is late. |
+| A call to etcd failed after 3 s, and was sent to a second member after 1.5 s. | Both go by the recent answers, up to 15 s. |
+| A save of 4 s called a roll, though all were as slow. | It must also take three times the usual. |
+| Nodes set themselves aside for "a slow link" or "lost packets", and their seats went to mates with cold tables. | A node whose loop is 50 ms late does not judge its link. |
+| The lead polled every 0.15 s, and stand-ins asked it 5 times a second. | While shedding, it polls once a second, and they ask a quarter as often. |
+| Sampling memory took 3% of the trial's core, mostly for making `psutil` objects. | It reads `/proc` directly. |
+| Sealed batches were dropped only after a pass of repair, which took minutes. A second disk filled up in `short-of-cpu`. | That is a duty of its own. |
+| Repair packed every lane before it fetched anything. The same 417 copies were missing for 90 s. | It fetches between lanes. |
+| In each dip of the lag, queries and listings were let in, ran for up to a minute, and took the lag from 2 s back to 15 s. Ranges that had been passed over waited behind them, and behind reviews. | While CPU is short, such ranges go before both. |
+
+| Trial | Before | After |
+|---|---|---|
+| `short-of-cpu`, with 40% of its core taken | After 60 s, acknowledgements passed the client's 15 s, and then none came. The profiler was on. | They took 7 to 13 s for the five minutes that it ran, and a result came about every 40 s. |
+| `short-of-cpu` | Never healthy in 120 s | Healthy after 114 s, but not settled in time. In a second run, on a slower core, it was never healthy. |
+| `overload`, with its clients on the same one core | The overload lasted 95 s, and the cluster was not healthy 120 s later. The profiler was on. | It lasted 41 s, and the cluster was healthy 3 s later. |
+| `overload`, on three cores | 121 s, with its check | 121 s |
+
+`overload` feeds on itself. It lasts for three results, and each second of it adds a thousand messages to reissue, read back, audit and check. That is the likely reason why it once took 554 s on a loaded machine.
+
+### What lost, or was not built
+
+- **Convoys in place of the gap while shedding.** I hoped for acknowledgements under a second, which would have stopped the trial's clients from sending each batch three times. They took 4 to 5 s, with 344 appends a second against 104.
+- **A second congestion window inside the generator.** Batches that a node puts off would have held its places, and live lines with them. It now asks the client's own window.
+- **Ending the queries that are under way when shedding begins.** A query that itself makes the refresh late would never finish.
+- **Stopping the indexes whenever the loop is late.** On a machine that is always busy, that is a throttle which never lifts.
+- **A thief that turns every 4 ms.** With a fifth of the core, the nodes' turns were 0.8 ms and all their caches cold, so it took far more than it said. The drill's turns every 20 ms.
+
+### What stands in the way
+
+`short-of-cpu` keeps its excuse. Under traffic the nodes take 61% of its core, etcd and its supervisors 24%, the clients 9% and the children 8%. Within the nodes, requests with records take 12 points, and nothing else over 7.
+After the traffic, its polls alone fill the core, and the read-back needs a query of each of 30 periods at 5 to 10 s each. Holding at 60% of its limit needs the cost of everything to fall by about half.
+
+The SQLite ledger still has a fixed limit of 3 s, which failed one refresh as the starving began. During lasting overload a refresh shares the core with the backlog for four fifths of each period, which is why its lag reached 163 s.

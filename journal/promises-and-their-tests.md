@@ -8,10 +8,10 @@ a name left doubt, and ran none of them. A script checked that every named test 
 |---|---|---|
 | yes | 382 | The named tests are about the promise's main claims. Most promises have several clauses, and a lesser one may be untested. |
 | in part | 43 | The last column gives the part for which no passing test was found, or says that the behaviour has changed. |
-| no | 9 | No test was found. [The last section](#promises-that-no-test-holds) ranks these. |
+| no | 9 | No test was found. [A later section](#promises-that-no-test-holds) ranks these. |
 
 "Record" marks the 99 promises that the record checker also covers, some only in part. That tool is outside this repository: it records
-every call to a cluster under load and faults, and checks the answers afterwards.
+every call to a cluster under load and faults, and checks the answers afterwards. [The record of release 0.7.0](#the-record-of-release-070) says what it checks now, and what it found.
 
 A row names a few tests, and others may hold the promise too. `test_the_promises_hold` runs the fault trials, whose checks are listed
 in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny size, so a benchmark does not count as holding a figure.
@@ -230,7 +230,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 | API-17 | Paging and look-ups | yes, record | `tests/casework/test_casework.py::test_look_ups_and_versions_come_in_pages`<br>`tests/casework/test_casework.py::test_a_look_up_finds_a_nick_or_an_alias_that_is_newer_than_the_group_also_in_an_open_window`<br>`tests/casework/test_casework.py::test_a_look_up_is_whole_with_a_node_down_and_says_what_it_could_not_search_with_three` |  |
 | API-18 | Report filters | in part | `tests/casework/test_casework.py::test_a_filter_by_room_is_exact_and_searches_beyond_the_busiest_rooms`<br>`tests/casework/test_kept_cases.py::test_every_form_of_a_report_says_when_only_the_busiest_rooms_could_be_searched`<br>`tests/node/test_console_mishaps.py::test_filters_are_exact_and_going_back_keeps_them_and_the_place` | `min_growth` outside the console. |
 | API-19 | CSV and GraphML | yes | `tests/casework/test_casework.py::test_exports_open_in_other_parsers_and_hostile_text_stays_text`<br>`tests/casework/test_casework.py::test_an_export_with_no_groups_still_has_its_coverage`<br>`tests/casework/test_exports.py::test_a_csv_file_says_when_the_cluster_was_down` |  |
-| API-20 | Ruled members in exports | yes | `tests/casework/test_covers.py::test_members_who_come_later_or_were_left_out_are_unruled_in_every_report_export_and_event`<br>`tests/casework/test_ban_list.py::test_reports_the_queue_exports_and_events_agree_with_a_model` |  |
+| API-20 | Ruled members in exports | yes | `tests/casework/test_covers.py::test_members_who_come_later_or_were_left_out_are_unruled_in_every_report_export_and_event`<br>`tests/casework/test_decisions_model.py::test_every_view_and_a_ban_tool_agree_with_a_model` |  |
 | API-21 | Fingerprints | in part | `tests/node/test_console_acts.py::test_an_export_has_what_the_page_shows_or_is_refused`<br>`tests/node/test_console_work.py::test_a_querys_export_is_refused_once_its_counts_have_changed` | The header and the 412 outside the console. |
 | API-22 | Hostile text | yes | `tests/casework/test_casework.py::test_exports_open_in_other_parsers_and_hostile_text_stays_text` |  |
 | API-23 | Case files | yes, record | `tests/casework/test_casework.py::test_a_case_file_has_every_message_and_what_led_to_it`<br>`tests/casework/test_kept_cases.py::test_a_querys_group_takes_a_verdict_and_a_case_names_nobody_else` |  |
@@ -313,7 +313,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 
 | Id | Subject | Held | Tests | Not held |
 |---|---|---|---|---|
-| QUEUE-1 | One row a group | yes, record | `tests/casework/test_queue.py::test_the_queue_has_every_group_and_says_what_has_changed`<br>`tests/casework/test_ban_list.py::test_reports_the_queue_exports_and_events_agree_with_a_model` |  |
+| QUEUE-1 | One row a group | yes, record | `tests/casework/test_queue.py::test_the_queue_has_every_group_and_says_what_has_changed`<br>`tests/casework/test_decisions_model.py::test_every_view_and_a_ban_tool_agree_with_a_model` |  |
 | QUEUE-2 | Open rows | yes, record | `tests/casework/test_queue.py::test_the_queue_has_every_group_and_says_what_has_changed`<br>`tests/casework/test_pools.py::test_a_verdict_on_a_campaign_holds_in_periods_until_they_change_and_its_row_then_stays_open`<br>`tests/casework/test_watches.py::test_a_watched_group_is_announced_when_it_grows_and_when_it_returns` |  |
 | QUEUE-3 | Filters | yes, record | `tests/casework/test_queue.py::test_the_queue_has_every_group_and_says_what_has_changed` |  |
 | QUEUE-4 | Related groups | yes | `tests/casework/test_related.py::test_what_relates_two_groups`<br>`tests/casework/test_related.py::test_a_link_that_everybody_posts_and_a_site_of_harmless_crowds_relate_nobody` |  |
@@ -328,8 +328,8 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 |---|---|---|---|---|
 | VERDICT-1 | Rulings | yes, record | `tests/casework/test_casework.py::test_a_verdict_stays_with_the_id_and_can_be_undone`<br>`tests/casework/test_casework.py::test_a_case_file_has_every_message_and_what_led_to_it`<br>`tests/casework/test_decisions.py::test_rulings_given_at_once_under_both_ids_are_all_kept_up_to_the_limit` |  |
 | VERDICT-2 | Who is covered | in part, record | `tests/casework/test_covers.py::test_members_who_come_later_or_were_left_out_are_unruled_in_every_report_export_and_event`<br>`tests/casework/test_covers.py::test_a_verdict_is_on_whom_the_caller_saw_and_a_slip_in_a_name_changes_nothing`<br>`tests/casework/test_ruling_again.py::test_earlier_members_stay_covered_and_an_absent_bystander_stays_out` | Changed: the same verdict given again now keeps its earlier members. |
-| VERDICT-3 | Exceptions | yes | `tests/casework/test_covers.py::test_a_verdict_is_on_whom_the_caller_saw_and_a_slip_in_a_name_changes_nothing`<br>`tests/casework/test_covers.py::test_nobody_is_exported_with_a_verdict_whose_list_cannot_be_read_and_one_dead_node_changes_nothing` |  |
-| VERDICT-4 | Renames and lost lists | yes | `tests/casework/test_covers.py::test_a_verdict_follows_renames_after_their_aliases_expire_and_never_a_freed_name`<br>`tests/casework/test_covers.py::test_an_erased_person_leaves_the_list_which_a_backup_keeps_and_their_namesake_is_unruled`<br>`tests/casework/test_covers.py::test_nobody_is_exported_with_a_verdict_whose_list_cannot_be_read_and_one_dead_node_changes_nothing` |  |
+| VERDICT-3 | Exceptions | yes | `tests/casework/test_covers.py::test_a_verdict_is_on_whom_the_caller_saw_and_a_slip_in_a_name_changes_nothing`<br>`tests/casework/test_covers.py::test_nobody_is_exported_while_the_log_cannot_be_read_and_one_dead_node_changes_nothing` |  |
+| VERDICT-4 | Renames and lost lists | yes | `tests/casework/test_covers.py::test_a_verdict_follows_renames_after_their_aliases_expire_and_never_a_freed_name`<br>`tests/casework/test_covers.py::test_an_erased_person_leaves_the_list_which_a_backup_keeps_and_their_namesake_is_unruled`<br>`tests/casework/test_covers.py::test_nobody_is_exported_while_the_log_cannot_be_read_and_one_dead_node_changes_nothing` |  |
 | VERDICT-5 | Conflicts and reverts | yes, record | `tests/casework/test_decisions.py::test_a_ruling_on_what_somebody_has_since_changed_is_refused_but_a_repeat_is_not`<br>`tests/casework/test_decisions.py::test_reverting_goes_back_one_verdict_at_a_time_and_a_repeat_goes_no_further` |  |
 | VERDICT-6 | A verdict's basis | yes | `tests/casework/test_verdict_basis.py::test_a_verdict_takes_no_older_basis_while_the_groups_versions_cannot_be_read`<br>`tests/casework/test_lasting_verdicts.py::test_a_verdict_inside_a_room_does_not_pass_to_a_larger_group` |  |
 | VERDICT-7 | Lapsing | yes, record | `tests/casework/test_kept_cases.py::test_when_a_group_says_something_else`<br>`tests/casework/test_kept_cases.py::test_a_benign_group_that_says_something_else_needs_a_new_verdict_and_is_announced_once`<br>`tests/casework/test_allowlist.py::test_a_benign_group_has_doubled_whoever_of_it_is_listed` |  |
@@ -381,7 +381,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 | EVENT-2 | Delivery and signatures | yes, record | `tests/casework/events/test_verdict_events.py::test_no_event_is_lost_when_the_node_that_took_the_verdict_and_the_one_that_calls_are_killed`<br>`tests/casework/events/test_calls.py::test_only_the_same_body_and_secret_verify`<br>`tests/casework/events/test_verdict_events.py::test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_it_covers` |  |
 | EVENT-3 | `group.new` | yes | `tests/casework/test_webhooks.py::test_each_new_group_is_sent_once_through_reissues_an_outage_and_the_senders_death` |  |
 | EVENT-4 | Changes and returns | yes, record | `tests/casework/test_lasting_verdicts.py::test_a_benign_group_is_announced_once_for_each_change_of_its_words`<br>`tests/casework/test_pools.py::test_a_ruled_group_of_both_series_is_announced_when_it_returns`<br>`tests/casework/test_kept_cases.py::test_a_case_outlasts_its_messages_its_version_and_its_holders_and_the_ring_is_known_a_month_later` |  |
-| EVENT-5 | Members in events | yes, record | `tests/casework/events/test_verdict_events.py::test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_it_covers`<br>`tests/casework/events/test_verdict_events.py::test_an_unsent_event_keeps_its_members_through_a_backup_but_loses_an_erased_person` |  |
+| EVENT-5 | Members in events | yes, record | `tests/casework/events/test_verdict_events.py::test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_it_covers`<br>`tests/casework/events/test_verdict_events.py::test_an_unsent_event_loses_an_erased_person_and_only_a_ban_is_dropped_by_a_restore` |  |
 | EVENT-6 | Order of verdict events | yes, record | `tests/casework/events/test_verdict_events.py::test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_it_covers` |  |
 | EVENT-7 | Retries | yes | `tests/casework/events/test_answers.py::test_no_other_answer_takes_it`<br>`tests/casework/events/test_calls.py::test_retry_after_is_seconds_or_a_date`<br>`tests/casework/events/test_calls.py::test_pauses_stop_growing_and_differ_by_chance`<br>`tests/casework/events/test_verdict_events.py::test_a_pause_that_was_asked_for_outlasts_the_sender_and_neither_it_nor_a_refusal_holds_up_others` |  |
 | EVENT-8 | Waiting events | yes, record | `tests/casework/events/test_log.py::test_more_events_than_can_wait_are_all_kept_for_a_dead_receiver_and_then_deleted`<br>`tests/casework/events/test_log.py::test_an_event_that_expires_during_a_round_is_counted`<br>`tests/casework/test_webhooks.py::test_groups_that_are_refused_hold_up_no_other_and_show_in_status` |  |
@@ -481,7 +481,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 
 | Id | Subject | Held | Tests | Not held |
 |---|---|---|---|---|
-| BACKUP-1 | Contents | yes, record | `tests/cluster/test_backup.py::test_a_backup_under_load_has_all_from_before_it_began`<br>`tests/casework/events/test_verdict_events.py::test_an_unsent_event_keeps_its_members_through_a_backup_but_loses_an_erased_person`<br>`tests/casework/test_rules.py::test_rules_end_by_themselves_survive_a_restore_and_name_no_erased_person` |  |
+| BACKUP-1 | Contents | yes, record | `tests/cluster/test_backup.py::test_a_backup_under_load_has_all_from_before_it_began`<br>`tests/casework/events/test_verdict_events.py::test_an_unsent_event_loses_an_erased_person_and_only_a_ban_is_dropped_by_a_restore`<br>`tests/casework/test_rules.py::test_rules_end_by_themselves_survive_a_restore_and_name_no_erased_person` |  |
 | BACKUP-2 | Aliases and keys | yes | `tests/cluster/test_backup_faults.py::test_without_messages_people_keep_their_names_also_through_an_erasure_and_a_further_backup`<br>`tests/cluster/test_folded.py::test_a_backup_without_messages_keeps_the_folded_aliases_and_no_text`<br>`tests/cluster/test_backup.py::test_hosts_are_restored_for_the_same_clients_and_the_old_ones_are_shut_out` |  |
 | BACKUP-3 | With messages | yes, record | `tests/cluster/test_backup.py::test_on_the_wall_clock_it_has_every_message_that_was_acknowledged_before_it_began`<br>`tests/cluster/test_backup_faults.py::test_open_windows_of_a_replay_come_back_as_down_and_more_nodes_get_lanes` |  |
 | BACKUP-4 | Updates | yes | `tests/cluster/test_backup_faults.py::test_an_update_mends_a_damaged_object_keeps_the_messages_and_never_makes_the_folder_worse` |  |
@@ -494,7 +494,7 @@ in [the manual](../docs/promises.md). The tests run benchmarks only at a tiny si
 | BACKUP-11 | Old certificates | yes | `tests/cluster/test_backup.py::test_hosts_are_restored_for_the_same_clients_and_the_old_ones_are_shut_out`<br>`tests/cluster/test_withdrawals.py::test_certificates_that_were_issued_after_the_backup_are_revoked` |  |
 | BACKUP-12 | Outage and numbers | yes, record | `tests/cluster/test_backup.py::test_messages_come_back_on_more_nodes_and_what_was_open_shows_as_an_outage`<br>`tests/cluster/test_backup_faults.py::test_no_version_number_is_used_twice_and_the_gap_stops_nothing` |  |
 | BACKUP-13 | Without messages | yes | `tests/cluster/test_backup_faults.py::test_without_messages_no_record_of_a_published_period_is_taken`<br>`tests/cluster/test_backup_faults.py::test_without_messages_people_keep_their_names_also_through_an_erasure_and_a_further_backup` |  |
-| BACKUP-14 | Webhooks and leftovers | in part | `tests/casework/events/test_verdict_events.py::test_an_unsent_event_keeps_its_members_through_a_backup_but_loses_an_erased_person`<br>`tests/cluster/test_withdrawals.py::test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures` | Deleting a host's `restore/objects`. |
+| BACKUP-14 | Webhooks and leftovers | in part | `tests/casework/events/test_verdict_events.py::test_an_unsent_event_loses_an_erased_person_and_only_a_ban_is_dropped_by_a_restore`<br>`tests/cluster/test_withdrawals.py::test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures` | Deleting a host's `restore/objects`. |
 | BACKUP-15 | Recording withdrawals | yes | `tests/cluster/test_withdrawals.py::test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so`<br>`tests/erasure/test_over_http.py::test_shoal_up_records_both_in_a_backup_before_its_machine_is_lost` |  |
 | BACKUP-16 | Withdrawals last | yes | `tests/cluster/test_withdrawals.py::test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so`<br>`tests/cluster/test_withdrawals.py::test_the_old_ledger_and_a_later_backup_are_records_too_and_another_clusters_are_none` |  |
 | BACKUP-17 | What a restore says | yes | `tests/cluster/test_withdrawals.py::test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_stay_so`<br>`tests/cluster/test_withdrawals.py::test_a_restore_says_so_if_it_cannot_know_what_was_withdrawn_over_http` |  |
@@ -628,3 +628,100 @@ The most serious come first.
 
 Of the promises held in part, the largest gap is size: no test runs 400 relays or two million users (BRIEF-8, LIVE-13). Next come those
 with a test that is expected to fail, above all SAVE-14, SAVE-22, ACCESS-14 and LOAD-7.
+
+## The record of release 0.7.0
+
+The tests were written with the code, so they share its authors' readings. A model that had written none of the code therefore listed the promises again, from the brief and the manual,
+and checked them against a record of what clients sent and got back.
+
+### Method
+
+Four nodes run as processes on four cores, with windows of 4 s and a result every 8 s. Seven relays send uneven chat with copies, late lines, renames, edits, facts and planted crews.
+Readers ask random nodes for results, queries, searches and the ban list. Two analysts race each other on the same groups, and some of their calls are cut off after 50 ms and repeated.
+One fault follows another for two to four minutes. The checker reads only the record, and takes the truth from what was sent.
+
+| Promise | Where it is made | What the record must show |
+|---|---|---|
+| An acknowledged message survives, and counts once | The brief, and promises 1 and 2 | Every count lies between what must and what may have been saved. The last listings have each acknowledged message once, with its earliest time and its person. |
+| A result lists what it covers, and versions only move forward | The brief, and promise 3 | Each window is listed once with one seal, every node gives the same version, no number is skipped, and `latest` never goes back. |
+| Groups match a central run | The brief, and promise 4 | Each range's newest version, unless 0.6.0 made it, has the groups and the fit that the detector gives on the record's own lines. `shoal verify` agrees on three versions. |
+| No answer comes from partial data | The brief, and promise 5 | An answer has all that was acknowledged before it was asked, or is refused, or lists the gap. |
+| Every decision is in one log | [Verdicts](../docs/verdicts.md), [reports](../docs/reports.md) | An acknowledged decision is there once, and a refused one is not. The order fits real time, and every read of the log is a start of the last. |
+| A verdict covers whom it was shown, less the spared | [Verdicts](../docs/verdicts.md) | A model plays the requests. Each ban list, report, queue row and person's standing equals one of its states during that call. |
+| Newcomers stay within their terms | [Verdicts](../docs/verdicts.md#newcomers) | They are of the ruled crew, are not spared, and keep to the cap. |
+| Events tell of exactly those changes | [Webhooks](../docs/events.md) | Each decision has the model's events, members and ids. A ban tool that loads the list at any of five or six moments, and applies events as they arrive, ends right. |
+| A made group has the people who were chosen | [Made groups](../docs/made-groups.md) | Previews fit the saved messages. Reports, the queue and the event have the saved members. |
+| Facts are kept, and tags are hidden | [Facts](../docs/facts.md) | A message has its copies' facts, a join is listed once, and no tag is in a result, case, event or log. |
+| A search equals a scan | [Search](../docs/search.md), [watches](../docs/watches.md) | Totals and pages fit the saved messages, and each match of a watch is told once. |
+| An erased person is gone | [Erasing](../docs/erasing.md) | No later answer or event names them, and everybody else's counts and bans hold. |
+| An upgrade loses nothing | [Upgrading](../docs/upgrading.md) | All but the erasure's row hold while 0.6.0 is replaced host by host, with a kill just after the level is raised. Its verdicts are in the log. |
+| A recovery hides no loss | [Recovering](../docs/recovering.md) | Only the windows that the command named stay missing, versions jump once, and `bans.in_doubt` is sent once. Lines that are sent again count once. |
+
+The model of decisions takes two things from the cluster: the order of calls that overlapped, and whom it took in as newcomers. It checks both against the rules.
+It replaces the earlier checks of VERDICT-2 and EVENT-5, which knew one verdict at a time.
+
+### Outcome
+
+These runs were on the release's last source, each with a new seed. None showed a loss or a broken promise, once the checks had been eased as listed below.
+
+| Run | Faults | Messages | Versions | Decisions | Ban lists |
+|---|---|---|---|---|---|
+| etcd, with four erasures | 11 kills, pauses and cuts | 9,283 | 66 | 71 | 281 |
+| etcd | 12, with a power cut, empty and old disks, and two nodes at once | 8,025 | 86 | 133 | 364 |
+| SQLite, with five erasures | 10, with corrupt disks and killed children | 8,008 | 79 | 126 | 359 |
+| The upgrade from 0.6.0, on hosts with TLS | Four restarts, and 8 kills, pauses and cuts | 9,539 | 92 | 33 | 174 |
+| A recovery, on hosts with TLS | Two etcd hosts lost, and 6 kills, pauses and cuts | 5,662 | 67 | 87 | 304 |
+
+Eight earlier runs, two of them cut short, found one wrong answer: [a window that was written off hid renamed people](bugs/a-write-off-hid-renamed-people.md). It is fixed.
+
+The first run's record was spoilt in 68 ways, and 67 were caught. The other was a changed seal, since seals are compared only among the calls between two erasures. It was caught in the second run's record.
+
+The detector erred in three ways on this chat, whose ranges last only 16 s. It reported ordinary talkers as a group, it split a crew in two, and in a query of two rooms it joined three accounts each of two crews.
+A central run gave the same in each range's newest version, and for that query.
+
+The record does not cover backups, wrong clocks, benign rules, quotas, stop-gap ids, surges, renames of banned people, or a recovery from a member that is behind. It also does not show that everybody who qualifies as a newcomer is taken in.
+
+### Checks that were eased
+
+| The check now allows | Because the manual says |
+|---|---|
+| Talkers in a group, and two crews in one if the central run agrees | "The promise is that spreading it changes nothing, not that the detector finds every group." |
+| A second id for a part of a crew | "When a group splits, the part most like it keeps the id" |
+| Evidence and queue rows without somebody who is being erased | "They leave every result, case, made group and verdict" |
+| A 409 for missing windows from a node that is cut off | "A node that is cut off from its mates answers a query only with `allow_missing`, or if it has every window itself." |
+| One jump in version numbers, after a recovery | "They jump to a much higher one." |
+| Gaps that stay after a recovery, and queries that are refused for them | "Results still list the window as missing, and a query of its time still needs `allow_missing`." |
+| Searches and previews beside a window that is written off | "It is answered, and lists the window as missing." |
+| A break between two runs of coverage, if all its windows are listed as missing | "Each run is the windows of lanes 0 to `lanes` - 1 in every slot `from` one time `to` another, less the missing ones." |
+| A ban's event that a recovery never sends, if it is above `in_doubt_after` | "So it never sends a ban again." That was said of a restore, and the page on recovering now says it too. |
+| A renamed person who is not found with `allow_missing`, while a window is missing | "it does not turn to those others while a window is missing". This sentence came with the fix. |
+| A release that makes no entry or gets 409, and a verdict that gets 400, where the model has nothing to change | The manual did not say so. [It does now](../docs/verdicts.md#whom-a-verdict-covers). |
+
+### A second reading of changed tests
+
+The same model compared the tests that had changed for this release with their earlier form.
+
+| Test | Finding |
+|---|---|
+| The retry in `test_backup_histories.py` | It is looser by one documented case. A listing may break off once for each time that the node logs the end of an erasure. What the listing must hold is unchanged. |
+| Virtual time in `tests/refresh/test_watermarks.py` | It is as strict, and also fails on an error in the loop. Four bugs were planted in the source, and these tests caught each. |
+| Newcomers in the whole-node simulation | It was too loose. It took any number of newcomers, from either crew, and even after a different verdict. It now refuses all three, and 28 seeds passed. |
+| The fault trials | No limit, rate or seed has changed. They get more CPU, since each waits for 1.2 cores a node. The rolling upgrades from 0.4.0 and 0.5.0 gave way to one from 0.6.0, as the product's did. `every-disk-full` also waits until no disk is listed as full. |
+| The trials' checker | It is looser in three narrow ways. A late record may land 6 s further on while its node lists full disks. A slow relay's copy that nothing settles may have its corrected time. A trial that was cut short may have a window down after its last status, if acknowledgements had paused. |
+| `test_decisions_model.py` | It checks as much or more, but allows more time. Expiry may take up to 80 periods, and it waits for a rule to be applied. |
+| The live feed in `test_generate.py` | It asks for a feed that is under 3 s behind, in place of a moment with nothing under way. In the end everything must still be saved. |
+
+## The earlier releases' cases on release 0.7.0
+
+A tester who had written none of the release ran the 302 scripts that show the bugs which earlier releases fixed, and the 27 for this release's bugs in bans, members, input and rules. Most ran once, on 30c2f49b and a very busy machine.
+294 and 26 passed unchanged. Two of those passed only at a second try, and no run of 0.6.0 showed that the machine was the cause. Three were stopped for lack of time. The controls were not run.
+
+| What did not pass | Why |
+|---|---|
+| Twelve kills in 28 s | No result came until 11.7 s after the last. Release 0.6.0 fails too, and it is an open bug. |
+| Two restores that lack objects | Such a restore now exits with 1, on purpose. Both pass with `--allow-missing`. |
+| An exception that must outlive an alias | The alias is now renewed, so the scene was not set. Two copies pass, and one of them lets the alias expire. |
+| An export while a member list cannot be read | Member lists are now in the log of decisions. A test takes a part of that away, and demands the same 503. |
+| A full lane with a long horizon | The quota now bounds a whole horizon. It passes with a horizon of 900 s. The changelog had not said so, and now does. |
+
+The rolling upgrade from 0.6.0 lost none of 36,680 messages. The demo ran from a wheel and from a git URL. A live raid that was ruled on once ended with its 100 accounts and nobody else, and a rule's dry run showed no erased name.

@@ -29,5 +29,6 @@ of versions came out short.
 
 A group's last range is nearly always an interim one, since the group slides out of the horizon. So its record must fall back on a tile. The record's own 32 appearances need not reach
 back that far, so the newest remaining version is looked up through the index. Keeping each group's last version instead would have kept most of them, since some group ends in nearly every period.
+A group that would be left with no version at all now [keeps one](live-event.md#a-group-that-only-interim-versions-have).
 
 A verdict can race with the dropping, just as it can with ordinary expiry. It then still has its member list and its case, which are made from the result in memory. So there is no lock.

@@ -141,7 +141,7 @@ The last was built, but before the judge and only for scripts, where it removes 
 | With only the rule for slices | 0.907 | 49 | 265 | 280 |
 | With every rule | 0.907 | 49 | 241 | 194 |
 
-Four campaigns lost 0.02 to 0.03 of F1. The whole gain in bystanders is in two scenes. [The manual](../docs/method.md#accuracy) has new runs of the second generator beside 0.5.0.
+Four campaigns lost 0.02 to 0.03 of F1. The whole gain in bystanders is in two scenes. [The manual](../docs/internals/method.md#accuracy) has new runs of the second generator beside 0.5.0.
 Neither release has a bystander there, so those cannot show a gain. A run of `training.validate` did not finish.
 
 ## What is left

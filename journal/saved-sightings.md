@@ -4,7 +4,7 @@ Release 0.4.0 merged equal copies at intake and kept one relay's mark. Counting 
 sample of stamps, and each new mix of faults needed another guess. It also paid for a whole record whenever a relay gave its own
 time, which is what most real servers do. The generator gave all copies the same time, so no benchmark showed that.
 
-From level 5, a message is one record in each slot, with the set of its sightings. [The formats' page](../docs/formats.md) has the bytes.
+From level 5, a message is one record in each slot, with the set of its sightings. [The formats' page](../docs/internals/formats.md) has the bytes.
 
 ## The choices
 

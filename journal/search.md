@@ -1,5 +1,7 @@
 # Exact search without pooling messages
 
+Searches now read [a row index](row-index.md), and no longer measure clocks. This is the design that it replaced, whose rules for counting still hold.
+
 A scam link that nine accounts had posted was in no group, so nobody could find it. [Segments](segments.md) already said which windows have a term. But they lead to saved
 records, and a total must count messages, as the listing does: once each, at their time, and under their person.
 

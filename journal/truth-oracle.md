@@ -47,3 +47,16 @@ The old resolver is now `tests/identity/plain_names.py`, and `test_people.py` st
 The oracle held that a late record is in a window at most one slot after its acknowledgement. That is untrue just after a crew is lost. Nodes that shed work had opened slots 6 s ahead with
 that crew, so its records went to the slot after those. One trial failed on this: a reissue that read up to those slots counted 851 messages of 1,165, and the next counted all.
 So for the first 16 s of an ordeal, which is 10 s to agree on the view and the 6 s, the oracle allows those slots too. Every other bound stands, and every message must still reach a newest version.
+
+That allowance is too narrow, and `every-disk-full` failed on it once: "version 8 from n3 counts 1319 messages, not 1324 to 1346". Times below are seconds of that trial's clock.
+All nodes were listed as full, so the slots through 404 were opened ahead with the usual crews. After the restart, from 401.4 to 402.7, only n0 and n1 were still listed. The five lanes whose crews
+have both therefore passed on to slot 406, which the ledger shows was opened without them. Its seals hold 341 late records of the range, all in those five lanes, though all but 11 of the range's
+2,306 sightings were acknowledged before 404. Version 8 read through 406, listed the same digests as version 19 for those windows, and passed `shoal verify`. Version 19 counted all 1,327 messages.
+The nodes' small disks were gone, so the absent messages were not named one by one. The first guess, that the rebuilt refresh claimed more than it had read, was wrong.
+
+The oracle allows passed-over slots only in an ordeal, and only if a lane is idle in them. Neither held here, since the crews came back in time to use those slots. We first allowed the documented 6 s for
+every late record that was acknowledged between that restart and the next healthy status, which was about 12 s. Only the node that takes a record reroutes it, and it goes by its own list of full disks.
+So the allowance is now for just the calls that began before that node's own status listed none. It runs from that status, and not from the receipt.
+A status that comes late widens it, and can never fail the trial. In one run it ended 5.1 to 5.9 s after the restart, where the cluster was healthy after 7.3 s. Three nodes were still listed at 3.9 s.
+It still covers all lanes, since the oracle does not know a name's lane. Each range's newest version must have every message, as before.
+Intake could instead hold back a rerouted record's receipt until its slot is the next one, but that adds up to 6 s to saving just when a crew is lost.

@@ -20,7 +20,11 @@ A relay with no watermark has no gaps to go by, so there a few lines still pass 
 ## When a source stops counting
 
 A stopped feed looks the same whether its lines are waiting or its log is gone for good. Letting it lapse after a silence would call the relay complete
-just when a feed has died. So it counts until a source follows it, both by the wall clock and by the times of its lines, until it is ended, or until it expires.
+just when a feed has died. So it counts until a source follows it, both by the wall clock and by the times of its lines, or until it is ended.
+
+At first it also lapsed when its last watermark expired, and any new log could follow a relay's only one. So a feed that had been dead for a day made its relay complete.
+Now only a log of the same name but for its digits can follow it, which keeps dated logs free of daily chores, and nothing expires. Simply dropping an ended source would not do: every node
+passes on what it knows, so one that had missed the end would bring the source back. The last 32 ended ones are therefore kept. A relay whose watermarks have all expired is left out of results, as before.
 
 ## What it costs
 

@@ -4,6 +4,8 @@ import os
 
 import hypothesis
 
+pytest_plugins = ["tests.support.costs"]
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 

@@ -7,6 +7,10 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.trial.report import Job, Leg, phase_rows
+from benchmarks.trial.script import Trial, read_script
+from shoal.deploy.hosts import Host
+from shoal.runtime.timeline import Instant, Span, Wait
 from tests.promises.trial import cannot_isolate
 from tests.support.cluster import json_lines
 from tests.support.etcd import require_etcd
@@ -25,9 +29,11 @@ TINY = {
     "copies": "",
     "cores": "refresh --cores 1 2 --users 1000",
     "days": "size --users 200 --days 1 --towns 2 --seats 2 --workers 1",
+    "decisions": "--decisions 40 --flood 20",
     "drill": "outage --nodes 3 --users 2000 --relays 20 --feeders 1 "
     "--window 5 --horizon 20 --before 6 --lasts 8 --after 45",
     "erasing": "--nodes 3 --users 2000 --periods 1",
+    "facts": "--seeds 1 --users 500 --processes 1",
     "faults": "--nodes 5 --rate 100 --window 6 --periods 1 --faults split siege --bots 100 --siege-periods 2",
     "groups": "--nodes 3 --versions 70 --groups 20 --members 8 --verdicts 5 --refreshes 1",
     "growth": "--seats 2 --cores 1 --repeats 1",
@@ -39,6 +45,7 @@ TINY = {
     "long_query": "lane --hours 1 --users 300 --copies 2",
     "long_results": ". --nodes 1 --hours 1",
     "long_seats": "hours --users 10000 --hours 0.25 --seats 2 1 --workers 1",
+    "mail": "--bytes 100 --steps 2",
     "month": "site --days 0.125 --messages 500 --refreshes 1 --idle 1",
     "names": "--days 2 --renames 100 --messages 500 --refreshes 1",
     "one_seat": "seat.pickle --record --seats 2 --users 1000 --cores 1 --repeats 1",
@@ -52,11 +59,16 @@ TINY = {
     "screen": "--users 2000 --seats 2 --cores 1 --repeats 1",
     "search": "lane --hours 1 --users 100 --lag 1",
     "segments": "--users 60000",
+    "row_index": "--users 60000 --fts5 1",
     "sightings": "--users 100",
+    "sorting": "",
     "starting": "--nodes 4 --seconds 4 --window 5",
     "stragglers": "--nodes 4 --users 2000 --window 6 --refreshes 1 --notice 1 --feeders 1 --fault delay",
     # These show nothing in less than minutes, so they get only as far as their imports and flags.
+    "backlog": "--help",
+    "payloads": "--help",
     "soak": "--help",
+    "trial": "--help",
     "weeks": "--help",
     # These need a peer that CI does not install, so they get only as far as their imports and flags.
     "central_peer": "--help",
@@ -65,7 +77,8 @@ TINY = {
 
 
 def test_every_benchmark_is_listed():
-    assert {path.stem for path in ROOT.glob("benchmarks/*.py") if "__main__" in path.read_text()} == set(TINY)
+    modules = {path.stem for path in ROOT.glob("benchmarks/*.py") if "__main__" in path.read_text()}
+    assert modules | {path.parent.name for path in ROOT.glob("benchmarks/*/__main__.py")} == set(TINY)
 
 
 @pytest.mark.parametrize("name", TINY)
@@ -82,3 +95,36 @@ def test_a_benchmark_runs(tmp_path, name):
     done = subprocess.run(argv, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout[-2000:] + done.stderr[-4000:]
     assert done.stdout
+
+
+def test_a_trials_script_decides_the_network_and_who_plays_and_is_struck():
+    flags = dict.fromkeys(Trial.__struct_fields__, 0) | {"users": 9, "relays": 5, "every": 30, "settle": 50}
+    script, hosts = read_script("steady:2,rise,event:2,event+kill-all,steady"), [Host(f"h{n}") for n in range(9)]
+    trial = Trial(**flags | {"script": script, "hosts": hosts, "feeders": 2})
+    assert trial.network(1000) == {
+        "users": 9,
+        "relays": 5,
+        "seed": 0,
+        "rises": (1080,),
+        "event": 1110,
+        "event_seconds": 90,
+    }
+    assert trial.ends_of("kill-all", 1000) == [1200]
+    assert {index: list(played) for index in range(9) if (played := trial.relays_of(index))} == {
+        3: [0, 1],
+        4: [2, 3, 4],
+    }
+    assert [index for index in range(8) if not trial.strikes("kill-all", 1200, index, False)] == [3, 4]
+
+
+def test_a_trials_critical_path_goes_through_the_replica_that_sent_first():
+    def span(member, began, ended, cpu_s, **given):
+        return Span("refresh", 0, "job", member, "screen", began, ended, computing_s=cpu_s, **given)
+
+    job = Job()
+    job.add(0, span(0, 2, 9, 1.5, sent={1: Instant(3, 0.5)}, waits=[Wait([0, 1], 1, Instant(7, 1))]))
+    job.add(1, span(1, 2, 9.5, 1, sent={1: Instant(8, 1)}))
+    job.add(2, span(1, 3, 6.5, 2, sent={1: Instant(6, 2)}))
+    assert job.critical_path(10) == [Leg(2, 3, 2, 1, 0), Leg(0, 7, 0.5, 1.5, 1)]
+    [row] = phase_rows(job.replicas.values(), 0)
+    assert (row["Of"], row["Half"], row["Last"]) == (2, "7.75", "9.00")

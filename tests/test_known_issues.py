@@ -33,3 +33,13 @@ def test_a_result_lists_more_than_2048_relays():
 def test_an_outage_of_eight_seconds_is_listed():
     page = Page(settings=Settings(lanes=1), first=0, closed=-1, floor=0, clock=None)
     assert _noting_outage(10.0, 18.0, page).outages
+
+
+@known("A late copy is a row of its own, so its name is resolved at its own time.")
+def test_a_message_that_is_repeated_across_a_rename_counts_once_if_the_repeat_is_late():
+    with rig(1, clock=START, lanes=1) as cluster:
+        cluster.save([sighting("1", START + 9, "guest"), {"ts": START + 14, "user": "guest", "same_as": "ann"}])
+        cluster.close_through(START + 150)
+        cluster.save([sighting("1", START + 16, "guest")])
+        cluster.close_through(END)
+        assert cluster.latest()["messages"] == 1

@@ -1,5 +1,5 @@
 import ast
-from collections import Counter
+import re
 from pathlib import Path
 
 import shoal
@@ -16,10 +16,12 @@ LAYERS = [
     "ledger",
     "windows",
     "refresh",
+    "reading",
     "casework",
     "search",
     "access",
     "erasure",
+    "migrations",
     "node",
     "client",
     "deploy",
@@ -51,7 +53,17 @@ def test_each_layer_imports_only_those_before_it():
     assert backwards == []
 
 
-def test_no_class_name_is_defined_twice():
-    nodes = (node for path in ROOT.rglob("*.py") for node in ast.parse(path.read_text()).body)
-    names = Counter(node.name for node in nodes if isinstance(node, ast.ClassDef))
-    assert [name for name, count in names.items() if count > 1] == []
+MAY_NAME_RELEASES = (
+    *("__init__.py", "compat.py", "migrations/", "deploy/migrations.py"),
+    # The decoders of what is never written again: records, seals, results, and files that expire with them.
+    *("native/record.h", "records/record.py", "records/sightings.py", "records/stamps.py", "casework/sightings.py"),
+    *("windows/calendar/stored.py", "windows/seal/seals.py", "windows/seal/sources.py"),
+    *("refresh/result.py", "identity/wrong_clock.py"),
+)
+
+
+def test_only_migrations_and_decoders_name_a_release_or_a_level():
+    named = re.compile(r"(?<![\d.])0\.[1-9]\d?\.0(?![\d]|\.\d)|[Ll]evel \d")
+    files = (path for ending in ("py", "c", "h", "js") for path in ROOT.rglob(f"*.{ending}"))
+    naming = {str(path.relative_to(ROOT)) for path in files if named.search(path.read_text())}
+    assert {each for each in naming if not each.startswith(MAY_NAME_RELEASES)} == set()

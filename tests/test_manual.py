@@ -18,11 +18,15 @@ from tests.support.scripted import bot_names, bots, chatter, sighting
 from tests.support.site import Site
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/README.md")]
+PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/README.md")]
 
 
-def commands_of(guide):
-    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs" / guide).read_text(), re.DOTALL)
+RECOVERY = "When two zones are lost"  # tests/cluster/test_recovery.py runs this section
+
+
+def commands_of(guide, is_wanted=lambda section: not section.startswith(RECOVERY)):
+    text = "".join(filter(is_wanted, (ROOT / "docs" / guide).read_text().split("\n## ")))
+    blocks = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)
     return [line for block in blocks for line in block.splitlines()]
 
 
@@ -43,6 +47,11 @@ class Reader:
         process = self.stack.enter_context(subprocess.Popen([*SHOAL, *words[1:-1]], cwd=self.folder))
         self.stack.callback(process.terminate)
         return ""
+
+    def wait_until_started(self, cluster):
+        """The guide says to ask again while the hosts are still starting."""
+        ask = [*SHOAL, "status", "--cluster", cluster]
+        wait_for(lambda: not subprocess.run(ask, cwd=self.folder, capture_output=True).returncode, "a host to start")
 
     def wait_until_healthy(self, cluster):
         wait_for((self.folder / cluster / "cluster.json").exists, "the cluster's file")
@@ -75,6 +84,8 @@ def test_the_commands_of_both_guides_work_in_their_order(tmp_path):
             reader.values[f"relay{number}.example"] = site.address(number)
             reader.values[f"site/hosts/relay{number}.example"] = f"site/hosts/{site.address(number).replace(':', '_')}"
         for line in commands_of("operator.md"):
+            if line == "shoal status --cluster site":
+                reader.wait_until_started("site")
             if line.startswith("shoal status --check"):
                 move_clock(tmp_path / "site", start + 903)
                 follow_the_analysts_guide()

@@ -47,17 +47,13 @@ class Examined(NamedTuple):
         verdicts = [one.verdict._replace(probability=p) for one, p in zip(self.examples, probabilities, strict=True)]
         members = {one.verdict.candidate: one.members for one in self.examples}
         groups = campaigns_of(accepted_among(verdicts, threshold))
-        own = (
-            [members[one.candidate].difference(*map(members.__getitem__, one.without)) for one in parts]
-            for parts in groups
-        )
-        people = (frozenset[str]().union(*each) for each in own)
+        people = (frozenset[str]().union(*(members[one.candidate] for one in parts)) for parts in groups)
         return [each for each in people if len(each) >= FEWEST_MEMBERS]
 
 
 def examine(table: Table, question: Question, casts: list[Cast]) -> Examined:
     index = Index.of(table, question, Team.solo())
-    verdicts, matches, _, added = judged(index, UNTRAINED, Team.solo())
+    verdicts, matches, _, added, *_ = judged(index, UNTRAINED, Team.solo())
     acts = ((one.candidate, without_bystanders(index, one, matches.acts_of(one.candidate))) for one in verdicts)
     users = (index.user[added.with_padded(*each)].tolist() for each in acts)
     return labelled(verdicts, [frozenset(index.table.names[user] for user in each) for each in users], casts)

@@ -46,6 +46,16 @@ def scene(seed: int, chats: Sequence[Path]) -> Stage:
     return stage
 
 
+def quarter_hour(rng: random.Random, users: int, chat: Path | None = None) -> Stage:
+    """Only ordinary chat: that of so many generated users, or about as much of a file."""
+    while chat:
+        if (stage := _real(rng, chat, [8 * users])).question == PERIOD:
+            return stage
+    return _generated(
+        rng, Scenario(users=users, seed=rng.randrange(10**9), messages=8, groups=0, decoys=False), PERIOD_S
+    )
+
+
 def _live(stage: Stage, messages: int) -> Stage:
     """A live stream's chat, in the words of another background."""
     before = len(stage.lines)

@@ -31,8 +31,10 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
 - [A restore on the wall clock erased a stranger](a-slow-restore-erased-a-stranger.md)
 - [A slow relay that was too small for the sample gave messages its time](a-small-slow-relay-gave-its-time.md)
+- [A feed ended when its disk filled in the middle of a write](a-spool-could-not-roll-back.md)
 - [One line from a third relay hid the gap between two others](a-third-relay-hid-a-pairs-gap.md)
 - [A watch took a broken link as text](a-watch-took-a-broken-link-as-text.md)
+- [A window that was written off hid renamed people from searches](a-write-off-hid-renamed-people.md)
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
@@ -507,6 +509,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A Slack link took in its label](slack-link-took-its-label.md)
 - [Slowly sent backlog shut out live records](slow-backlog-shut-out-live-records.md)
 - [Slow backlogs refused each other](slow-backlogs-refused-each-other.md)
+- [A slot that was opened ahead was taken to have begun](slot-opened-ahead-was-taken-for-begun.md)
 - [A slow clock's copies counted before the right ones were sealed](slow-clock-counted-open-messages-early.md)
 - [A starting node refused live lines by its own clock](slow-clock-refused-live-lines.md)
 - [One slow disk held up every result](slow-disk-held-up-results.md)
@@ -611,3 +614,4 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two relays with one wrong clock outvoted the right ones](wrong-relays-outvoted-right-ones.md)
 - [A rotated log of several zstd frames was read short](zstd-frames-read-short.md)
 - [Zulip's messages had no room, and some of Telegram's notices counted](zulip-rooms-and-telegram-notices.md)
+- [A reissue was compared with a group's latest words](reissue-was-compared-with-later-words.md)

@@ -10,4 +10,4 @@ Only some clients carried it over at all.
 analyst has ticked or unticked herself.
 
 **Test.** `test_earlier_members_stay_covered_and_an_absent_bystander_stays_out` in
-`tests/casework/test_ruling_again.py`, and `tests/casework/test_ban_list.py`.
+`tests/casework/test_ruling_again.py`, and `tests/casework/test_decisions_model.py`.

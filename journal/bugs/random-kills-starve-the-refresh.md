@@ -19,3 +19,5 @@ Few nodes may take long, so all nodes race them once the kills stop.
 A range that fills its nodes' memory gets no fewer than half. `test_an_attempt_outlasts_a_killed_seat` is still expected to fail.
 
 `test_kills_that_end_every_attempt_narrow_it_until_most_kills_miss_it` and the trial `kills` show the fix.
+
+Narrowing has since been replaced by [mates that replay a lost seat](../hedging.md#kills-in-turn), and those tests by `test_a_refresh_outlasts_every_node_that_it_began_on`.

@@ -8,4 +8,4 @@
 released.
 
 **Test.** `test_earlier_members_stay_covered_and_an_absent_bystander_stays_out` in
-`tests/casework/test_ruling_again.py`, and `tests/casework/test_ban_list.py`.
+`tests/casework/test_ruling_again.py`, and `tests/casework/test_decisions_model.py`.

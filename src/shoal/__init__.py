@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 __all__ = ["BadFile", "Client", "Error", "Group", "Layout", "Refused", "Result", "Unavailable", "analyze"]
 
 if TYPE_CHECKING:

@@ -10,7 +10,8 @@ from types import SimpleNamespace
 import msgspec
 
 from shoal.access import audit_parts
-from shoal.access.audit import Audit, Event
+from shoal.access.audit import Audit
+from shoal.access.audit_event import Event
 from shoal.access.audit_parts import PART_EVENTS, AuditLog, Part
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.config import read_node_config
@@ -71,7 +72,7 @@ def test_packed_events_leave_the_ledger_and_follow_their_crew():
 
 
 class Objects(dict):
-    async def store(self, objects, nodes):
+    async def store(self, objects, nodes, made_at):
         self.update((copy.digest, blob) for copy, blob in objects)
         return tuple(nodes)
 
@@ -85,7 +86,7 @@ def event(at, name="ana"):
 
 async def test_the_log_is_bounded_and_packing_loses_and_doubles_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_parts, "MOST_EVENTS", 3 * PART_EVENTS)
-    layout, page = SimpleNamespace(crews=[("n0",)]), SimpleNamespace(last_used=0)
+    layout, page = SimpleNamespace(crews=[("n0",)]), SimpleNamespace(last_used=0, erasure_step=0)
     calendar = SimpleNamespace(erased=Erased(), page=page, placement=lambda _=None: layout)
     async with closing(SqliteLedger(tmp_path / "ledger.db")) as ledger:
         log = AuditLog("n0", calendar, ledger, Objects())

@@ -32,6 +32,7 @@ def test_no_answer_has_text_that_its_role_may_not_see():
         shoal("token", "revoke", "revoked", *where)
         wait_for(lambda: call(cluster.url("n0"), "GET", "/v1/me", token=tokens["revoked"]).status == 401, "a refusal")
         (places, given), shown = examples(cluster), set()
+        given["readPersonEvidence"] = "?name=relative0", None
 
         for (method, path), operation in sorted(OPERATIONS.items(), key=lambda item: item[0][0] == "DELETE"):
             query, body = given.get(operation["operationId"], ("", None))

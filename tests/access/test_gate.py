@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from shoal.access.gate import LOOK_UP_EVERY_S, Gate
+from shoal.access.gate import LOOK_UP_EVERY_S, MONITORING_LEASE_S, Gate
 from shoal.access.table import Token, change_table, first_tokens, found_table, sha256_of
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.runtime.errors import LedgerUnavailable
@@ -68,3 +68,26 @@ async def test_a_node_that_has_lost_the_ledger_holds_no_client_until_its_next_re
     is_back.set()
     await gate.require(0)
     assert (await gate.token_for("right")).name == "admin" and not gate.is_cut_off
+
+
+async def test_a_monitors_token_outlasts_the_ledger_by_an_hour_and_no_other_token_does(ledger, monkeypatch):
+    async def failing(key):
+        raise LedgerUnavailable("no answer in time")
+
+    await change_table(ledger, lambda table: table.with_token(Token("old", "metrics", sha256_of("old"))))
+    await change_table(ledger, lambda table: table.with_token(Token("late", "metrics", sha256_of("late"))))
+    await change_table(ledger, lambda table: table.without_token("old"))
+    await (gate := Gate(ledger)).require(0)
+    await change_table(ledger, lambda table: table.without_token("late"))
+    clock, passed_s = time.clock_gettime, 10
+    monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + passed_s * (kind == time.CLOCK_BOOTTIME))
+    assert await gate.token_for("late", MONITORING_LEASE_S) is None
+
+    ledger.get, passed_s = failing, 3000
+    assert (await gate.token_for("right", MONITORING_LEASE_S)).name == "admin"
+    for asked in ("right",), ("old", MONITORING_LEASE_S), ("wrong", MONITORING_LEASE_S):
+        with pytest.raises(RetryLater):
+            await gate.token_for(*asked)
+    passed_s = 3700
+    with pytest.raises(RetryLater):
+        await gate.token_for("right", MONITORING_LEASE_S)

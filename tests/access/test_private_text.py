@@ -53,7 +53,8 @@ def test_no_call_gives_a_lesser_role_the_messages_of_a_conversation(monkeypatch)
             answers = ((path, call(cluster.url("n0"), "GET", path, token=token)) for path in reads(talk["id"]))
             return {path.partition("?")[0] for path, answer in answers if PRIVATE in answer.body}
 
-        assert showing(investigator) == {"/v1/case", "/v1/evidence", "/v1/search", "/v1/conversation", "/v1/account"}
+        with_messages = "case", "evidence", "search", "conversation", "account", "account/leads", "people/evidence"
+        assert showing(investigator) == {f"/v1/{path}" for path in with_messages}
         assert [showing(cluster.local.tokens[role]) for role in ("analyst", "metrics", "relay")] == [set()] * 3
         assert cluster.call("GET", f"/v1/case?{source}&group={crew['id']}", role="analyst").json()["messages"]
 

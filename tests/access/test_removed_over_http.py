@@ -3,13 +3,16 @@
 import asyncio
 import json
 import shutil
+import signal
 
+import msgspec
 import pytest
 
+from shoal.deploy.local.layout import Staying
 from shoal.node.rpc.dialler import PATH
 from tests.access.test_leavers import site as site
 from tests.cluster.test_backup import restored
-from tests.support.cluster import call, up, wait_for
+from tests.support.cluster import call, rig, up, wait_for
 from tests.support.scripted import START, sighting
 from tests.support.site import Folder, eventually, shoal
 
@@ -44,18 +47,38 @@ async def test_its_host_loses_the_etcd_member_as_soon_as_the_ledger_can_spare_th
 
 async def test_a_host_beside_the_operators_folder_records_a_revocation_in_the_backups(site, tmp_path):
     async def is_recorded():
-        return any(json.loads(each.read_text()).get("revoked") for each in backup.glob("objects/withdrawn/*.json"))
+        records = (folder.glob("withdrawn/*.json") for folder in (backup / "objects", site.operator))
+        return all(any(json.loads(each.read_text()).get("revoked") for each in some) for some in records)
 
     def status_after_restore():
-        with restored(backup, tmp_path / "new", "--nodes", 1) as new:
+        with restored(backup, tmp_path / "new", "--nodes", 1, "--keep-tokens") as new:
             return call(new.url("n0"), "GET", "/v1/me", token=token).status
 
     backup, token = tmp_path / "backup", json.loads((site.operator / "cluster.json").read_text())["tokens"]["analyst"]
     assert (await shoal("backup", "--out", backup, "--cluster", site.operator))[0] == 0
     await site.request("admin", "DELETE", "/v1/tokens/analyst")
     await eventually(is_recorded, True)
-    shutil.rmtree(site.operator)
+    site.operator.rename(tmp_path / "lost")  # in one step, since the host may write to it again at any moment
     assert await asyncio.to_thread(status_after_restore) == 401
+
+
+def test_the_secret_changes_although_a_node_is_silent_and_that_node_follows():
+    def secret_of(name):
+        return json.loads(cluster.local.layout.config_file(name).read_text())["peer_token"]
+
+    def links(secret):
+        return call(cluster.url("n1"), "GET", f"{PATH}?from=n0&to=n1", token=secret).status != 401
+
+    with rig(3, clock=START) as cluster:
+        old, process = secret_of("n1"), cluster.local.processes["n1"]
+        shutil.copy(cluster.local.layout.config_file("n2"), cluster.local.layout.config_file("n3"))
+        process.send_signal(signal.SIGSTOP)
+        try:
+            staying = msgspec.json.decode(cluster.request("GET", "/v1/status"), type=Staying).nodes
+            cluster.local.layout.retire(["n3"], staying)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert not links(old) and links(secret_of("n0"))
 
 
 def test_the_secret_that_a_node_of_shoal_up_had_opens_no_link_once_it_has_left(tmp_path):

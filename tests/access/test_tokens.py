@@ -12,7 +12,7 @@ from tests.support.etcd import require_etcd
 from tests.support.scripted import START
 
 PLACES = {"version": 1, "group": "g-1", "digest": "ab", "name": "n0", "token": "x", "webhook": "ab"}
-PLACES |= {"rule": "r-1", "watch": "w-1"}
+PLACES |= {"rule": "r-1", "watch": "w-1", "made": "m-0123456789"}
 
 
 @pytest.fixture(scope="module")
@@ -74,7 +74,7 @@ def test_a_node_that_is_cut_off_from_the_ledger_stops_taking_tokens():
         cluster.local.processes["etcd2"].terminate()
         cluster.local.processes["etcd2"].wait()
         cluster.request("DELETE", "/v1/tokens/ana")
-        wait_for(lambda: call(cluster.url("n2"), "GET", "/metrics", token=token).status == 503, "the lease to end")
+        wait_for(lambda: call(cluster.url("n2"), "GET", "/v1/me", token=token).status == 503, "the lease to end")
         assert "cannot reach the ledger" in call(cluster.url("n2"), "GET", "/healthz").json()["error"]
         wait_for(lambda: statuses(cluster, token, "/v1/me") == {401, 503}, "the others to hear of the revocation")
         cluster.local.start("etcd2")

@@ -1,68 +1,94 @@
-"""A question for many lanes goes along the grid, so that no node calls many others."""
+"""A question for many lanes goes along the grid, so that no node calls many others, and no node sets its pace."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from shoal.casework.excerpts import Excerpt, Excerpts, ReadEveryAlias, ReadNames
+from shoal.casework.excerpts import Excerpt, Excerpts, ReadNames
+from shoal.reading.lanes import LEAST_WAIT_S, RELAYS_WAIT, Lanes
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.network import RetryLater
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member
+from tests.simulation.loop import VirtualLoop
+
+WORK_S = 0.05
 
 
-class Echoing(Excerpts):
-    """A node whose answer for a lane is what it was asked."""
-
-    async def _read_names(self, call):
-        return Excerpt([msgspec.json.encode([call.lane, call.names, type(call).__name__])], [])
-
-
-def ask(size, call, names, level=5, dead=()):
-    """What each lane was asked, the seats that each seat called, and the grid."""
+def ask(size, call, names, dead=(), frozen=(), work_s=WORK_S):
+    """The seats that each seat called, the grid, the seconds that it took, and how often each lane was read."""
     layout = Placement(Roster.founded([Member(f"n{n}", f"http://n{n}") for n in range(size)], size), ())
-    page, called = SimpleNamespace(level=level, away=(), best_first=list), defaultdict(set)
+    page, called, read = SimpleNamespace(away=(), avoided=frozenset(), best_first=list), defaultdict(set), Counter()
 
-    def node(name):
+    class Echoing(Excerpts):
+        """A node whose answer for a lane is what it was asked."""
+
+        async def _read_names(self, call):
+            read[call.lane] += 1
+            await asyncio.sleep(work_s)
+            return Excerpt([msgspec.json.encode([call.lane, call.names])], [])
+
+    def handlers_of(name):
         async def send(other, request):
             if other != name:
                 called[layout.seats[name]].add(layout.seats[other])
             if layout.seats[other] in dead:
                 raise RetryLater("it is dead")
+            await asyncio.sleep(3600 * (layout.seats[other] in frozen))
             received = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
-            return await nodes[other].handlers[type(request)](received)
+            return await handlers[other][type(request)](received)
 
         calendar = SimpleNamespace(page=page, placement=lambda: layout)
-        return Echoing(name, calendar, SimpleNamespace(call=send, is_down=lambda _: False), *[None] * 6)
+        lanes = Lanes(name, calendar, network := SimpleNamespace(call=send, is_down=lambda _: False))
+        nodes[name] = Echoing(name, calendar, network, *[None] * 6, lanes)
+        return nodes[name].handlers | lanes.handlers
 
-    nodes = {name: node(name) for name in layout.names}
-    answers = asyncio.run(nodes[layout.names[-1]].ask_crews(call, names, 60))
-    return sorted(msgspec.json.decode(each.messages[0]) for each in answers), called, layout.grid
+    async def timed():
+        began = asyncio.get_running_loop().time()
+        return await nodes[layout.names[-1]].ask_crews(call, names, 60), asyncio.get_running_loop().time() - began
+
+    nodes, errors = {}, []
+    handlers = {name: handlers_of(name) for name in layout.names}
+    loop = VirtualLoop(errors.append)
+    asking = loop.create_task(timed(), context=loop.outside.context)
+    loop.run(asking.done)
+    answers, seconds = asking.result()
+    assert not errors
+    assert sorted(msgspec.json.decode(each.messages[0]) for each in answers) == list(map(list, names.items()))
+    return SimpleNamespace(called=called, grid=layout.grid, seconds=seconds, read=read)
 
 
-def question(kind, *names):
-    return kind(0, Scope(0, 0, 0, 0), [], list(names), False)
+def question(*names):
+    return ReadNames(0, Scope(0, 0, 0, 0), [], list(names), False)
+
+
+EVERY_LANE = {lane: [f"u{lane}"] for lane in range(400)}
 
 
 @pytest.mark.parametrize("size", [400, 1000])
 def test_every_lane_or_only_some_are_reached_over_the_grids_own_links(size):
-    everywhere = question(ReadEveryAlias, "ann"), {lane: ["ann"] for lane in range(size)}
-    for call, names in everywhere, (question(ReadNames), {lane: [f"u{lane}"] for lane in range(0, size, 7)}):
-        asked, called, grid = ask(size, call, names)
-        assert asked == [[*each, type(call).__name__] for each in names.items()]
-        assert all(others <= set(grid.peers(seat)) for seat, others in called.items())
+    everywhere = question("ann"), {lane: ["ann"] for lane in range(size)}
+    for call, names in everywhere, (question(), {lane: [f"u{lane}"] for lane in range(0, size, 7)}):
+        found = ask(size, call, names)
+        assert all(others <= set(found.grid.peers(seat)) for seat, others in found.called.items())
 
 
 def test_mates_answer_for_dead_nodes_and_a_dead_corner_costs_one_column():
-    names = {lane: [f"u{lane}"] for lane in range(400)}
-    asked, called, grid = ask(400, question(ReadNames), names, dead={5, 6, 390})
-    assert asked == [[*each, "ReadNames"] for each in names.items()]
-    assert all(len(others) <= 2 * len(grid.peers(seat)) for seat, others in called.items())
+    found = ask(400, question(), EVERY_LANE, dead={5, 6, 390})
+    assert all(len(others) <= 2 * len(found.grid.peers(seat)) for seat, others in found.called.items())
+    assert found.seconds == pytest.approx(WORK_S, abs=0.01)
 
 
-def test_nothing_is_passed_on_before_the_upgrade_has_finished():
-    asked, called, _ = ask(25, question(ReadNames), {lane: ["ann"] for lane in range(25)}, level=4)
-    assert (len(asked), list(called)) == (25, [24])
+@pytest.mark.parametrize(("frozen", "waits"), [({5, 126, 247}, 1), ({390}, RELAYS_WAIT)])
+def test_a_frozen_node_costs_only_a_short_wait(frozen, waits):
+    """The second is one that should pass the question on."""
+    assert ask(400, question(), EVERY_LANE, frozen=frozen).seconds == pytest.approx(
+        2 * WORK_S + waits * LEAST_WAIT_S, abs=0.01
+    )
+
+
+def test_work_that_is_long_everywhere_is_done_once():
+    assert set(ask(400, question(), EVERY_LANE, work_s=30).read.values()) == {1}

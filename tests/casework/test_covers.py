@@ -13,7 +13,8 @@ from tests.casework.test_kept_cases import MONTH
 from tests.casework.test_lasting_verdicts import BOTS, acting, late_line, publish, rule, start_of
 from tests.casework.test_webhooks import receiver
 from tests.support.cluster import call, json_lines, rig, shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_3, RELEASE_0_4, release_environment, require_release
+from tests.support.decisions import with_small_tail
+from tests.support.release import RELEASE_0_3, RELEASE_0_4, release_environment
 from tests.support.scripted import END, START, chatter
 from tests.support.shift import alias, group_of, read
 from tests.support.traces import files_with
@@ -38,10 +39,6 @@ def rows_for(ruled, unruled, excepted=()):
         | dict.fromkeys(unruled, ("no", "", ""))
         | dict.fromkeys(excepted, ("excepted", "", ""))
     )
-
-
-def lists_on_disk(cluster):
-    return list(cluster.directory.glob("*/objects/members-*"))
 
 
 def test_members_who_come_later_or_were_left_out_are_unruled_in_every_report_export_and_event(tmp_path):
@@ -142,7 +139,7 @@ def test_an_erased_person_leaves_the_list_which_a_backup_keeps_and_their_namesak
         shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
         for name in (FIRST[1], FIRST[-1]):
             shoal("erase", name, "--cluster", cluster.directory)
-        assert lists_on_disk(cluster) and not files_with(cluster.directory, FIRST[-1])
+        assert not files_with(cluster.directory, FIRST[-1])
         publish(cluster, 1, [each | {"ts": each["ts"] + 1} for each in acting(1, BOTS)])
         assert exported(cluster.directory) == rows_for(FIRST[2:-1], [FIRST[1], FIRST[-1], *LATER], FIRST[:1])
         shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy")
@@ -151,25 +148,30 @@ def test_an_erased_person_leaves_the_list_which_a_backup_keeps_and_their_namesak
         assert not files_with(tmp_path / "copy" / "n0", FIRST[-1])
 
 
-def test_nobody_is_exported_with_a_verdict_whose_list_cannot_be_read_and_one_dead_node_changes_nothing():
+def test_nobody_is_exported_while_the_log_cannot_be_read_and_one_dead_node_changes_nothing(tmp_path, monkeypatch):
+    with_small_tail(tmp_path, monkeypatch)
     with rig(3, clock=float(START)) as cluster:
         id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
         cluster.kill("n2")
+        rule(cluster, id, "watch")
         rule(cluster, id, "coordinated", "--except", BOTS[0])
         assert cover(cluster)["ruled"] == BOTS[1:]
         for name in ("n0", "n1"):
             cluster.kill(name)
-        for path in lists_on_disk(cluster):
-            path.unlink()
+        segments = cluster.directory.glob("*/objects/members-*")
+        aside = {path: path.rename(tmp_path / str(place)) for place, path in enumerate(list(segments))}
         cluster.local.start(*cluster.names)
-        assert exported(cluster.directory) == dict.fromkeys(BOTS, ("unknown", "", ""))
-        assert "on whom is unknown" in shoal("groups", "--cluster", cluster.directory).stdout
-        rule(cluster, id, "coordinated", "--except", BOTS[0])
-        assert cover(cluster)["ruled"] == BOTS[1:]
+        for path in "report", "bans", "verdicts", f"people?name={BOTS[1]}", f"member-lists?group={id}":
+            assert {cluster.call("GET", f"/v1/{path}", node=name).status for name in cluster.names} == {503}
+        cluster.kill("n0")
+        for path, moved in aside.items():
+            moved.rename(path)
+        cluster.local.start("n0")
+        assert exported(cluster.directory) == rows_for(BOTS[1:], [], BOTS[:1])
 
 
 @pytest.mark.parametrize("release", [RELEASE_0_3, RELEASE_0_4])
-def test_a_verdict_of_an_earlier_release_covers_its_case_before_and_after_the_upgrade_is_finished(tmp_path, release):
+def test_a_verdict_of_an_earlier_release_covers_its_case(tmp_path, release):
     def ask(manifest, method, path, body=None):
         def look():
             answer = call(manifest["nodes"][0]["url"], method, path, token=manifest["token"], body=body)
@@ -188,24 +190,19 @@ def test_a_verdict_of_an_earlier_release_covers_its_case_before_and_after_the_up
         ask(manifest, "POST", "/v1/clock", {"now": start + 902})
         return wait_for(lambda: (r := ask(manifest, "GET", "/v1/report").json())["to"] == start + 900 and r, "a result")
 
-    require_release(release)
-    site, old = tmp_path / "site", release_environment(tmp_path / "old", release)
+    site, old = tmp_path / "site", release_environment(release)
     verdict = {"verdict": "coordinated", "reason": "coordinated"}
     with up(site, "--nodes", 1, "--clock", START, env=old) as (_, manifest):
         path = f"/v1/verdicts/{published(manifest, 0, FIRST)['groups'][0]['id']}"
         ask(manifest, "PUT", path, verdict)
         wait_for(lambda: ask(manifest, "GET", "/v1/cases").json(), "the case")
-        (unknown,) = shoal_json("groups", "--cluster", site)["covers"].values()
-        assert (unknown["ruled"], unknown["is_known"]) == ([], False)
     with up(site) as (_, manifest):
+        shoal("upgrade", "--finish", "--cluster", site)
         published(manifest, 1, BOTS)
         assert exported(site) == rows_for(FIRST, LATER)
-        refused = ask(manifest, "PUT", path, verdict | {"except": BOTS[:1]})
-        assert refused.status == 409 and "upgrade --finish" in refused.json()["error"]
         ask(manifest, "PUT", path, verdict)
-        assert exported(site) == rows_for(BOTS, []) and not list(site.glob("*/objects/members-*"))
+        assert exported(site) == rows_for(BOTS, [])
         shoal("verdict", path.rpartition("/")[2], "--revert", "--cluster", site)
-        shoal("upgrade", "--finish", "--cluster", site)
         assert exported(site) == rows_for(FIRST, LATER)
         ask(manifest, "PUT", path, verdict | {"except": BOTS[:1]})
         assert exported(site) == rows_for(BOTS[1:], [], BOTS[:1])

@@ -2,36 +2,32 @@
 
 import asyncio
 import json
-from types import SimpleNamespace
 
 import pytest
 
-from shoal.casework.decisions import MOST_RULINGS, AllowlistChange, BadDecision, Conflict, Decisions, NewVerdict
-from shoal.ledger.opening import open_ledger
-from shoal.refresh.archive.restored import RestoredIds, SameGroups
-from tests.support.etcd import closing, patiently
+from shoal.casework.decisions import MOST_RULINGS, AllowlistChange, BadDecision, Conflict, NewVerdict, Verdicts
+from shoal.refresh.archive.restored import SameGroups
+from tests.support.decisions import bare_node
 
 OWN, STOP_GAP, STRANGER = "g-a", "g-c", "g-b"
+CREW = "ann", "bob"
 
 
 @pytest.fixture
 async def casework(tmp_path):
-    async with closing(open_ledger(str(tmp_path / "ledger.db"), None, tmp_path / "seen")) as ledger:
-        await patiently(ledger.get, "any")
-        casework = SimpleNamespace(ledger=ledger, restored=RestoredIds(ledger), now=100)
-        casework.decisions = Decisions(ledger, casework.restored, lambda: casework.now, lambda: asyncio.sleep(0, True))
-        yield casework
+    async with bare_node(tmp_path) as node:
+        yield node
 
 
 async def rule(casework, group, reason):
-    casework.now += 1
-    return await casework.decisions.rule(group, reason and NewVerdict("watch", reason), "ann")
+    casework.site.now += 1
+    return await (casework.rule(group, "watch", CREW, reason) if reason else casework.withdraw(group))
 
 
 async def standing(casework):
     """Each id's standing reason, which must be the same whether it is listed or asked for."""
-    listed = await casework.decisions.verdicts()
-    assert listed == [await casework.decisions.verdicts_on(each.group) for each in listed]
+    listed = await casework.store.verdicts()
+    assert listed == [await casework.store.verdicts_on(each.group) for each in listed]
     return {each.group: each.standing.reason for each in listed if each.standing}
 
 
@@ -62,7 +58,7 @@ async def test_a_later_ruling_stands_though_its_node_has_a_slow_clock(casework):
     await rule(casework, OWN, "old")
     await rule(casework, STOP_GAP, "new")
     await casework.restored.note(3, {STOP_GAP: OWN})
-    casework.now = 0
+    casework.site.now = 0
     await rule(casework, OWN, "last")
     assert await standing(casework) == {OWN: "last", STOP_GAP: "last"}
 
@@ -73,15 +69,7 @@ async def test_rulings_given_at_once_under_both_ids_are_all_kept_up_to_the_limit
     await casework.restored.note(3, {STOP_GAP: OWN})
     reasons = [str(number) for number in range(MOST_RULINGS)]
     await asyncio.gather(*(rule(casework, (OWN, STOP_GAP)[int(reason) % 2], reason) for reason in reasons))
-    assert {ruling.reason for ruling in (await casework.decisions.verdicts_on(OWN)).rulings} == set(reasons)
-
-
-async def test_a_verdict_stored_by_the_first_release_follows_too(casework):
-    stored = b'{"group":"g-a","rulings":[{"verdict":"benign","reason":"ours","by":"","at":5}],"format":1}'
-    await casework.ledger.swap("verdict/g-a", 0, stored)
-    assert await standing(casework) == {OWN: "ours"}
-    await casework.restored.note(3, {STOP_GAP: OWN})
-    assert await standing(casework) == {OWN: "ours", STOP_GAP: "ours"}
+    assert {ruling.reason for ruling in (await casework.store.verdicts_on(OWN)).rulings} == set(reasons)
 
 
 async def test_a_stop_gap_id_that_is_matched_twice_does_not_join_two_groups(casework):
@@ -99,7 +87,16 @@ def test_ids_that_lead_to_one_another_name_one_group():
 
 
 async def test_a_ruling_on_what_somebody_has_since_changed_is_refused_but_a_repeat_is_not(casework):
-    decide, mine = casework.decisions.rule, NewVerdict("benign", "ours")
+    async def decide(group, new, by, seen):
+        changing = (
+            casework.rule(group, new.verdict, CREW, new.reason, by, seen=seen)
+            if new
+            else casework.withdraw(group, by, seen=seen)
+        )
+        changed = await changing
+        return Verdicts(group, changed.rulings, revision=changed.revision, current_id=changed.current_id)
+
+    mine = NewVerdict("benign", "ours")
     hers = await decide(OWN, mine, "ann", seen=0)
     assert await decide(OWN, mine, "ann", seen=0) == hers
     with pytest.raises(Conflict, match="ann ruled it benign, at 1970-01-01T00:01:40Z"):
@@ -107,7 +104,7 @@ async def test_a_ruling_on_what_somebody_has_since_changed_is_refused_but_a_repe
     his = await decide(OWN, NewVerdict("watch", "odd"), "ben", seen=hers.revision)
     with pytest.raises(Conflict, match="ben ruled it watch"):
         await decide(OWN, None, "ann", seen=hers.revision)
-    assert await casework.decisions.verdicts_on(OWN) == his
+    assert await casework.store.verdicts_on(OWN) == his
     for _ in range(2):
         undone = await decide(OWN, None, "ben", seen=his.revision)
     assert [(each.verdict, each.by) for each in undone.rulings] == [("benign", "ann"), ("watch", "ben"), (None, "ben")]
@@ -122,21 +119,24 @@ async def test_the_longest_pasts_under_many_ids_still_fit_in_the_ledger(casework
     for reason in reasons:
         last = await rule(casework, ids[-1], reason)
     assert [each.reason for each in last.rulings] == reasons[1:] and last.current_id == ids[0]
-    assert max(len(entry.value) for entry in (await casework.ledger.scan("verdict/", "verdict/~")).values()) < 160_000
+    assert (
+        max(len(entry.value) for entry in (await casework.site.ledger.scan("verdicts/", "verdicts/~")).values())
+        < 160_000
+    )
 
 
 async def test_a_full_allowlist_of_the_first_release_opens_whole_and_can_be_emptied(casework):
     entries = [{"users": [f"bot{n}"], "reason": "ours", "by": "", "at": 5} for n in range(19_000)]
     stored = json.dumps({"entries": entries, "format": 1}, separators=(",", ":")).encode()
     assert 1_000_000 < len(stored) < 1 << 20
-    await casework.ledger.swap("allowlist", 0, stored)
+    await casework.site.ledger.swap("allowlist", 0, stored)
     change = casework.decisions.change_allowlist
     assert len((await change(AllowlistChange(remove=["bot0"]), "ann")).users) == len(entries) - 1
     with pytest.raises(BadDecision, match="take some names off"):
         await change(AllowlistChange(add=[f"more{n}" for n in range(9000)], reason="too many"), "ann")
     emptied = await change(AllowlistChange(remove=[f"bot{n}" for n in range(19_000)]), "ben")
     assert not emptied.entries and emptied.removed[-1].by == "ben"
-    assert 60_000 < len((await casework.ledger.get("allowlist")).value) < 66_000
+    assert 60_000 < len((await casework.site.ledger.get("allowlist")).value) < 66_000
 
 
 async def test_reverting_goes_back_one_verdict_at_a_time_and_a_repeat_goes_no_further(casework):
@@ -145,5 +145,5 @@ async def test_reverting_goes_back_one_verdict_at_a_time_and_a_repeat_goes_no_fu
     for stands in ({OWN: "second"}, {OWN: "first"}, {}):
         seen = last.revision
         for _ in range(2):
-            last = await casework.decisions.revert(OWN, "ben", seen)
+            last = await casework.withdraw(OWN, "ben", revert=True, seen=seen)
         assert await standing(casework) == stands

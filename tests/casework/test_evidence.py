@@ -4,7 +4,8 @@ from collections import Counter, defaultdict
 
 import pytest
 
-from shoal.casework.evidence import EvidenceTally, Said
+from shoal.casework.evidence import EvidenceTally
+from shoal.casework.evidence_answer import Said
 from shoal.casework.reporters import reporters_of
 from shoal.detector.findings import Group, KeywordRate
 from shoal.records.keywords import keywords
@@ -209,10 +210,12 @@ def test_a_result_outlives_its_messages():
         assert cluster.call("GET", path).status == 200 and not folder.exists()
         folder.mkdir()
         (folder / f"{START // 150}-1").touch()  # as one from before an upgrade was finished
+        cluster.kill("n0")
+        cluster.local.start("n0")
         cluster.close_through(END + 900)
         wait_for(lambda: cluster.call("GET", path).status == 410, "the messages to expire")
         cluster.close_through(END + 1800)  # they stay on disk for one more horizon
-        wait_for(lambda: not list(folder.iterdir()), "the sightings to expire")
+        wait_for(lambda: not folder.exists(), "the sightings to expire")
         assert read(cluster, "/v1/report", version=1, group=id)["groups"][0]["id"] == id
 
 

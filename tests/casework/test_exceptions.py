@@ -90,9 +90,9 @@ def crew_and_splinter(desk):
 
 def test_a_verdict_that_only_goes_on_covering_somebody_takes_back_no_exception(cluster):
     crew, splinter = crew_and_splinter(desk := LongDesk(cluster.directory))
-    desk.verdict(splinter, "coordinated", "a scam", excepting="bystander")
+    assert desk.verdict(splinter, "coordinated", "a scam", excepting="bystander").released == ["bystander"]
     desk.verdict(crew, "coordinated", "those who stayed", seen_in=desk.result(2))
-    assert desk.verdict(crew, "coordinated", "all of them").released == left_out(desk, crew) == ["bystander"]
+    assert not desk.verdict(crew, "coordinated", "all of them").outcome.banned and left_out(desk, crew) == ["bystander"]
 
 
 def test_a_withdrawal_takes_back_no_exception_of_the_same_second(cluster):
@@ -101,7 +101,7 @@ def test_a_withdrawal_takes_back_no_exception_of_the_same_second(cluster):
 
     def rule_on_both():
         first = desk.verdict(crew, "coordinated", reason := f"try {next(tries)}", seen_in=apart)
-        return first.standing.at == desk.verdict(splinter, "watch", reason, excepting="bystander").standing.at
+        return first.standing.at == desk.verdict(splinter, "coordinated", reason, excepting="bystander").standing.at
 
     any(rule_on_both() for _ in range(5))  # a busy machine may never fit them in one, and the rest holds even so
     desk.withdraw_verdict(crew)
@@ -121,8 +121,9 @@ def test_an_inclusion_lasts_until_somebody_is_left_out_anew(cluster):
     assert not desk.verdict(crew, "coordinated", "all of them").released and not left_out(desk, crew)
 
     desk.verdict(splinter, "coordinated", "a scam", including="bystander")
-    desk.verdict(splinter, "coordinated", "a scam", excepting="bystander")
-    assert desk.verdict(crew, "coordinated", "once more").released == ["bystander"]
+    assert desk.verdict(splinter, "coordinated", "a scam", excepting="bystander").released == ["bystander"]
+    desk.verdict(crew, "coordinated", "once more")
+    assert left_out(desk, crew) == ["bystander"]
 
 
 def visit(page, cluster, id, version):

@@ -1,4 +1,4 @@
-"""A row can outlast the version that it shows. Its rule then goes by the versions that are left."""
+"""A row can outlast the version that it shows. What the rules decided for it is in its record."""
 
 import pytest
 
@@ -31,3 +31,16 @@ def test_expiry_neither_opens_a_hidden_crowd_nor_hides_an_escaped_one(held_back)
         cluster.kill("n0")  # it may still remember what it decided for that version
         cluster.local.start("n0")
         assert desk.rows()[hidden].rule == rule and desk.open_ids() == {escaped}
+
+
+def test_a_row_that_no_rule_fitted_stays_open_beside_the_hidden_reissue_of_an_earlier_range():
+    with rig(1, clock=float(START)) as cluster:
+        (desk := LongDesk(cluster.directory)).add_rule("ours", scripts=RAFFLE, rooms=ROOMS)
+        fans = crew_of("fan", 15)
+        desk.quarter(0)
+        id = desk.quarter(1, turns(1, fans, f"{RAFFLE} {PHISH}"))[fans[0]]
+        desk.quarter(2)
+        desk.quarter(3, turns(0, fans, RAFFLE))
+        desk.quarter(WEEK + 2)
+        wait_for(lambda: desk.rows()[id].version is None, "the row's version to expire")
+        assert desk.rows(verdict="open")[id].added_links == ["phish.example/login"]

@@ -56,20 +56,38 @@ def ids_of(cluster):
     return {row["members"][0][:-2]: id for id, row in rows(cluster, full="true").items()}
 
 
-def test_a_group_that_no_other_result_has_is_forgotten_with_them():
+def test_a_group_that_no_other_result_has_keeps_one_of_them_until_a_tile_would_expire():
     """Long results have no timing groups."""
-    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S) as cluster:
+    with rig(4, lanes=4, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, retain_s=7200) as cluster:
+        client = Client(cluster.directory)
         for period in 0, 1:
             live(cluster, period, in_step("brief", start_of(1)))
-        wait_for(lambda: kinds_with(cluster, "brief00") and rows(cluster), "its record")
+        [id] = wait_for(lambda: kinds_with(cluster, "brief00") and rows(cluster), "its record")
+        showing = {each for each in old_interims(cluster) if client.result(each).groups}
+        assert len(showing) > 1
         cluster.kill("n1")
         cluster.close_through(start_of(7))
         assert not long_result(cluster, lambda each: each["to"] == start_of(4))["groups"]
-        wait_for(lambda: not rows(cluster), "its row to go")
+        wait_for(lambda: old_interims(cluster) == {min(showing)}, "the dropping")
+        wait_for(lambda: rows(cluster)[id]["version"] == min(showing), "the record to fall back")
         cluster.local.start("n1")
+        assert rows(cluster, full="true")[id]["members"] == names_of("brief")
+        assert [each.members for each in client.reach(id).groups] == [names_of("brief")]
+
+        live(cluster, 7 * 8 + 4)
         wait_for(
             lambda: not (rows(cluster) or kinds_with(cluster, "brief00")), "the records and the index to forget it"
         )
+
+
+def test_a_group_that_no_other_result_has_can_be_ruled_on_after_an_hour():
+    with rig(3, lanes=3, clock=float(START), window_s=EVERY_S, every_s=EVERY_S, long_every_s=0) as cluster:
+        for period in 0, 1:
+            live(cluster, period, straddling("brief", start_of(1)))
+        cluster.close_through(start_of(7))
+        wait_for(lambda: len(old_interims(cluster)) <= 1, "the dropping")
+        Client(cluster.directory).verdict(ids_of(cluster)["brief"], "coordinated", "a raid")
+        assert [each["name"] for each in read(cluster, "/v1/bans")["people"]] == names_of("brief", 8)
 
 
 def test_they_are_dropped_unless_a_verdict_or_an_alert_rests_on_them(tmp_path):

@@ -10,7 +10,7 @@ from tests.support.cluster import rig, shoal_json, up, wait_for
 from tests.support.crews import start_of
 from tests.support.desk import PHISH, RAFFLE, ROOMS, Desk, ban_list, turns
 from tests.support.events import VERDICTS, subscribed
-from tests.support.release import RELEASE_0_5, release_environment, require_release
+from tests.support.release import RELEASE_0_5, release_environment
 from tests.support.scripted import START
 
 SCAM, BOTS = line_of("zork"), crew_of("bot", 30)
@@ -134,18 +134,17 @@ def test_unruled_campaigns_that_become_one_leave_one_row():
 
 
 def test_crews_that_release_0_5_took_for_one_are_parted_with_their_verdicts(tmp_path):
-    require_release(RELEASE_0_5)
-    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_5)
+    site, old = tmp_path / "site", release_environment(RELEASE_0_5)
     with contextlib.ExitStack() as stack:
         with up(site, "--nodes", 1, "--clock", START, env=old):
             desk, tool = Desk(site), stack.enter_context(subscribed(SimpleNamespace(directory=site), *VERDICTS))
             crew = desk.quarter(0, turns(0, CREW, SCAM))[CREW[0]]
-            desk.verdict(crew, "coordinated", "a scam")
+            desk.request("PUT", f"/v1/verdicts/{crew}", json={"verdict": "coordinated", "reason": "a scam"})
             idle = desk.quarter(1, turns(1, IDLE, SCAM))[IDLE[0]]
             others = desk.quarter(2, turns(2, OTHERS, SCAM))[OTHERS[0]]
             desk.quarter(3, turns(3, OTHERS, SCAM))
             assert desk.quarter(4, turns(4, OTHERS, SCAM))[OTHERS[0]] == crew
-            desk.verdict(crew, "benign", "they quote it", seen_in=desk.result())
+            desk.request("PUT", f"/v1/verdicts/{crew}?version=5", json={"verdict": "benign", "reason": "they quote it"})
             assert ban_list(tool.distinct(2)) == {crew: ("benign", set(OTHERS))}
         with up(site):
             right = {crew: ("coordinated", set(CREW)), others: ("benign", set(OTHERS))}

@@ -17,9 +17,10 @@ from shoal.refresh.groups.hashes import hashes_of
 from shoal.refresh.groups.index import IndexBlock
 from shoal.refresh.groups.volume import Volume
 from tests.casework.test_kept_cases import MONTH
+from tests.migrations.asking import answer
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.crews import names_of, posting, publish, start_of
-from tests.support.release import RELEASE_0_4, release_environment, require_release
+from tests.support.release import RELEASE_0_4, release_environment
 from tests.support.scripted import START, chatter
 from tests.support.shift import read
 
@@ -134,7 +135,7 @@ def test_claims_and_verdicts_on_many_groups():
 
         admin.verdict(bob, "watch", "odd", excepting="bob00")
         reach = admin.reach(ann, bob, cat, dan, eve)
-        assert reach.people == 59
+        assert (reach.people, reach.groups[1].left_out) == (60, ["bob00"])
         publish(cluster, 1, posting(1, "eve", size=15))
         cluster.call("PUT", f"/v1/verdicts/{cat}", {"verdict": "benign", "reason": "fans"}, role="analyst")
         shoal("allow", "dan00", "--reason", "ours", *at)
@@ -145,7 +146,7 @@ def test_claims_and_verdicts_on_many_groups():
             "claimed" in outcome.refused[ann] and "benign" in outcome.refused[cat] and "members" in outcome.refused[dan]
         )
         assert read(cluster, "/v1/report")["covers"][eve]["ruled"] == names_of("eve")
-        assert read(cluster, "/v1/report", version=1)["covers"][bob]["excepted"] == ["bob00"]
+        assert read(cluster, "/v1/report", version=1)["covers"][bob]["ruled"] == names_of("bob")
         assert [(rows(cluster)[id]["unseen"], rows(cluster)[id]["assignee"]) for id in (bob, eve)] == [
             (0, None),
             (3, None),
@@ -205,7 +206,6 @@ def test_expiry_erasure_a_restore_and_the_loss_of_every_copy_reach_the_records(t
 
 
 def test_the_upgrade_carries_every_id_and_verdict_over(tmp_path):
-    require_release(RELEASE_0_4)
     folder, client = tmp_path / "site", Client(tmp_path / "site")
 
     def published(period, *records):
@@ -213,15 +213,14 @@ def test_the_upgrade_carries_every_id_and_verdict_over(tmp_path):
             [*chatter(200, start_of(period), start_of(period + 1)), *(each for some in records for each in some)]
         )
         client.request("POST", "/v1/clock", json={"now": start_of(period + 1) + 2})
-        return {group.members[0][:-2]: group.id for group in client.result(period + 1, wait_s=100).groups}
+        groups = answer(manifest, "GET", f"/v1/results/{period + 1}").json()["groups"]
+        return {group["members"][0][:-2]: group["id"] for group in groups}
 
-    (released := tmp_path / "released").mkdir()
-    with up(folder, "--nodes", 3, "--clock", START, env=release_environment(released, RELEASE_0_4)):
+    with up(folder, "--nodes", 3, "--clock", START, env=release_environment(RELEASE_0_4)) as (_, manifest):
         ids = published(0, posting(0, "scam", SCAM), posting(0, "idle"))
-        client.verdict(ids["scam"], "coordinated", "a known link")
-    with up(folder):
+        answer(manifest, "PUT", f"/v1/verdicts/{ids['scam']}", {"verdict": "coordinated", "reason": "a known link"})
+    with up(folder) as (_, manifest):
         ids |= published(1, posting(1, "late"))
-        assert "upgrade" in shoal("queue", "--cluster", folder, status=1).stderr
         shoal("upgrade", "--finish", "--cluster", folder)
         verdicts = dict.fromkeys(ids.values()) | {ids["scam"]: "coordinated"}
         assert {row.id: row.verdict for row in client.queue().groups} == verdicts

@@ -22,8 +22,8 @@ def record(version, size):
 
 async def test_its_size_and_version_are_those_of_its_members():
     results, decisions = AsyncMock(), SimpleNamespace(allowlist=AsyncMock(return_value=Allowlist()))
-    results.recall.records.return_value = {"g-1": record(2, 7)}
-    queue = GroupQueue(results, None, decisions, None, None)
+    groups = AsyncMock(**{"records.return_value": {"g-1": record(2, 7)}, "makings.return_value": {}})
+    queue = GroupQueue(results, groups, None, decisions, None, None)
     queue.whole = AsyncMock(return_value=WholeQueue({"g-1": record(1, 6).summary}, {}, {}, 1, 0, []))
     (row,) = (await queue.page(QueueFilter(full=True))).groups
     assert (row.version, row.size, row.score, row.members) == (2, 7, 7, bot_names(0, 7))

@@ -44,8 +44,8 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
 
         own = publish(cluster, START)
         restart_with(cluster, hide)
-        # Ruled on any earlier, the group would be known by the members kept with its verdict, and need no stop-gap.
-        shoal("verdict", own, "watch", "--reason", "odd", *at)
+        unseen = cluster.call("PUT", f"/v1/verdicts/{own}", {"verdict": "watch", "reason": "odd"})
+        assert unseen.status == 503  # nobody knows whom it would be on
         stop_gap = publish(cluster, END)
         assert stop_gap != own
         shoal("verdict", stop_gap, "coordinated", "--reason", "one text", *at)
@@ -62,7 +62,7 @@ def test_a_verdict_on_a_stop_gap_id_follows_the_group(tmp_path):
             assert shoal_json("group", id, *at)["evidence"]["group"] == own
             matches = read(cluster, "/v1/lookup", "n1", group=id)["matches"]
             assert [(m["result"]["version"], m["group"]) for m in matches] == [(3, own), (2, stop_gap), (1, own)]
-            assert [ruling["reason"] for ruling in shoal_json("verdict", id, *at)["rulings"]] == ["odd", "one text"]
+            assert [ruling["reason"] for ruling in shoal_json("verdict", id, *at)["rulings"]] == ["one text"]
 
         assert stop_gap not in shoal("verdict", *at).stdout
         assert shoal("lookup", "--user", BOT, *at).stdout.startswith("1 group in")

@@ -1,13 +1,17 @@
 """Benign rules: which groups they fit, and what they do to the alerts of a real cluster."""
 
 import pytest
+from msgspec.structs import replace
 
 import shoal as library
-from shoal.casework.evidence import Said
+from shoal.casework.evidence_answer import Said
 from shoal.casework.rules.conduct import Conduct
-from shoal.casework.rules.rule import BenignRule
+from shoal.casework.rules.rule import BenignRule, NewRule
+from shoal.casework.rules.service import _vouched_for
 from shoal.detector.findings import Group
-from shoal.refresh.archive.head import FIRST_LONG
+from shoal.records.keywords import keywords
+from shoal.refresh.groups.keys import keys_of
+from shoal.refresh.result import FIRST_LONG
 from tests.casework.test_kept_cases import MONTH
 from tests.casework.test_lasting_verdicts import acting, publish, start_of
 from tests.support.campaigns import long_result
@@ -74,6 +78,110 @@ def test_three_members_who_do_the_same_other_thing_escape_though_the_keywords_do
         others = [(text.format(number), room) for number in range(members)]
         keeps = conduct([*WORDS, LINK], f"I am in the {RAFFLE}", *others).keeps_to(rule_for(WORDS), 1)
         assert keeps == (members == 2 or not departs)
+
+
+def large_crowd(*others, size=1000, is_long=False):
+    """Each of the `others` is a text and a room, for one more message by one member."""
+    members = [f"fan{number}" for number in range(size)]
+    posts = [*((name, (RAFFLE, ROOMS[0])) for name in members), *zip(members, others, strict=False)]
+    group = Group(members=members, keywords=[*WORDS, LINK], rooms=ROOMS[:1], score=9)
+    return Conduct(group, [Said(name, name, None, "m", 0, room, text) for name, (text, room) in posts], is_long=is_long)
+
+
+@pytest.mark.parametrize(
+    ("text", "room", "shown"),
+    [
+        (RAFFLE + " https://prize.example/in", ROOMS[0], ["prize.example/in"]),
+        (RAFFLE + " https://a{0}.prize.example/{0}", ROOMS[0], ["prize.example"]),
+        (RAFFLE + " https://prize{0}.example", ROOMS[0], []),
+        ("winners: prize.example/{0}", ROOMS[1], ["prize.example"]),
+        ("winners: https://prize.example", "#other", ["prize.example"]),
+        (RAFFLE + " 抽奖.example", ROOMS[0], ["抽奖.example"]),
+        (RAFFLE + " ของขวัญ.ไทย/รับ", ROOMS[0], ["ของขวัญ.ไทย/รับ"]),
+        (RAFFLE + " 抽奖.中国/{0}", ROOMS[0], ["抽奖.中国"]),
+        (RAFFLE + " 快来{0}大奖.example", ROOMS[0], []),
+        ("winners: prize。example/{0}", ROOMS[1], ["prize.example"]),
+        ("winners...抽奖.example", ROOMS[1], ["抽奖.example"]),
+        ("winners: https://a{0}.prize.co.uk", ROOMS[1], ["prize.co.uk"]),
+        ("winners: https://prize.unlisted", ROOMS[1], ["prize.unlisted"]),
+        ("winners: prize.unlisted/in", ROOMS[1], ["prize.unlisted/in"]),
+        (RAFFLE + " prize[.]example/in", ROOMS[0], ["prize.example/in"]),
+        (RAFFLE + "?next=https%3A%2F%2Fprize.example%2Fin", ROOMS[0], ["prize.example/in"]),
+        (RAFFLE + " [go](https:prize%2Eexample)", ROOMS[0], ["prize.example"]),
+        pytest.param(f"{RAFFLE} {'好' * 300} prize.example", ROOMS[0], ["prize.example"], id="after a long run"),
+        pytest.param(f"{RAFFLE} {'ticket ' * 300} prize.example", ROOMS[0], [], id="after many words"),
+        pytest.param(f"{RAFFLE}?{'a=b.png&' * 300}to=prize.example", ROOMS[0], [], id="after many parameters"),
+        (RAFFLE + "赠品", ROOMS[0], [LINK + "赠品"]),
+        (RAFFLE.replace("/enter", "@prize%2Eexample/enter"), ROOMS[0], ["prize.example/enter"]),
+        (RAFFLE.replace("ple/en", "ple/en\x0f"), ROOMS[0], ["raffle.example/en"]),
+    ],
+)
+def test_three_members_who_add_a_link_in_any_reading_bring_back_a_crowd_of_any_size(text, room, shown):
+    rule, others = rule_for(WORDS), [(text.format(number), room) for number in range(3)]
+    assert large_crowd(*others[:2]).judged_by([rule]) == ([rule], [])
+    assert large_crowd(*others).judged_by([rule]) == ([], shown)
+
+
+@pytest.mark.parametrize(
+    ("text", "room", "is_long"),
+    [
+        ("look at https://tube.example/watch?v={0}", "#other", False),
+        ("I use node.js", "#other", False),
+        ("I use node.js", ROOMS[0], False),
+        ("谢谢。good luck", ROOMS[0], False),
+        ("1.抽奖", ROOMS[0], False),
+        ("네.감사합니다", ROOMS[0], False),
+        (RAFFLE + " ok{0}.thanks", ROOMS[0], False),
+        (RAFFLE + " 1234567{0:02}", ROOMS[0], False),
+        (RAFFLE + " good luck everybody", ROOMS[0], False),
+        ("look at https://tube.example/watch?v=1", ROOMS[0], True),
+    ],
+)
+def test_what_a_few_members_of_every_large_crowd_do_takes_a_twentieth_of_them(text, room, is_long):
+    for members in 49, 50:
+        others = [(text.format(number), room) for number in range(members)]
+        assert large_crowd(*others, is_long=is_long).keeps_to(rule_for(WORDS), 1) == (members < 50)
+
+
+@pytest.mark.parametrize(
+    "text", ["3.5元", "5.5만원", "." * 300, "🎉" * 300, "hooray " * 300, "https://a{0}.co.uk"], ids=len
+)
+def test_prices_walls_of_cheers_and_sites_that_share_only_a_suffix_bring_no_crowd_back(text):
+    others = [(text.format(number), ROOMS[0]) for number in range(10)]
+    assert large_crowd(*others, size=100).keeps_to(rule_for(WORDS), 1)
+
+
+def test_words_with_a_dot_are_listed_only_if_they_bring_the_crowd_back():
+    words, links = [("I use node.js", ROOMS[0])] * 50, [(f"{RAFFLE} prize.example", ROOMS[0])] * 3
+    assert large_crowd(*words[1:], *links).added_links(rule_for(WORDS)) == ["prize.example"]
+    assert large_crowd(*words).added_links(rule_for(WORDS)) == ["node.js"]
+
+
+@pytest.mark.parametrize(
+    "link",
+    [
+        "https://tube.example/redirect?q=https%3A%2F%2Fraffle.example%2Fenter",
+        "https://out.example/l.php?u=https%3A%2F%2Fraffle.example%2Fenter",
+        "https://raffle.example/café",
+        "https://raffle.example/enter_",
+        "抽奖.example",
+    ],
+)
+def test_a_rule_for_a_link_with_two_readings_covers_both_and_one_for_either_covers_neither(link):
+    crowd = conduct(keywords(text := f"{' '.join(WORDS)} {link}"), text)
+    for asked in (
+        NewRule(reason="ours", links=(link,), scripts=(" ".join(WORDS),)),
+        NewRule(reason="ours", scripts=(text,)),
+    ):
+        said = _vouched_for(replace(asked, rooms=("#a",)), None)[0]
+        assert crowd.keeps_to(replace(rule_for(said), links=tuple(keys_of(said).links)), 1)
+    assert not crowd.keeps_to(rule_for(keywords(text)), 1)
+
+
+def test_a_link_straight_after_a_rules_own_words_in_a_script_without_spaces_is_no_other_site():
+    ours, theirs = (f"{' '.join(WORDS)} {start}{LINK}" for start in ("请访问", "真"))
+    rule = rule_for([word for word in keywords(ours) if word != LINK])
+    assert conduct(keywords(ours), ours).keeps_to(rule, 1) and not conduct(keywords(theirs), theirs).keeps_to(rule, 1)
 
 
 def test_a_script_with_more_words_than_a_result_lists_is_known_whole():

@@ -3,9 +3,10 @@
 import pytest
 
 from tests.support.campaigns import crew_of, line_of
-from tests.support.cluster import rig, shoal
+from tests.support.cluster import rig, shoal, wait_for
 from tests.support.crews import start_of
 from tests.support.desk import PHISH, RAFFLE, ROOMS, LongDesk, slowly, turns
+from tests.support.events import subscribed
 from tests.support.scripted import START, sighting
 
 BOTS, SCAM = crew_of("bot"), line_of("zork")
@@ -46,6 +47,7 @@ def test_slow_newcomers_open_the_row_of_a_group_that_is_in_every_period(cluster)
             desk.verdict(id, "coordinated", "a scam")
     row, long = desk.rows(verdict="open")[id], desk.result(long=True)
     assert (row.members, row.since_verdict, long.covers[id].unruled) == (BOTS, ["grown"], slow)
+    assert row.long_members == desk.reach(id).groups[0].long_members == slow
     assert f"shoal group {id} --version {long.version}" in shoal("queue", "--cluster", cluster.directory).stderr
     desk.verdict(id, "coordinated", "these too", seen_in=long)
     assert not desk.open_ids()
@@ -69,6 +71,19 @@ def test_a_crowd_that_departs_in_every_period_is_not_hidden_in_a_long_result(clu
         id = desk.quarter(period, on_duty, turns(period, thieves, f"{RAFFLE} {PHISH}", 20)[:3])[thieves[0]]
     long = desk.result(long=True)
     assert [(each.id, len(each.members)) for each in long.needing_attention] == [(id, 65)]
+
+
+def test_a_link_that_one_member_adds_in_each_period_brings_the_crowd_back_with_the_long_result(cluster):
+    with subscribed(cluster) as alerts:
+        id = (desk := LongDesk(cluster.directory)).quarter(0, turns(0, BOTS, RAFFLE))[BOTS[0]]
+        desk.add_rule("ours", like=id, rooms=ROOMS)
+        for period in range(1, 8):
+            adders = BOTS[period : period + 1] * (4 <= period < 7)
+            desk.quarter(period, turns(period, BOTS, RAFFLE), turns(period, adders, f"{RAFFLE} {PHISH}", 9)[:1])
+            assert period == 7 or wait_for(lambda: not desk.open_ids(), "the crowd to be hidden")
+        assert wait_for(lambda: desk.rows(verdict="open"), "the escape")[id].added_links == ["phish.example/login"]
+        desk.quarter(8, turns(8, BOTS, RAFFLE))
+        assert alerts.distinct(2)[1]["added_links"] == ["phish.example/login"]
 
 
 def test_a_link_that_only_an_interim_version_shows_keeps_the_row_open():

@@ -4,16 +4,14 @@ import contextlib
 import os
 import shutil
 import sqlite3
-import time
 
 import pytest
 
 from shoal.casework.decisions import MemberListSize, Reversal, Ruling
-from shoal.casework.ids.rulings import RuledOn, share_of, shared_out
 from shoal.casework.member_list import Label, MemberList, ShownPerson
 from shoal.ledger.key_file import KeyFile
-from shoal.ledger.sqlite.database import entries_at_rest
-from tests.casework.test_queue import until_filed
+from shoal.migrations.verdicts.sharing import RuledOn, share_of, shared_out
+from tests.casework.test_queue import files, until_filed
 from tests.support.campaigns import SETTINGS, crew_of, line_of, play
 from tests.support.cluster import rig, shoal, up, wait_for
 from tests.support.desk import Desk, ban_list, turns
@@ -23,7 +21,7 @@ from tests.support.scripted import START
 CREW, SCAM, BACK = crew_of("crew", 16), line_of("zork"), 9 * 96
 OUTAGES = """
 import pathlib
-from shoal.casework.member_lists import MemberLists
+from shoal.casework.verdicts.store import VerdictStore
 from shoal.refresh.groups.store import GroupStore
 from shoal.refresh.groups.filing import Filing
 from shoal.runtime.network import RetryLater
@@ -34,7 +32,7 @@ def failing(kind, method):
         return await method(*arguments)
     return unless_down
 GroupStore._ask, Filing._change = failing("records", GroupStore._ask), failing("records", Filing._change)
-MemberLists._read = failing("lists", MemberLists._read)
+VerdictStore.as_known = failing("lists", VerdictStore.as_known)
 """
 
 
@@ -60,20 +58,18 @@ def test_a_ruled_group_is_known_by_its_member_list_while_the_records_are_away(af
     assert (desk.result().tracking[id].status, desk.result().verdicts[id].verdict) == ("returning", "coordinated")
 
 
-@pytest.mark.parametrize(("verdict", "covered"), [("benign", CREW[2:]), ("coordinated", CREW)])
-def test_a_ban_tool_is_told_when_two_ids_become_one(after_a_long_absence, tmp_path, verdict, covered):
-    cluster, desk, tool, id = after_a_long_absence
+@pytest.mark.parametrize(("verdict", "back"), [("benign", CREW), ("coordinated", CREW[2:])])
+def test_a_ban_tool_is_told_when_two_ids_become_one(after_a_long_absence, tmp_path, verdict, back):
+    _, desk, tool, id = after_a_long_absence
     for kind in "records", "lists":
         (tmp_path / kind).touch()
-    assert cluster.call("GET", f"/v1/member-lists?group={id}").status == 503
-    stop_gap = desk.quarter(BACK, turns(BACK, CREW[2:], SCAM))[CREW[2]]
+    stop_gap = desk.quarter(BACK, turns(BACK, back, SCAM))[CREW[2]]
     assert stop_gap != id
-    wait_for(lambda: time.time() > tool.distinct(1)[0]["at"] + 1, "this verdict to be the newer")
     desk.verdict(stop_gap, verdict, "again", seen_in=desk.result())
     for kind in "lists", "records":
         (tmp_path / kind).unlink()
     desk.quarter(BACK + 1)
-    wait_for(lambda: ban_list(tool.taken) == {id: (verdict, {*covered} - {CREW[5]})}, "one verdict")
+    wait_for(lambda: ban_list(tool.taken) == {id: (verdict, {*CREW} - {CREW[5]})}, "one verdict")
 
 
 def test_a_pools_exception_holds_for_its_part_while_the_records_are_away(tmp_path, monkeypatch):
@@ -138,13 +134,33 @@ def test_a_ban_tool_is_told_of_the_verdicts_that_a_restore_undoes(tmp_path):
             cluster.kill("n0")
             copy_with_ledger(cluster.directory, old := tmp_path / "old")
         assert "Webhooks" not in restore("trial", "--trial", "--since", old)
-        assert "later verdicts on 3 groups" in restore("copy", "--since", old)
+        assert "ban list is in doubt" in restore("copy", "--since", old)
         with up(tmp_path / "copy"):
-            tool.distinct(9)
-    assert ban_list(tool.taken) == {ids[name]: ("coordinated", set(crews[name])) for name in crews if name != "given"}
+            lost, events = tool.distinct(6)[:6], sorted(tool.distinct(8)[6:], key=lambda each: each["sequence"])
+            Desk(tmp_path / "copy").until_told()
+    told = [(each["event"], each["group"]["id"]) for each in events]
+    assert told == [("verdict.withdrawn", ids["given"]), ("bans.in_doubt", "")] and len(tool.distinct(8)) == 8
+    assert [each["sequence"] > events[1]["in_doubt_after"] for each in lost] == [False] * 3 + [True] * 3
+    assert events[0]["sequence"] > lost[-1]["sequence"]
+    assert ban_list(tool.taken) == {
+        ids["same"]: ("coordinated", set(crews["same"])),
+        ids["changed"]: ("benign", set(crews["changed"])),
+    }
 
 
-def test_a_restore_without_the_ledger_tells_a_ban_tool_of_every_group_that_a_backup_knows(tmp_path):
+def test_a_restore_that_has_lost_nothing_tells_nobody(tmp_path):
+    with rig(1, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS):
+        id = (desk := Desk(cluster.directory)).quarter(0, turns(0, CREW, SCAM))[CREW[0]]
+        desk.verdict(id, "coordinated", "a scam")
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
+        cluster.kill("n0")
+        copy_with_ledger(cluster.directory, old := tmp_path / "old")
+    assert (
+        "no later decision" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--since", old).stderr
+    )
+
+
+def test_a_restore_without_the_ledger_lifts_the_bans_that_a_later_backup_knows_and_sends_none(tmp_path):
     crews = {name: crew_of(name) for name in ("given", "changed", "withdrawn")}
     with contextlib.ExitStack() as stack:
         with rig(1, clock=float(START)) as cluster:
@@ -160,17 +176,20 @@ def test_a_restore_without_the_ledger_tells_a_ban_tool_of_every_group_that_a_bac
             desk.verdict(changed, "benign", "ours")
             tool.distinct(6)
         said = shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--since", tmp_path / "later").stderr
-        assert "warning: no webhook" in said
+        assert "ban list is in doubt" in said
         with up(tmp_path / "copy"):
-            tool.distinct(9)
-    assert ban_list(tool.taken) == {changed: ("coordinated", set(crews["changed"]))}
+            events = sorted(tool.distinct(8)[6:], key=lambda each: each["sequence"])
+            Desk(tmp_path / "copy").until_told()
+    told = [(each["event"], each["group"]["id"]) for each in events]
+    assert told == [("verdict.withdrawn", given), ("bans.in_doubt", "")] and len(tool.distinct(8)) == 8
 
 
 def test_a_verdict_that_is_given_up_with_its_key_leaves_the_queue():
     with rig(1, clock=float(START)) as cluster:
         id = (desk := Desk(cluster.directory)).quarter(0, turns(0, CREW, SCAM))[CREW[0]]
+        before = wait_for(lambda: files(cluster).get("verdicts_in"), "the records")
         desk.verdict(id, "coordinated", "a scam")
-        wait_for(lambda: not entries_at_rest(cluster.directory / "ledger.db", ["unfiled/"]), "the verdict to be filed")
+        wait_for(lambda: files(cluster)["verdicts_in"] > before, "the verdict to be filed")
         cluster.kill("n0")
         KeyFile(cluster.directory / "n0").path.unlink()
         cluster.local.start("n0")
@@ -179,8 +198,7 @@ def test_a_verdict_that_is_given_up_with_its_key_leaves_the_queue():
         assert desk.open_ids() == {id}
 
 
-@pytest.fixture
-def held_after_losing_the_ledger(tmp_path):
+def test_a_ban_tool_is_told_that_a_verdict_may_have_been_lost_with_the_ledger(tmp_path):
     with contextlib.ExitStack() as stack:
         with rig(1, clock=float(START)) as cluster:
             tool, desk = stack.enter_context(subscribed(cluster, *VERDICTS)), Desk(cluster.directory)
@@ -188,15 +206,12 @@ def held_after_losing_the_ledger(tmp_path):
             shoal("backup", "--out", tmp_path / "backup", "--cluster", cluster.directory)
             desk.verdict(id, "coordinated", "a scam")
             tool.distinct(1)
-        assert "warning: no webhook" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy").stderr
+        assert "ban list is in doubt" in shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy").stderr
         with up(tmp_path / "copy"):
-            Desk(tmp_path / "copy").until_told()
-    return ban_list(tool.taken)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that is left has heard of that verdict.")
-def test_a_ban_tool_is_told_of_a_verdict_that_was_lost_with_the_ledger(held_after_losing_the_ledger):
-    assert not held_after_losing_the_ledger
+            ban, doubt = tool.distinct(2)
+            bans = Desk(tmp_path / "copy").bans()
+    assert doubt["in_doubt_after"] == bans.in_doubt_after < ban["sequence"] < doubt["sequence"] == bans.position
+    assert not bans.people
 
 
 def test_the_rulings_of_parted_groups_go_with_their_people():

@@ -1,6 +1,7 @@
 """A watch tells of just the messages that a search counts."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -11,6 +12,8 @@ from shoal.windows.settings import Settings
 from tests.search.test_holders import get
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import START, sighting
+
+NO_ACCOUNTS = SimpleNamespace(follow=AsyncMock(return_value={}))
 
 
 def test_copies_count_once_whatever_their_name_time_or_lane_and_other_texts_count_by_themselves():
@@ -81,7 +84,7 @@ async def test_windows_that_expired_before_their_turn_are_given_up():
     stored = []
 
     async def watches():
-        return [SimpleNamespace(since=1500, until=9000, keywords=("word",))]
+        return [SimpleNamespace(since=1500, until=9000, query="a")]
 
     async def nothing(_):
         return None
@@ -99,5 +102,34 @@ async def test_windows_that_expired_before_their_turn_are_given_up():
         SimpleNamespace(read=watches),
         None,
         None,
+        NO_ACCOUNTS,
     )._step()
     assert stored == [Watching(through=19, given_up=9)]
+
+
+async def test_a_missing_window_is_searched_again_although_newer_slots_always_wait():
+    stored, searched = [msgspec.json.encode(Watching(through=20, missing={18: [1], 19: [0, 2]}))], []
+
+    async def watches():
+        return [SimpleNamespace(id="w", since=0, until=10**6, query="a")]
+
+    async def get(_):
+        return SimpleNamespace(value=stored[-1], revision=1)
+
+    async def swap(_key, _revision, value, _events):
+        stored.append(value)
+
+    async def count(slot, lanes, _texts):
+        searched.append(slot)
+        return {lane: {} for lane in lanes or range(3)}
+
+    page = SimpleNamespace(settings=Settings(lanes=3), closed=500, floor=10, opened_in=lambda *span: iter(range(*span)))
+    archive = SimpleNamespace(head=SimpleNamespace(done=10**6))
+    book, scanner = SimpleNamespace(read=watches), SimpleNamespace(count=count)
+    calendar, ledger = SimpleNamespace(page=page, settings=page.settings), SimpleNamespace(get=get, swap=swap)
+    watcher = Watcher(calendar, ledger, archive, book, scanner, None, NO_ACCOUNTS)
+    for _ in range(5):
+        assert await watcher._step() == 0
+
+    assert searched == [18, 21, 19, 22, 23]
+    assert msgspec.json.decode(stored[-1], type=Watching) == Watching(through=23)

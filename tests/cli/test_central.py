@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from shoal.central.run import central_result
 from shoal.central.span import MOST_SLOTS, replay_plan
+from shoal.records.lifetime import Lifetime
 
 START = 1767225600
 
@@ -34,7 +35,7 @@ def test_any_span_fits_a_few_windows_and_takes_every_record(first, length):
     assert len(settings.slots(start, end)) <= MOST_SLOTS
     assert settings.clock == start
     assert settings.retain_s > end - start
-    assert settings.alias_life == (86_400, ())
+    assert settings.alias_life == Lifetime(86_400, follows_speech=True)
 
 
 def test_no_records_give_an_empty_result(tmp_path):
@@ -56,10 +57,12 @@ def test_the_result_counts_people_and_lists_every_window(tmp_path):
     assert (relays[START], relays[START + 750]) == ((["r0", "r1"], []), (["r0"], ["r1"]))
 
 
-def test_an_alias_lasts_a_day_in_a_longer_replay(tmp_path):
+@pytest.mark.parametrize(
+    ("spoke", "messages"), [((1, 23, 25, 99), 5), ((1, 23, 46.9, 99), 5), ((1, 23, 47.1, 99), 6), ((24.1, 25, 99), 6)]
+)
+def test_an_alias_lasts_a_day_after_each_line_in_a_longer_replay(tmp_path, spoke, messages):
+    """The two names' copies are one message while the alias holds, and two once it has lapsed."""
     alias = {"ts": START, "user": "guest", "same_as": "alice"}
-    copies = [
-        said(user, START + hours * 3600, id=f"m{hours}") for user in ("guest", "alice") for hours in (1, 23, 25, 99)
-    ]
+    copies = [said(user, START + hours * 3600, id=f"m{hours}") for user in ("guest", "alice") for hours in spoke]
     result = analysed(tmp_path, [alias, *copies])
-    assert (result.messages, result.users) == (6, 2)
+    assert (result.messages, result.users) == (messages, 2)

@@ -107,6 +107,7 @@ def test_the_demo_matches_the_central_run_and_can_stay_up():
             url, token = re.search(r"Console: (\S+)/#token=(\w+)", printed).groups()
             assert call(url, "GET", "/v1/results/latest", token=token).json()["groups"]
             assert call(url, "POST", "/v1/records", token=token, body=b"").status == 403
+            assert call(url, "GET", "/v1/search", token=re.search(r"search\?token=(\w+)", printed)[1]).status == 200
         finally:
             demo.terminate()
     assert demo.returncode == 0

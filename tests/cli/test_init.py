@@ -41,6 +41,13 @@ def test_a_bad_host_is_refused(text):
         parse_host(text)
 
 
+def test_quick_results_are_offered_to_a_cluster_that_could_not_have_them_later(tmp_path):
+    assert "--quick" in init(tmp_path / "slow", "a", "b", "c").stderr
+    assert "--quick" not in init(tmp_path / "quick", "a", "b", "c", "--quick").stderr
+    settings = read(tmp_path / "quick/hosts/a/node.json")["settings"]
+    assert (settings["window_s"], settings["every_s"]) == (30, 30)
+
+
 def test_each_folder_holds_only_the_secrets_that_it_needs(tmp_path):
     (tmp_path / "hosts").write_text("# relays\nb east\n\nc east  # new\nd west\n")
     made = tmp_path / "cluster"

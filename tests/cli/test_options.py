@@ -22,6 +22,8 @@ def settings(flags, nodes=3):
         ("--window 5 --every 10", (5, 10, 900)),
         ("--window 7", (7, 903, 903)),
         ("--every 10", (10, 10, 900)),
+        ("--quick", (30, 30, 900)),
+        ("--quick --window 10", (10, 30, 900)),
         ("--every 3600", (150, 3600, 3600)),
         ("--horizon 60", (60, 60, 60)),
         ("--window 2 --horizon 4", (2, 4, 4)),

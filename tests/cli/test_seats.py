@@ -8,12 +8,14 @@ import pytest
 
 from shoal.central import shelf
 from shoal.central.check import central_run
+from shoal.central.recount import RecountScope, read_lane
 from shoal.central.run import central_result
 from shoal.central.seats import on_seats
 from shoal.detector.agreement import compare
 from shoal.records import workers
 from shoal.records.parse import parse
-from shoal.records.record import Message, encode
+from shoal.records.record import Alias, Message, encode
+from shoal.records.sightings import sighted
 from shoal.records.table import Table
 from shoal.traffic.files import write_files
 from shoal.traffic.scenario import Scenario
@@ -64,6 +66,34 @@ def test_saved_data_gives_the_same_groups_on_any_number_of_cores(traffic, tmp_pa
         central = central_run(alone, settings, [files[::2], files[1::2]], started)
     assert (central.messages, central.users) == (alone.messages, alone.users)
     assert compare(central.findings.groups, central.findings.fit, alone.groups, alone.fit).agrees
+
+
+def test_a_backlog_that_came_from_one_relay_at_a_time_gives_the_same(traffic, tmp_path):
+    paths, alone = traffic
+    settings, files = Settings(lanes=12), []
+    for parsed in (parse(path.read_bytes()) for path in paths):
+        for (lane, _), blob in parsed.deal(lanes := settings.lanes_in(0).of(parsed.name_hash), 0 * lanes)[0]:
+            packed = pack(Window(lane, settings.slot(alone.end)), [blob], settings)
+            for stored in filter(None, (packed.main, packed.aliases)):
+                files.append(tmp_path / f"{len(files)}.sealed")
+                files[-1].write_bytes(stored)
+    with workers.Workers(tmp_path, 1) as started:
+        central = central_run(alone, settings, [files], started)
+    assert (central.messages, central.users) == (alone.messages, alone.users)
+    assert compare(central.findings.groups, central.findings.fit, alone.groups, alone.fit).agrees
+
+
+def test_a_messages_rows_are_united_as_on_a_node(traffic, tmp_path):
+    """Its own window's stays apart, and so does that of a late part which begins in another slot."""
+    (_, alone), settings, files = traffic, Settings(lanes=1), [tmp_path / f"{relay}.sealed" for relay in range(5)]
+    slot, said = settings.slot(alone.start) + 1, Message("guest", "1", alone.start + settings.window_s, "#r", "hello")
+    earlier = sighted(Message("ann", "2", alone.start, "#r", "hi"), [("r0", alone.start)])
+    for relay, others in enumerate([[], [], [], [earlier]]):
+        records = [sighted(said, [(f"r{relay}", said.ts + relay)]), *others]
+        files[relay].write_bytes(pack(Window(0, slot + relay), records, settings).main)
+    files[4].write_bytes(pack(Window(0, 0), [encode(Alias("guest", float(alone.start), "bob"))], settings).aliases)
+    table = read_lane(files, RecountScope.of(alone, settings, tmp_path), 0).table
+    assert sorted(table.summary().count[table.is_of({"guest"})].tolist()) == [1, 1, 2]
 
 
 def decomposed_without_summaries(held, team):

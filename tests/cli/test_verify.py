@@ -9,6 +9,7 @@ from urllib.parse import parse_qs, urlsplit
 import msgspec
 import pytest
 
+from shoal.central.pooling import MOST_AT_ONCE
 from shoal.central.run import central_result
 from shoal.records.parse import parse
 from shoal.windows.seal.contents import digest_of, pack
@@ -70,7 +71,14 @@ def cluster(tmp_path):
             self.end_headers()
             self.wfile.write(stand_in.answer(url.path, parse_qs(url.query)))
 
+        def do_POST(self):
+            asked = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["digests"]
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(msgspec.msgpack.encode({digest: stand_in.objects[digest] for digest in asked[:2]}))
+
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket.listen(MOST_AT_ONCE)
         threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         node = {"name": "n0", "url": f"http://127.0.0.1:{server.server_port}", "pid": 1, "dir": "", "argv": []}
         (tmp_path / "cluster.json").write_text(json.dumps({"token": "t", "nodes": [node]}))
@@ -126,6 +134,13 @@ def test_a_false_result_fails(cluster, tmp_path, lie):
 def test_an_object_that_does_not_match_its_digest_fails(cluster, tmp_path):
     cluster.objects[a_filled_window(cluster)["digest"]] += b"!"
     assert "does not match its digest" in shoal("verify", "--cluster", tmp_path, status=1).stderr
+
+
+def test_a_full_disk_is_explained(cluster, tmp_path, monkeypatch):
+    full = "import shoal.central.shelf as s\ndef full(*_): raise OSError(28, 'No space left')\ns.shelved = full"
+    (tmp_path / "sitecustomize.py").write_text(full)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    assert "set TMPDIR to a folder on a larger disk" in shoal("verify", "--cluster", tmp_path, status=1).stderr
 
 
 def test_a_window_listed_twice_fails(cluster, tmp_path):

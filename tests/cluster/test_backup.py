@@ -80,7 +80,7 @@ def test_a_backup_under_load_has_all_from_before_it_began(tmp_path, etcd):
         with under_load(old, END):
             shoal("backup", "--out", tmp_path / "backup", *where)
 
-    with restored(tmp_path / "backup", tmp_path / "new") as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--keep-tokens") as new:
         assert bool(new.local.etcd) == etcd
         assert read(new, paths) == before
         assert [call(new.url("n2"), "GET", "/v1/status", token=each).status for each in (ana, revoked)] == [200, 401]
@@ -170,7 +170,7 @@ async def test_hosts_are_restored_for_the_same_clients_and_the_old_ones_are_shut
         for folder in (site.operator, *(tmp_path / f"machine{number}" for number in hosts)):
             shutil.rmtree(folder)
 
-        assert (await sites.shoal("restore", backup, "--dir", site.operator))[0] == 0
+        assert (await sites.shoal("restore", backup, "--dir", site.operator, "--keep-tokens"))[0] == 0
         for number in hosts:
             site.start(number)
         await sites.all_up(site)

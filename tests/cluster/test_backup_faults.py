@@ -92,7 +92,7 @@ def test_with_most_of_a_crew_down_it_saves_the_rest_and_the_restore_shows_what_i
         old.close_through(END)
         said = shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory, status=1)
         assert "No node could give" in said.stderr
-    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3) as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3, "--allow-missing") as new:
         result = new.latest()
         assert {window["state"] for window in result["coverage"]["windows"]} == {"sealed", "missing"}
         assert 0 < result["messages"] < len(records)
@@ -153,8 +153,8 @@ def test_no_version_number_is_used_twice_and_the_gap_stops_nothing(tmp_path):
             wait_for(lambda later=later: versions_of(new)[0] > used[-1] and later in versions_of(new), "expiry")
     assert used == sorted(set(used))
     backup, now = BackupFolder(tmp_path / "backup").read(), time.time()
-    head = entries._skipping(backup.head, now)  # as a restored cluster's would be
-    assert len({entries._skipping(head, now + seconds).number_after(1) for seconds in (10, 20)}) == 2
+    head = entries.skipping(backup.head, now)  # as a restored cluster's would be
+    assert len({entries.skipping(head, now + seconds).number_after(1) for seconds in (10, 20)}) == 2
 
 
 def test_a_cluster_that_is_too_new_for_the_command_is_said_to_be(tmp_path, monkeypatch):

@@ -13,6 +13,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import IncompleteRead
 from typing import NamedTuple
 
 import pytest
@@ -21,7 +22,7 @@ from shoal.backup.folder import BackupFolder
 from shoal.deploy.local import cluster as local
 from tests.cluster.test_backup import restored, versions_of
 from tests.support.cluster import SHOAL, Rig, shoal, up, wait_for
-from tests.support.release import RELEASE_0_3, release_environment, require_release
+from tests.support.release import RELEASE_0_3, release_environment
 from tests.support.scripted import START, bots, chatter, sighting
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SHOAL_SEEDS", "0-0").split("-"))
@@ -126,14 +127,23 @@ def back_up(cluster, folder, cut_after_files):
     return command.returncode
 
 
+def listing(cluster, start, end, broken=0):
+    """An erasure that a restored cluster is still finishing breaks a listing off. Nothing else may."""
+    try:
+        return cluster.messages(start, end)
+    except (ConnectionResetError, IncompleteRead):
+        assert (cluster.directory / "logs" / "n0.log").read_text().count("has been erased since it began") > broken
+        return listing(cluster, start, end, broken + 1)
+
+
 def check(folder, directory, owed, asked, nodes):
     backup = BackupFolder(folder).read()
-    with restored(folder, directory, "--nodes", nodes) as new:
+    with restored(folder, directory, "--nodes", nodes, *["--allow-missing"] * bool(backup.lacking)) as new:
         wait_for(lambda: new.when_sealed("GET", "/v1/status").json()["healthy"], "a healthy cluster")
         since = max(new.when_sealed("GET", "/v1/settings").json()["kept_from"], START)
         closed = (backup.page.closed + 1) * backup.page.settings.window_s
         assert since <= max(closed - min(each.get("retain_s", 86_400) for each in CHANGES), START)
-        listed = {each["id"] for each in new.messages(since, closed)}
+        listed = {each["id"] for each in listing(new, since, closed)}
         assert {each["id"] for each in owed.records if each["ts"] >= since and each["user"] not in asked} <= listed
         assert not listed & owed.erased
         verdicts = new.when_sealed("GET", "/v1/verdicts").json()
@@ -153,8 +163,7 @@ def check(folder, directory, owed, asked, nodes):
 def test_a_backup_fails_clearly_or_restores_whole(tmp_path, seed):
     """Odd seeds have a cluster that was migrated from 0.3.0, and every third one has etcd."""
     rng, folder, kept = random.Random(seed), tmp_path / "backup", {}
-    require_release(RELEASE_0_3)
-    founder = {"env": release_environment(tmp_path / "released", RELEASE_0_3)} if seed % 2 else {}
+    founder = {"env": release_environment(RELEASE_0_3)} if seed % 2 else {}
     flags = "--nodes", 3, "--clock", START, "--lanes", 3, *(["--etcd"] if seed % 3 == 2 else [])
     with up(tmp_path / "old", *flags, **founder):
         pass

@@ -116,7 +116,7 @@ def test_what_a_backup_could_not_get_is_missing_after_the_restore_and_holds_up_n
         for name in cluster.names:
             cluster.local.start(name)
         shoal("backup", "--messages", "--out", folder.path, "--cluster", cluster.directory, status=1)
-    with restored(folder.path, tmp_path / "new") as new:
+    with restored(folder.path, tmp_path / "new", "--allow-missing") as new:
         until_packed(new)
         windows = new.query(START, FOLDED_TO, allow_missing=True)["coverage"]["windows"]
         missing = {
@@ -130,19 +130,27 @@ def test_what_a_backup_could_not_get_is_missing_after_the_restore_and_holds_up_n
 
 
 def test_packed_text_expires_by_its_own_time():
+    def folded_files():
+        return {path for kind in ("pack", "manifest") for path in cluster.directory.glob(f"n*/objects/{kind}-*")}
+
+    def early_packs():
+        return [path for path in cluster.directory.glob("n*/objects/pack-*") if int(path.name.split("-")[2]) < slot]
+
+    slot = FOLDED_TO // 150
     early, later = sighting("e", START + 100, text="quillwort"), sighting("l", START + 2000, text="zymurgy")
     with rig(3, lanes=3, clock=START, retain_s=3 * HOUR) as cluster:
         fill(cluster, early, later)
+        folded = folded_files()
         assert on_nodes(cluster, "quillwort")
         advance(cluster, NOW + 1800)
         wait_for(lambda: not on_nodes(cluster, "quillwort"), "the first quarter hour to expire")
         assert len([path for path in on_nodes(cluster, "zymurgy") if "pack-" in path]) == 3
         assert "l" in {each["id"] for each in cluster.messages(START + 1800, FOLDED_TO)}
         advance(cluster, NOW + 6 * HOUR)
-        kinds = "pack", "manifest"
-        wait_for(
-            lambda: not any(any(cluster.directory.glob(f"n*/objects/{kind}-*")) for kind in kinds), "all to expire"
-        )
+        wait_for(lambda: not folded & folded_files() and not early_packs(), "all that was sent to expire")
+        assert not [path for path in on_nodes(cluster, "zymurgy", "xylograph") if "pack-" in path]
+        advance(cluster, NOW + 12 * HOUR)  # the speaker's alias was renewed at about NOW
+        wait_for(lambda: not folded_files(), "all to expire")
 
 
 def test_status_passes_only_once_lost_and_damaged_packs_are_back_and_they_move_with_their_lanes():

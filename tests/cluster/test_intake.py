@@ -4,7 +4,10 @@ import json
 import time
 
 import pytest
+from playwright.sync_api import expect
 
+from shoal import Client
+from tests.support.browser import browser_page, cells, part
 from tests.support.cluster import json_lines, rig, shoal, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.shift import alias, group_of, read
@@ -147,3 +150,32 @@ def test_a_name_over_its_quota_is_refused_on_every_node_and_nobody_else_is(tmp_p
         assert sent == {"saved": 1, "late": 0, "rejected": 1, "over_quota": 1}
         cluster.close_through(END)
         assert cluster.latest()["messages"] == 42 + 60 + 1
+
+
+def test_a_relay_whose_lines_were_rejected_for_want_of_room_is_not_complete():
+    def paste(number, **relay):
+        return sighting(f"p{number}", START + 1, "loud", "word " * 20_000) | relay
+
+    with rig(3, clock=START, window_s=10) as cluster:
+        cluster.save([*(paste(number, relay="full") for number in range(42)), sighting("1", START + 1, relay="quiet")])
+        for number, node in enumerate(cluster.names, 42):
+            assert cluster.call("POST", "/v1/records", paste(number, relay="full"), node=node).status == 422
+        assert cluster.call("POST", "/v1/records", paste(50, relay=None)).json()["over_quota"] == 1
+        marks = [{"relay": relay, "before": END} for relay in ("full", "quiet")]
+        assert cluster.call("POST", "/v1/watermarks", {"watermarks": marks}).status == 200
+        cluster.close_through(END)
+
+        for coverage in cluster.latest()["coverage"], cluster.query(START, END)["coverage"]:
+            rows = {each["relay"]: (each["state"], each["gaps"], each["over_quota"]) for each in coverage["delivery"]}
+            assert rows == {"full": ("behind", [[START, START + 10]], 3), "quiet": ("complete", [], 0)}
+            assert coverage["over_quota"] == 4
+        assert cluster.query(START + 10, END)["coverage"]["over_quota"] == 0
+        assert Client(cluster.directory).result().coverage.relays_that_are("behind")[0].over_quota == 3
+        assert "4 lines REJECTED for want of room: full (3)" in shoal("groups", "--cluster", cluster.directory).stdout
+        with browser_page() as page:
+            page.goto(f"{cluster.url('n1')}/#/coverage?version=1&token={cluster.local.tokens['admin']}")
+            expect(page.locator("main")).to_contain_text("4 lines rejected for want of room")
+            relay, state, _, lines, _ = cells(part(page, "How far each relay had been delivered").locator("tbody tr"))[
+                0
+            ]
+            assert (relay, state.lower(), lines) == ("full", "behind", "3")

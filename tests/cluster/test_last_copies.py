@@ -20,6 +20,7 @@ from tests.cluster.test_folded import (
 )
 from tests.support.bad_disk import BadDisk
 from tests.support.cluster import rig, shoal, wait_for
+from tests.support.decisions import with_small_tail
 from tests.support.scripted import END, START, chatter, sighting
 from tests.support.traces import files_with
 
@@ -199,7 +200,6 @@ def test_the_audit_log_does_not_pass_for_whole_once_its_key_is_lost():
         assert answer.status == 503 or b"tokens/metrics" in answer.body or b"LOST" in answer.body
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="scripts must go on to start what can be had")
 def test_a_restore_of_a_backup_that_lacks_objects_does_not_exit_with_0(tmp_path):
     folder = BackupFolder(tmp_path / "backup")
     with rig(1, lanes=1, clock=START) as old:
@@ -208,8 +208,8 @@ def test_a_restore_of_a_backup_that_lacks_objects_does_not_exit_with_0(tmp_path)
         shoal("backup", "--messages", "--out", folder.path, "--cluster", old.directory)
     (backup := folder.read()).lacking.append(min(copy for copy in backup.copies if copy.kind == "messages").digest)
     folder.finish(backup)
-    with pytest.raises(AssertionError):
-        shoal("restore", folder.path, "--dir", tmp_path / "new")
+    assert "--allow-missing" in shoal("restore", folder.path, "--dir", tmp_path / "new", status=1).stderr
+    assert "lacks 1 object" in shoal("restore", folder.path, "--dir", tmp_path / "other", "--allow-missing").stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite keeps one copy")
@@ -219,12 +219,14 @@ def test_the_ledger_of_a_cluster_without_etcd_has_a_second_copy():
         assert [path for path in files_with(cluster.directory, 64 * "a") if not path.startswith("ledger.db")]
 
 
-def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path):
+def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_window(tmp_path, monkeypatch):
+    with_small_tail(tmp_path, monkeypatch)
     folder = BackupFolder(tmp_path / "backup")
     with rig(1, lanes=2, clock=START) as old:
         result, _ = publish(old, START)
         group, objects = result["groups"][0]["id"], old.directory / "n0" / "objects"
-        old.request("PUT", f"/v1/verdicts/{group}", json={"verdict": "coordinated", "reason": "spam"})
+        for verdict in "watch", "coordinated":
+            old.request("PUT", f"/v1/verdicts/{group}", json={"verdict": verdict, "reason": "spam"})
         wait_for(lambda: any(objects.glob("case-*")) and any(objects.glob("members-*")), "the case to be kept")
         shoal("backup", "--messages", "--out", folder.path, "--cluster", old.directory)
     with restored(folder.path, tmp_path / "whole") as new:
@@ -233,9 +235,9 @@ def test_a_restore_names_what_it_lacks_and_counts_late_records_beside_a_lost_win
     lost = min(copy for copy in backup.copies if copy.kind == "messages")
     backup.lacking = [copy.digest for copy in backup.copies if copy == lost or copy.kind in ("case", "members")]
     folder.finish(backup)  # a real one takes a minute to give them up
-    with restored(folder.path, tmp_path / "new") as new:
+    with restored(folder.path, tmp_path / "new", "--allow-missing") as new:
         summary = until_healthy(new)["summary"]
-        assert f"kept cases ({group})" in summary and f"member lists ({group})" in summary and "windows (" in summary
+        assert f"kept cases ({group})" in summary and "decisions about people (" in summary and "windows (" in summary
         assert "nothing is missing" not in summary
 
         new.save([sighting(f"late{n}", START + 100 + n, f"latecomer{n}") for n in range(200)])

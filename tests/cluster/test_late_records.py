@@ -1,10 +1,13 @@
 """Late records are stored, charged and expired by their own time, and their copies are saved once."""
 
+import asyncio
 import json
+import time
 
+from shoal.client.cluster import Cluster
 from shoal.records.sightings import Sightings
 from shoal.windows.seal.contents import messages_among, unpack
-from tests.support.cluster import rig, shoal_json, wait_for
+from tests.support.cluster import json_lines, rig, shoal_json, wait_for
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists, sighting
 from tests.support.traces import unpacked
 
@@ -100,3 +103,18 @@ def test_further_sightings_of_late_records_reach_a_query_an_erasure_and_the_seal
         cluster.close_through(END + 150)
         wait_for(lambda: len(seals(cluster, END, END + 150)) == 2, "the window's seals")
         assert (sightings_of("ann"), sightings_of("bob")) == ([], [5])
+
+
+def test_a_feeds_large_backlog_is_saved_in_a_window_that_has_yet_to_begin_and_a_query_counts_it_at_once():
+    async def send(body):
+        async with Cluster.connect(cluster.local.urls, cluster.local.tokens["admin"]) as client:
+            return await client.save(body, is_backlog=True)
+
+    with rig(1, lanes=1, window_s=30, every_s=30) as cluster:
+        start = int(began := time.time()) // 30 * 30 - 600
+        old = [sighting(str(n), start + n % 30, user=f"user{n}", text=f"{n} " + "long " * 800) for n in range(2500)]
+        assert asyncio.run(send(json_lines(old).encode())).late == len(old)
+        result = cluster.query(start, start + 30)
+        assert result["messages"] == len(old)
+        windows = result["coverage"]["windows"] + result["coverage"].get("open_windows", [])
+        assert max(each["start"] for each in windows if each["records"]) > began

@@ -4,6 +4,8 @@ import asyncio
 import json
 import shutil
 
+import pytest
+
 import shoal as api
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.node.config import read_node_config
@@ -103,3 +105,42 @@ def test_salvage_passes_over_a_crew_that_is_all_away_and_gives_late_lines_their_
         assert any(len(each["away"]) == 3 for each in cluster.call("GET", "/v1/expiry").json()["unsealed"])
         lines = api.Client(cluster.directory).salvage()
         assert lines and all("relay" in each for each in lines)
+
+
+@pytest.mark.parametrize("way", ["salvage", "give up"])
+def test_a_window_that_is_written_off_stays_missing_and_holds_nothing_up(tmp_path, way):
+    with rig(3, clock=START, lanes=3, window_s=450) as cluster:
+        where, client, backup = ("--cluster", cluster.directory), api.Client(cluster.directory), tmp_path / "backup"
+        cluster.save([sighting("sealed", START + 1, "alice", "okapi"), sighting("other", START + 2, "bob", "okapi")])
+        cluster.save([RENAME, sighting("renamed", START + 3, "guest7", "tapir") | {"nick": "Seven"}])
+        cluster.close_through(START + 450)
+        cluster.messages(START, START + 450)
+        wait_for(lambda: cluster.status()["healthy"], "three copies of everything")
+        shoal("backup", "--messages", "--out", backup, *where)
+        cluster.pause("n1")
+        cluster.save([sighting("left", START + 451, "alice", "zebra"), sighting("stays", START + 452, "bob", "zebra")])
+        lose(cluster, "n1", "n2")
+        cluster.local.start("n1", "n2")
+        cluster.close_through(END)
+        cluster.latest()
+        wait_for(lambda: cluster.call("GET", "/v1/search?q=okapi").status == 409, "a search to be refused")
+        wait_for(lambda: shoal_json("expiry", *where)["waits_for"], "the gap to be noted")
+
+        shoal(*(["salvage"] if way == "salvage" else ["expiry", "--give-up", END]), *where)
+        found = cluster.when_sealed("GET", "/v1/search?q=okapi").json()
+        assert found["people"] == {"alice": 1, "bob": 1}
+        assert {each["start"] for each in found["coverage"]["windows"]} == {START + 450}
+        for name in "guest7", "seven":
+            assert cluster.when_sealed("GET", f"/v1/search?user={name}").json()["people"] == {"user7": 1}
+            account = cluster.when_sealed("GET", f"/v1/account?name={name}").json()
+            assert (account["name"], account["messages"], account["notes"]) == ("user7", 1, [])
+        wait_for(lambda: cluster.call("POST", "/v1/queries", {"from": START, "to": END}).status == 409, "a refusal")
+        shoal("backup", "--update", "--out", backup, *where)
+        wait_for(lambda: cluster.status()["healthy"], "status to pass")
+        assert "3 missing windows are written off" in cluster.status()["summary"]
+
+        shoal("erase", "alice", *where)
+        assert [each["id"] for each in client.salvage()] == ["stays"]
+        assert cluster.when_sealed("GET", "/v1/search?q=okapi").json()["people"] == {"bob": 1}
+        files = [path for path in cluster.directory.glob("*/appends*") if path.is_file()]
+        assert files and not any(b"alice" in path.read_bytes() for path in files)

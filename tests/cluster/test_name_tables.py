@@ -1,6 +1,8 @@
 """Days of renames, which checkpoints hold, give the answers of the central run, whatever has happened since."""
 
+import math
 import random
+from collections import defaultdict
 
 from tests.support.cluster import rig, shoal_json, wait_for
 from tests.support.scripted import START, sighting
@@ -13,6 +15,7 @@ class Renaming:
     def __init__(self, cluster):
         self.cluster, self.now, self.draw = cluster, START, random.Random(1)
         self.names, self.withheld = [f"person{number}x" for number in range(PEOPLE)], []
+        self.silent, self.renamed_at = [f"silent{number}x" for number in range(PEOPLE)], defaultdict(list)
 
     def publish(self, start, records):
         self.cluster.close_through(start)
@@ -23,11 +26,19 @@ class Renaming:
 
     def rename_all(self, start, withholds_one=False):
         records = []
-        for number, old in enumerate(self.names):
-            self.names[number], ts = f"person{number}x{start}", start + self.draw.uniform(0, 899)
-            records += [{"ts": ts, "user": name, "same_as": old, "relay": "r1"} for name in (self.names[number], old)]
+        for kind, names in ("person", self.names), ("silent", self.silent):
+            for number, old in enumerate(names):
+                names[number], ts = f"{kind}{number}x{start}", start + self.draw.uniform(0, 899)
+                records += [{"ts": ts, "user": name, "same_as": old, "relay": "r1"} for name in (names[number], old)]
+                self.renamed_at[f"{kind}{number}x"].append(ts)
         self.withheld += records[:2] * withholds_one
         self.publish(start, records[2 * withholds_one :])
+
+    def until_renewed(self, first_name):
+        """Waits until a node has the renewal of this person's first alias, which holds until their second."""
+        given, freed, _ = self.renamed_at[first_name]
+        times = "".join(f" {ts:.17f}" for ts in (given, given, math.nextafter(freed, math.inf)))
+        wait_for(lambda: files_with(self.cluster.directory, times), f"the renewal of {first_name}")
 
     def founders(self):
         """Everybody speaks, and the result and the listing must agree with the central run on who they began as."""
@@ -71,10 +82,13 @@ def test_checkpoints_change_no_answer(tmp_path, monkeypatch):
         run.publish(run.now, [])
         assert {each["lane"] for each in run.publish(run.now, [])["coverage"]["windows"]} == {0, 1, 2, 3}
         assert run.founders() == first
+        for name in first:
+            run.until_renewed(name)
 
         cluster.kill("n1")
         wait_for(lambda: any(each["state"] == "down" for each in cluster.status()["nodes"]), "it to be down")
         assert run.founders() == first
 
         run.publish(START + 4 * DAY_S + 3600, [sighting("later", START + 4 * DAY_S + 3600)])
-        assert run.founders() == [f"{name}{START}" for name in first]
+        run.names += run.silent  # their first aliases have expired, since they never spoke
+        assert run.founders() == first + [f"silent{number}x{START}" for number in range(PEOPLE)]

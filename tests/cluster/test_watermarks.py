@@ -1,12 +1,13 @@
 """Coverage says which relays had been delivered, whoever sends them."""
 
 import contextlib
+import json
 import subprocess
 import time
 
 import shoal as library
 from tests.cluster.test_backup import restored
-from tests.support.cluster import SHOAL, json_lines, rig, shoal, wait_for
+from tests.support.cluster import SHOAL, json_lines, rig, shoal, shoal_json, wait_for
 from tests.support.irc import network
 from tests.support.scripted import END, START, sighting
 
@@ -104,6 +105,28 @@ def test_a_restored_cluster_waits_for_a_feed_that_has_not_come_back(tmp_path):
         assert states(cluster.query(START, END)) == {"r0": ("behind", [[START + 5, END]])}
         say(cluster, "pier-2", END, node="n1")
         wait_for(lambda: states(cluster.query(START, END)) == {"r0": ("complete", [])}, "the relay to be complete")
+
+
+def test_a_stopped_feed_is_awaited_beyond_the_retention_until_an_admin_ends_it():
+    def state():
+        return states(cluster.query(later, later + 900))["r0"][0]
+
+    def awaited(*flags):
+        return [each["source"] for each in shoal_json("feeds", *flags, "--cluster", cluster.directory)]
+
+    later = START + 9000
+    with rig(1, clock=START, retain_s=1800) as cluster:
+        vouch(cluster, *({"relay": "r0", "before": START + 5, "source": log} for log in ("docks", "pier")))
+        vouch(cluster, {"relay": "retired", "before": START + 5, "source": "docks"})
+        cluster.close_through(later)
+        wait_for(lambda: json.loads(cluster.request("GET", "/v1/expiry"))["kept_from"] > START + 5, "expiry")
+        cluster.save([sighting("m", later + 5)])
+        vouch(cluster, {"relay": "r0", "before": later + 900, "source": "pier"})
+        cluster.close_through(later + 900)
+        assert "retired" not in states(cluster.latest(lambda result: result["to"] == later + 900))
+        assert (state(), awaited("r0")) == ("behind", ["docks", "pier"])
+        assert "no source" in shoal("feeds", "r0", "--end", "dock", "--cluster", cluster.directory, status=1).stderr
+        assert (awaited("r0", "--end", "docks"), state(), awaited()) == (["pier"], "complete", ["pier", "docks"])
 
 
 def test_the_generator_vouches_for_all_that_its_relays_did_not_lose():

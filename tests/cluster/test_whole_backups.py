@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from shoal.backup import entries, folded, taking
 from shoal.backup.folder import BackupFolder
 from shoal.refresh.archive.entries import LONG_HEAD, Head, LongHead
-from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.passing import Passing
+from shoal.refresh.result import FIRST_LONG
 from shoal.windows import calendar
 from tests.cluster.test_backup import publish, restored
 from tests.cluster.test_folded import HOUR, NOW, advance, fill, until_expired
@@ -80,7 +80,7 @@ def test_a_window_that_a_backup_lacks_may_have_had_renames_and_late_records(tmp_
         old.kill("n2")
         old.close_through(lost + 900)
         shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory, status=1)
-    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1) as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1, "--allow-missing") as new:
         new.close_through(later := lost + HOUR)
         new.save([sighting("again", later + 9, "new1")])
         new.close_through(later + 900)
@@ -119,6 +119,6 @@ def test_a_restore_names_the_release_that_can_start_it_too(tmp_path):
     with rig(1, clock=START) as old:
         shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
     backup = (folder := BackupFolder(tmp_path / "backup")).read()
-    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=5))
+    backup.snapshot.entries[calendar.KEY] = calendar.encode_page(replace(backup.page, level=6))
     folder.finish(backup)
-    assert "0.5.0 can start it too" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr
+    assert "0.6.0 can start it too" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr

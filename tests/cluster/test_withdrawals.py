@@ -1,6 +1,7 @@
 """What was revoked or erased after a backup stays so, wherever a record of that survives."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from msgspec.structs import replace
@@ -9,14 +10,14 @@ from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token, s
 from shoal.backup.catching_up import caught_up
 from shoal.backup.folder import BackupFolder
 from shoal.backup.places import WITHDRAWN
-from shoal.backup.records import surviving
+from shoal.backup.records import keep, surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
-from shoal.node.seed import ENTRIES_FILE, _read_entries
 from shoal.records.record import stable_hash
-from shoal.windows.calendar import KEY, decode_page, encode_page
+from shoal.windows.calendar import KEY, encode_page
+from shoal.windows.erasure_keys import keys_in, opened
 from shoal.windows.erasures import ERASURES
 from shoal.windows.save.lineage import LIVES
 from tests.casework.test_webhooks import receiver
@@ -41,7 +42,7 @@ def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_s
         shoal("token", "revoke", "admin", *where)
     (kept,) = (tmp_path / "backup").glob(f"*/{WITHDRAWN}")
     assert files_with(kept, "bot0x3", "later") == []
-    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3) as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 3, "--keep-tokens") as new:
         assert b"bot0x3" not in new.call("GET", "/v1/results/1").body
         used = tokens["metrics"], tokens["admin"], added, tokens["analyst"]
         assert [call(new.url("n1"), "GET", "/v1/status", token=each).status for each in used] == [401, 401, 401, 200]
@@ -52,7 +53,7 @@ def test_a_token_that_was_revoked_and_a_person_who_was_erased_after_the_backup_s
         assert files_with(new.directory, "bot0x3", "bot1x3") == []
 
 
-def test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures(tmp_path):
+def test_no_webhook_gets_ahead_of_the_erasures_after_an_old_backup(tmp_path):
     with receiver() as server:
         with rig(1, clock=START) as old:
             server.status, where = 503, ("--cluster", old.directory)
@@ -63,8 +64,7 @@ def test_no_webhook_and_no_earlier_release_gets_ahead_of_the_erasures(tmp_path):
         backup = (folder := BackupFolder(tmp_path / "backup")).read()
         backup.snapshot.entries[KEY] = encode_page(replace(backup.page, level=4))
         folder.finish(backup)
-        assert "Only this release" in shoal("restore", folder.path, "--dir", tmp_path / "new").stderr
-        assert decode_page(_read_entries(tmp_path / "new" / "restore" / "n0" / ENTRIES_FILE)[KEY]).level > 4
+        shoal("restore", folder.path, "--dir", tmp_path / "new")
         server.status = 200
         with local.running(tmp_path / "new", None, {}):
             wait_for(lambda: len(server.calls) == 2, "the calls")
@@ -128,7 +128,7 @@ def test_an_erasure_is_found_whatever_its_number(tmp_path):
 
     def found(backup, *since):
         latest = caught_up(backup, surviving(backup, tmp_path / "later", since).known)
-        return [(each.number, each.founder) for each in latest.erasures]
+        return [(each.number, opened(each, keys_in(backup.snapshot.entries)).founder) for each in latest.erasures]
 
     with rig(1, clock=START) as old:
         where = "--cluster", old.directory
@@ -217,7 +217,7 @@ def test_a_token_stays_revoked_although_the_cluster_has_forgotten_it_and_whateve
             assert old.call("DELETE", "/v1/tokens/spare").status == 200
         shoal("token", "revoke", "ana", *where)
         wait_for(lambda: call(old.url("n0"), "GET", "/v1/status", token=ana).status == 401, "the revocation")
-    with restored(tmp_path / "backup", tmp_path / "new") as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--keep-tokens") as new:
         used = tokens["metrics"], ana, tokens["analyst"]
         assert [call(new.url("n0"), "GET", "/v1/status", token=each).status for each in used] == [401, 401, 200]
 
@@ -239,3 +239,13 @@ def test_a_damaged_record_is_never_believed_stops_no_other_and_goes_at_an_update
         shoal("backup", "--update", "--out", backup, *where)
     assert revoked_in(backup) == 2
     assert "is damaged" in shoal("restore", stranded, "--dir", tmp_path / "new", status=1).stderr
+
+
+def test_commands_that_record_the_same_at_once_all_succeed(tmp_path, capsys):
+    revoked = [f"{number:064x}" for number in range(30)]
+    with ThreadPoolExecutor(4) as writers:
+        for each in revoked:
+            same = Withdrawals(tokens={"a": "admin"}, revoked=frozenset([each]))
+            list(writers.map(keep, [same] * 4, [tmp_path] * 4))
+    assert capsys.readouterr().err == ""
+    assert len(list((tmp_path / WITHDRAWN).iterdir())) == len(revoked)

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from shoal.arrays import runs
-from shoal.collectives.keyed_sum import AllReduce, Ask
+from shoal.collectives.keyed_sum import AllReduce, Ask, AskWithSum
+from shoal.collectives.star import Star
 from shoal.collectives.threads import run_team
 from shoal.detector.index.tokens import Index, message_of, word_of
 from shoal.detector.screen.entries import screen
@@ -60,9 +61,9 @@ def test_keys_are_shared_out_evenly_and_have_the_same_owners_by_either_way(size,
         ask = Ask.of(hashes(8000), np.ones(8000, bool), lambda own, _: np.full(len(own), team.seat))
         return team.ask(ask)[0], team.ask(ask, in_all=1e12)[0]
 
-    by_corners, direct = run_team(size, work, cores=cores)[0]
-    owned = np.bincount(direct, minlength=size)
-    assert np.array_equal(by_corners, direct)
+    by_rows, direct = run_team(size, work, cores=cores)[0]
+    owned = np.bincount(direct, minlength=len(Star.of(size // cores).reducers) * cores)
+    assert np.array_equal(by_rows, direct)
     assert owned.min() > 0.7 * owned.mean()
 
 
@@ -77,11 +78,23 @@ def test_an_agreement_holds_each_part_once_and_adds_no_hop(size, cores):
     run_team(size, work, cores=cores)
 
 
+@pytest.mark.parametrize("in_all", [0, 1e12])
+@pytest.mark.parametrize(("size", "cores"), [(1, 1), (5, 1), (19, 1), (38, 2)])
+def test_a_sum_that_goes_with_an_ask_reaches_every_owner_whole_even_from_seats_without_keys(size, cores, in_all):
+    def work(team):
+        keys, part = hashes(500)[: 500 * (team.seat % 2 == 0)], (np.arange(size) == team.seat).astype(np.int64)
+        ask = AskWithSum.of(keys, np.ones(len(keys), bool), part, lambda whole, own, _: np.tile(whole, (len(own), 1)))
+        assert np.array_equal(team.ask(ask, in_all=in_all)[0], np.ones((len(keys), size)))
+        assert team.hops <= 4
+
+    run_team(size, work, cores=cores)
+
+
 def screened(table, seats):
     def work(team):
         own = table.take(table.user % seats == team.seat)
         index = Index.of(own, PERIOD, team)
-        entries, is_talk = screen(index, team)
+        entries, is_talk, _ = screen(index, team)
         ids, talk = index.table.id[index.row], index.tokens[is_talk]
         kept = np.column_stack([ids[entries.message], entries.word, entries.weight, entries.timed])
         return kept, np.column_stack([ids[message_of(talk)], word_of(talk)])

@@ -4,9 +4,10 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from shoal.collectives.keyed_sum import AllReduce, Ask
+from shoal.collectives.star import Star, reducers_for
 from shoal.collectives.team import LaneError, Team
 from shoal.collectives.threads import SeatEnded, run_team
-from shoal.collectives.tree import Branch
 from shoal.runtime.grid import Grid
 
 SIZES = [1, 3, 8, 17, 24, 50]
@@ -63,14 +64,14 @@ def test_parts_merge_in_the_same_order_every_time():
 
 
 @pytest.mark.parametrize("size", [*range(1, 40), 50, 399])
-def test_the_tree_spans_the_team_along_rows_and_columns(size):
-    grid = Grid.of(size)
+def test_the_tree_spans_the_team_on_the_links_of_the_grid(size):
+    grid, star = Grid.of(size), Star.of(size)
     for root in {0, size // 2, size - 1}:
         reached = [root]
         for seat in reached:
-            for child in Branch.of(grid, root, seat).children:
-                assert Branch.of(grid, root, child).parent == seat
-                assert child in grid.row(seat) or child in grid.column(seat)
+            for child in star.branch(root, seat).children:
+                assert star.branch(root, child).parent == seat
+                assert child in grid.peers(seat) or max(seat, child) >= len(star.reducers)
                 reached.append(child)
         assert sorted(reached) == list(range(size))
 
@@ -147,12 +148,12 @@ def test_an_exchange_delivers_in_the_order_of_the_senders(size):
 
 
 @pytest.mark.parametrize("size", [17, 24, 50])
-def test_all_traffic_keeps_to_the_grid(size):
-    grid, links = Grid.of(size), set()
+def test_all_traffic_keeps_to_a_row_and_a_column(size):
+    grid, star, links = Grid.of(size), Star.of(size), set()
 
     def work(team):
         send = team._wire.send
-        team._wire.send = lambda target, payload: (links.add((team.seat, target)), send(target, payload))
+        team._wire.send = lambda target, *rest: (links.add((team.seat, target)), send(target, *rest))
         team.sum(np.ones(1))
         keyed_sum(team, *zipf_keys(team.seat))
         team.exchange({target: [0] for target in range(size)})
@@ -161,7 +162,9 @@ def test_all_traffic_keeps_to_the_grid(size):
         run_team(size, work, root=root)
     assert len(links) > size
     for source, target in links:
-        assert target in (*grid.column(source), *grid.corners(source)) or source in grid.corners(target)
+        assert target in star.peers(source) or size - 1 in (source, target)
+    for seat in range(size):
+        assert len({*star.peers(seat), *grid.peers(seat)}) <= 2 * len(grid.peers(seat))
 
 
 def test_phases_count_seconds_and_bytes():
@@ -191,15 +194,15 @@ def test_a_sum_takes_at_most_two_hops_each_way(size, each_way):
     assert run_team(size, work, root=size - 1)[-1] == 3 * each_way
 
 
-@pytest.mark.parametrize("size", [*SIZES, 22, 31])
-def test_every_seat_agrees_on_each_part_once_in_two_hops(size):
+@pytest.mark.parametrize(("size", "most"), [(1, 0), (3, 1), (16, 1), (17, 3), (25, 3), (31, 3), (50, 3)])
+def test_every_seat_agrees_on_each_part_once_in_at_most_three_hops(size, most):
     def work(team):
         alone, hops = team.agree([team.seat], joined), team.hops
         items, along = team.exchange_and_agree({0: [team.seat]}, [team.seat], joined)
         assert sorted(alone) == sorted(along) == list(range(size))
         assert items == list(range(size if team.seat == 0 else 0))
-        assert hops <= 2
-        assert team.hops <= 4
+        assert hops <= most
+        assert team.hops <= 2 * most
 
     run_team(size, work)
 
@@ -207,14 +210,36 @@ def test_every_seat_agrees_on_each_part_once_in_two_hops(size):
 @pytest.mark.parametrize(("size", "width"), [(6, 1), (11, 2), (17, 3), (20, 6), (25, 9), (50, 6)])
 def test_a_grid_of_any_width_gives_the_same_answers(size, width):
     for root in 0, size - 1:
-        assert run_team(size, every_operation, root=root, width=width) == run_team(size, every_operation)
+        assert run_team(size, every_operation, root=root, star=Star.of(size, width)) == run_team(size, every_operation)
 
 
 @pytest.mark.parametrize(("seats", "cores", "width"), [(1, 8, 0), (3, 2, 0), (4, 3, 0), (17, 2, 0), (7, 6, 2)])
 def test_seats_of_several_processes_give_the_same_answers(seats, cores, width):
     size = seats * cores
     for root in 0, size - cores:
-        assert run_team(size, every_operation, root=root, width=width, cores=cores) == run_team(size, every_operation)
+        answers = run_team(size, every_operation, root=root, star=Star.of(seats, width), cores=cores)
+        assert answers == run_team(size, every_operation)
+
+
+@pytest.mark.parametrize(
+    ("zones", "reducers", "cores"),
+    [("a" * 5, [3], 1), ("a" * 9, [8, 2, 4], 2), ("a" * 50, range(49, 29, -1), 1), ("abc" * 9 + "d", range(3, 22), 2)],
+)
+def test_a_few_chosen_reducers_give_the_same_answers(zones, reducers, cores):
+    star, size = Star.around(zones, reducers), len(zones) * cores
+    assert set(star.reducers) <= set(reducers) and len(star.reducers) >= 0.6 * len(reducers)
+    for root in star.rows[0][0], 0:
+        answers = run_team(size, every_operation, root=root * cores, star=star, cores=cores)
+        assert answers == run_team(size, every_operation)
+
+
+def test_a_row_keeps_to_one_zone_and_the_reducers_have_equal_shares_of_the_other_seats():
+    zones = "abc" * 133
+    star = Star.around(zones, range(reducers_for(len(zones))))
+    assert all(zones[home] == zone for home, zone in zip(star.homes, zones, strict=True))
+    assert all(len({zones[seat] for seat in row}) == 1 for row in star.rows)
+    shares = Counter(star.homes).values()
+    assert max(shares) - min(shares) <= 1
 
 
 def test_a_key_leaves_a_machine_once_however_many_of_its_processes_hold_it():
@@ -231,11 +256,14 @@ def every_operation(team):
         return [[item for item in part if first <= item % shares < last] for first, last in pairwise(edges)]
 
     items, notes = team.exchange_and_agree({target: [team.seat] for target in range(team.size)}, [team.seat], joined)
+    everyone = AllReduce([team.seat], joined)
     delegated = team.delegate(range(team.helpers), lambda share: share + 1)
     assert delegated == list(range(1, team.helpers + 1)) * team.is_root
     return (
         team.sum(np.array([team.seat])).tolist(),
         keyed_sum(team, *zipf_keys(team.seat)).tolist(),
+        team.ask(Ask.scrambled(*zipf_keys(team.seat), lambda _, totals: totals), everyone, in_all=1e12)[0].tolist(),
+        sorted(everyone.whole),
         items,
         sorted(notes),
         sorted(team.agree([team.seat], joined)),

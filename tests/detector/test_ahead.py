@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from shoal.arrays import runs
+from shoal.collectives.star import Star
 from shoal.collectives.team import Team
 from shoal.collectives.threads import SeatEnded, run_team
 from shoal.detector.ahead import Ahead
@@ -72,7 +73,7 @@ def share(table, team, moved=0):
 def facts(table, question, team, ahead=None):
     """Hashes of all that the index and the screen say of each message, token and entry."""
     index = Index.of(table, question, team, ahead)
-    entries, talk = screen(index, team)
+    entries, talk, _ = screen(index, team)
     who = stable_hashes(index.table.names)[index.user] + index.table.id[index.row]
     by_user = (np.asarray(column, float).view(np.uint64)[index.user] for column in (index.volume, index.draw))
     rows = (
@@ -96,10 +97,11 @@ class Lost(Exception):
 def lose_after(team, payloads):
     receive, left = team._wire.receive, iter(range(payloads))
 
-    def until_lost(source):
-        if next(left, None) is None:
-            raise Lost
-        return receive(source)
+    def until_lost(sources):
+        for payload in receive(sources):
+            if next(left, None) is None:
+                raise Lost
+            yield payload
 
     team._wire.receive = until_lost
 
@@ -114,7 +116,8 @@ def test_any_history_gives_what_a_central_run_gives_from_nothing(seed, monkeypat
     def work(table, question, moved, is_early, victim, patience, team):
         if team.seat == victim:
             lose_after(team, patience)
-        return (prepare if is_early else facts)(share(table, team, moved), question, team, aheads[team.seat])
+        own, ahead = share(table, team, moved), aheads[team.seat]
+        return prepare(own, question, ahead) if is_early else facts(own, question, team, ahead)
 
     for mishap in rng.permutation(["new team", "new seat", "swap", "lost", "lost", "slide", "slide", *[""] * 9]):
         if mishap == "new team":
@@ -130,7 +133,7 @@ def test_any_history_gives_what_a_central_run_gives_from_nothing(seed, monkeypat
         is_early, victim = rng.random() < 0.3, rng.integers(size) if mishap == "lost" else None
         step = functools.partial(work, table, question, rng.choice([0, 0, 2]), is_early, victim, rng.integers(14))
         with contextlib.suppress(*[Lost, SeatEnded] * (mishap == "lost")):
-            each = run_team(size, step, width=width, cores=cores)
+            each = run_team(size, step, star=Star.of(size // cores, width), cores=cores)
             if not is_early:
                 assert_as_from_nothing(each, table, question)
 
@@ -140,7 +143,7 @@ def test_a_campaign_that_lies_wholly_after_the_work_ahead_is_found():
 
     def work(team):
         own, ahead = share(table, team), Ahead()
-        prepare(own.take(own.ts < PERIOD.end - 60), PERIOD, team, ahead)
+        prepare(own.take(own.ts < PERIOD.end - 60), PERIOD, ahead)
         return detect(own, PERIOD, team, ahead=ahead)
 
     groups = run_team(4, work)[0].groups
@@ -149,36 +152,9 @@ def test_a_campaign_that_lies_wholly_after_the_work_ahead_is_found():
 
 
 @pytest.mark.parametrize("earlier", [PERIOD, Question(START - 30, START + 870)], ids=["growing", "sliding"])
-def test_little_but_the_change_is_sorted_and_sent(earlier, monkeypatch):
+def test_little_but_the_change_is_sorted(earlier, monkeypatch):
     table, rows, tokens_of = everything()[0], [], postings.tokens_of
     monkeypatch.setattr(postings, "tokens_of", lambda *given: rows.append(len(given[1])) or tokens_of(*given))
-
-    def work(team):
-        own, ahead = share(table, team), Ahead()
-        prepare(own.take(own.ts < PERIOD.end - 30), earlier, team, ahead)
-        first = team.received["counts"]
-        prepare(own, PERIOD, team, ahead)
-        return team.received["counts"] / first - 1
-
-    assert max(run_team(3, work)) < 0.4
-    assert sum(rows[3:]) < 0.06 * sum(rows[:3])
-
-
-@pytest.mark.parametrize("payloads", [0, 3, 4, 5, 7])
-def test_passes_that_are_cut_short_leave_the_sums_of_the_one_before(payloads):
-    table = everything()[0]
-    aheads = [Ahead() for _ in range(3)]
-
-    def work_ahead(known, until, payloads, team):
-        if payloads is not None:
-            lose_after(team, payloads)
-        prepare(share(known.take(known.ts < until), team), PERIOD, team, aheads[team.seat])
-        return team.received["counts"]
-
-    first = sum(run_team(3, functools.partial(work_ahead, table, PERIOD.end - 30, None)))
-    for until in PERIOD.end - 200, PERIOD.end - 10:
-        with pytest.raises((Lost, SeatEnded)):
-            run_team(3, functools.partial(work_ahead, changed(table, np.random.default_rng(until)), until, payloads))
-    assert sum(run_team(3, functools.partial(work_ahead, table, PERIOD.end, None))) < 0.4 * first
-    each = run_team(3, lambda team: facts(share(table, team), PERIOD, team, aheads[team.seat]))
-    assert_as_from_nothing(each, table, PERIOD)
+    prepare(table.take(table.ts < PERIOD.end - 30), earlier, ahead := Ahead())
+    prepare(table, PERIOD, ahead)
+    assert rows[1] < 0.06 * rows[0]

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from shoal.collectives.team import Team
-from shoal.detector.campaigns import Campaigns
-from shoal.detector.confirm.rounds import confirm
+from shoal.detector.campaigns import Campaigns, LastMatching
+from shoal.detector.confirm.rounds import matched
 from shoal.detector.index.tokens import Index
 from shoal.detector.judge.features import FEATURES, NAMES
 from shoal.detector.judge.model import judge
@@ -76,8 +76,10 @@ def measured(way, seed):
         chat.say(person, chat.any_time(), ["another line that they all know by heart"], "#far")
     index = Index.of(chat.table(), PERIOD, Team.solo())
     candidates = Campaigns(index, Entries.none(), np.zeros(len(index.tokens), bool), judge())
-    verdicts, _ = confirm(
-        candidates, [Seed(np.flatnonzero(np.isin(index.table.id[index.row], acts)), way.size)], Team.solo()
+    seed = Seed(np.flatnonzero(np.isin(index.table.id[index.row], acts)), way.size)
+    matches, signatures = matched(candidates, [seed], Team.solo())
+    verdicts = (
+        LastMatching(candidates, candidates.posts(matches, signatures), signatures, 0).judged(Team.solo()).verdicts
     )
     return min(verdicts, key=lambda verdict: abs(verdict.size - way.size)).features
 

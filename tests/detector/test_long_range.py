@@ -171,8 +171,9 @@ def test_a_range_that_is_too_large_to_hold_still_shows_a_slow_campaign_on_any_se
     scenario = replace(PRESETS["slow-campaign"].scenario, users=1000, messages=6, groups=1, sizes=(20,))
     records, facts = generated(scenario, 6 * 3600)
     monkeypatch.setattr(long_range, "MOST_WHOLE", len(records) // 6)
-    groups = detect_in_range(table := Table.of(records), HOURS, Team.solo()).groups
+    groups = detect_in_range(table := Table.of(records), HOURS, team := Team.solo()).groups
     assert [group.members for group in groups] == [sorted(map(fold, each.members)) for each in facts.groups]
+    assert list(+team.skipped) == ["slow_messages"]
     assert spread(table, 3, HOURS)[0].groups == groups
 
 
@@ -184,3 +185,10 @@ def test_hours_in_one_room_show_its_conversations_with_all_their_messages(monkey
     groups = detect_in_range(table, question, Team.solo()).groups
     assert min(match.f1 for match in score(facts, [group.members for group in groups]).matches) == 1
     assert sum(group.messages for group in groups) == len(table)
+
+
+def test_a_search_for_conversations_counts_the_messages_beyond_its_sample(monkeypatch):
+    monkeypatch.setattr("shoal.detector.conversations.MOST_UNSAMPLED", 0)
+    records = [encode(Message(f"u{n % 5}", str(n), START + 7.0 * n, "#a", f"w{n % 97} w{n % 89}")) for n in range(1000)]
+    detect_in_range(Table.of(records), Question(START, START + 2 * 3600, ("#a",)), team := Team.solo())
+    assert 400 < team.skipped["conversation_messages"] < 600

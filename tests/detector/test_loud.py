@@ -7,7 +7,8 @@ import pytest
 from shoal.casework.report import Report
 from shoal.cli.render import describe
 from shoal.collectives.team import Team
-from shoal.detector.index.loud import MOST_LISTED, CappedUser, capped_in, merged
+from shoal.detector.findings import CappedUser
+from shoal.detector.index.loud import MOST_LISTED, capped_in, merged
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import screen
 from shoal.detector.screen.strongest import WORDS_A_MESSAGE, WORDS_A_USER
@@ -140,7 +141,7 @@ def test_a_cluster_counts_every_message_and_says_who_was_capped():
 def test_messages_beyond_the_caps_are_not_indexed_and_the_table_is_not_copied():
     table = Table.of(said("loud", 2000, "the same few words", seconds=600) + said("quiet", 5, "hello", seconds=600))
     index = Index.of(table, PERIOD, Team.solo())
-    assert index.table is table
+    assert index.table.words is table.words and index.table.ts is table.ts
     assert sorted(index.row.tolist()) == np.flatnonzero(table.within_caps).tolist()
     assert (index.totals.messages, sorted(index.activity.tolist()), len(index.tokens)) == (305, [5, 300], 1205)
 

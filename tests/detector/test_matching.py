@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.detector.confirm import match, rounds, signature
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
@@ -46,8 +47,9 @@ def test_a_spent_budget_spares_a_group_with_rare_words_on_any_number_of_seats(mo
         return odds(self, signatures, spans)
 
     monkeypatch.setattr(match.Matcher, "odds", counted)
-    groups = central(table).groups
+    groups = detect(table, PERIOD, team := Team.solo()).groups
     assert [group.members for group in groups if group.keywords] == [sorted(cheap)]
+    assert list(+team.skipped) == ["candidates"]
     assert 0 < max(read) <= 0.02 * len(table)
     assert spread(table, 7)[0].groups == groups
 

@@ -32,10 +32,10 @@ def network(seed):
 def proposed(table, team):
     """Each seed's users here, its stated size, the fit, and the hops taken."""
     index = Index.of(table, PERIOD, team)
-    entries, _ = screen(index, team)
+    entries = screen(index, team).entries
     before = team.hops
     seeds, fit = propose(index, entries, team)
-    names = [{table.names[user] for user in index.user[seed.messages]} for seed in seeds]
+    names = [{index.table.names[user] for user in index.user[seed.messages]} for seed in seeds]
     return names, [seed.size for seed in seeds], fit, team.hops - before
 
 
@@ -76,10 +76,10 @@ def test_a_team_proposes_the_central_seeds_in_ten_hops(network, central):
 
 def test_the_factors_name_each_groups_members(network, central):
     table, groups = network
-    model = factors_of(Index.of(table, PERIOD, Team.solo()))
+    model = factors_of(index := Index.of(table, PERIOD, Team.solo()))
     assert model.fit == central[2]
     components = [
-        {table.names[user] for user in block.users[scores > 0.4 * scores.max()]}
+        {index.table.names[user] for user in block.users[scores > 0.4 * scores.max()]}
         for block in model.blocks
         for scores in block.user_factor.T
     ]
@@ -89,10 +89,10 @@ def test_the_factors_name_each_groups_members(network, central):
 
 def test_the_user_factors_span_each_group(network, central):
     table, groups = network
-    model = factors_of(Index.of(table, PERIOD, Team.solo()))
+    model = factors_of(index := Index.of(table, PERIOD, Team.solo()))
     assert model.fit == central[2]
     for group in groups:
-        member = np.isin(table.names, group)
+        member = np.isin(index.table.names, group)
         held = max(np.square(member[block.users] @ block.user_factor).sum() for block in model.blocks)
         assert held > 0.7 * len(group)
 

@@ -8,11 +8,11 @@ from statistics import fmean, geometric_mean, pstdev
 import pytest
 
 from shoal.collectives.team import Team
-from shoal.detector import long_range
+from shoal.detector import figures, long_range
 from shoal.detector.confirm.manner import Manner
 from shoal.detector.judge.features import NAMES
 from shoal.detector.judge.model import Judge
-from shoal.detector.judge.reasons import sentence
+from shoal.detector.judge.reasons import sentence, worded
 from shoal.detector.long.features import LONG_NAMES
 from shoal.detector.long.judge import LongJudge
 from shoal.detector.long.raw import detect_long
@@ -21,7 +21,7 @@ from shoal.records.keywords import keyword_hash, keywords
 from shoal.records.question import Question
 from shoal.records.record import Message, encode
 from shoal.records.table import Table
-from tests.support.chat import START
+from tests.support.chat import START, central, spread
 from tests.support.reporters import LURES, ordinary_chat
 
 LINK = "https://zorvex.example/go"
@@ -164,7 +164,7 @@ def test_a_range_that_is_too_large_to_hold_says_which_part_its_reasons_are_true_
     assert group.reasons and all(reason.startswith("Where it is clearest, with ") for reason in group.reasons)
 
 
-@pytest.mark.parametrize("number", [0, 7, 10])
+@pytest.mark.parametrize("number", [0, 33, 41])
 def test_a_query_that_splits_a_campaign_counts_all_of_each_members_posts(number):
     everything, posts = scene(number, 3600, pace=1)
     groups = detect_in_range(Table.of(list(map(encode, everything))), Question(START, START + 3600), Team.solo()).groups
@@ -189,3 +189,43 @@ def test_the_link_of_a_long_lure_is_a_keyword_however_many_warn_of_it(detect, se
     table = Table.of(list(map(encode, talk + posts + warned)))
     [group] = detect(table, Question(START, START + seconds), Team.solo(), set()).groups
     assert link in group.keywords and group.members == sorted({each.user for each in posts})
+
+
+@pytest.mark.parametrize(
+    ("wording", "value", "said"),
+    [
+        ("The posts are {:.1%} of all.", 0.0002, "The posts are under 0.1% of all."),
+        ("{:.0%} of them do.", 0.002, "Under 1% of them do."),
+        ("It is about {:.0%}.", 0.998, "It is over 99%."),
+        ("It is about {:.0%}.", 1, "It is about 100%."),
+        ("In {:.1f} visit{s}.", 84.02, "In 84 visits."),
+        ("In about {:.1f} visit{s}.", 1, "In about 1 visit."),
+        ("In {:,.1f} visit{s}.", 1000.25, "In 1,000.2 visits."),
+    ],
+)
+def test_a_figure_is_worded_as_people_say_it(wording, value, said):
+    assert worded(wording, value) == said
+
+
+def test_only_a_sample_of_a_great_raids_texts_is_read_and_any_split_takes_the_same(monkeypatch):
+    """A third of its posts have no link."""
+    rng, shares, read = random.Random(0), [], []
+    texts = ADVERT, f"{ADVERT} {LINK}", f"{ADVERT} {LINK}"
+    raid = [
+        Message(f"bot{bot}", f"r{bot}-{turn}", START + 300 + rng.uniform(0, 60), "#raided", text)
+        for bot in range(200)
+        for turn, text in enumerate(texts)
+    ]
+    table, figures_of = Table.of(list(map(encode, [*ordinary_chat(900), *raid]))), figures._figures
+
+    def noting(index, tally):
+        read.append(tally.sums.read)
+        shares.append(tally.manner.link / tally.sums.read)
+        return figures_of(index, tally)
+
+    monkeypatch.setattr(figures, "_figures", noting)
+    monkeypatch.setattr(figures, "MOST_READ", 50)
+    [group] = central(table).groups
+    assert len(group.members) == 200 and spread(table, 3)[0].groups == [group]
+    assert len(set(read)) == 1 and 3 * 30 < read[0] < 3 * 70
+    assert shares == pytest.approx([2 / 3] * len(shares))

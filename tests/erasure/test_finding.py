@@ -1,5 +1,6 @@
 """Whom an erasure finds, where only the versions and cases still know them, or know them wrongly."""
 
+import base64
 import json
 import re
 
@@ -9,7 +10,6 @@ import zstandard
 from shoal.casework.speakers import Utterance, WhoSpoke
 from shoal.erasure.mentions import Mention, Mentioned, Mentions, Place
 from shoal.erasure.people import People
-from shoal.ledger.sqlite.database import entries_at_rest
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hash
 from shoal.refresh.archive.freed import FREED
@@ -380,9 +380,8 @@ def until_noted(cluster, *names):
     """Which the cluster has a whole retention for, unless a test moves its clock."""
 
     def noted():
-        return json.loads(entries_at_rest(cluster.directory / "ledger.db", [FREED]).get(FREED, '{"names": {}}'))[
-            "names"
-        ]
+        entries = cluster.when_sealed("GET", "/v1/backup").json()["entries"]
+        return json.loads(base64.b64decode(entries[FREED]))["names"] if FREED in entries else {}
 
     wait_for(lambda: set(noted()) == {str(stable_hash(name)) for name in names}, "the freeings to be noted")
 

@@ -4,10 +4,12 @@ import json
 import random
 import re
 
+import msgspec
 import numpy as np
 import pytest
 
-from shoal.access.audit import Event, start_of
+from shoal.access.audit import start_of
+from shoal.access.audit_event import Event
 from shoal.casework.sightings import SightingLog, _frames
 from shoal.casework.speakers import Utterance, WhoSpoke
 from shoal.collectives.team import Team
@@ -199,14 +201,13 @@ async def test_only_their_sightings_leave_the_files(tmp_path):
         class settings:
             window_s = 150
 
-        class page:
-            level = 4
-
     sightings = SightingLog("n0", Calendar, None, tmp_path)
     parsed = parse(
         json_lines(sighting(n, 1_767_225_600 + 50 * n, "ann" if n % 2 else "bob") for n in range(8)).encode()
     )
-    sightings.note(parsed, [])
+    for span, keys in sightings.keys_of(parsed.name_hash, parsed.ts.copy()).items():
+        frame = msgspec.msgpack.encode([1, ["relay"], (np.frombuffer(keys, np.uint64) << np.uint64(16)).tobytes()])
+        (tmp_path / f"{span}-1").write_bytes(len(frame).to_bytes(4, "little") + frame)
     await sightings.erase(sightings.keys_of(parsed.name_hash[1::2], parsed.ts[1::2].copy()))
     left = [np.frombuffer(frame.entries, np.uint64) for path in tmp_path.iterdir() for frame in _frames(path)]
     wanted = b"".join(sightings.keys_of(parsed.name_hash[::2], parsed.ts[::2].copy()).values())

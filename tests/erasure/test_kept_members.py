@@ -50,8 +50,8 @@ def test_a_rename_that_only_the_member_list_remembers_leads_to_the_case(typed):
     with rig(1, clock=START, retain_s=1800) as cluster:
         rule(cluster, period(cluster, 0, {}))
         period(cluster, 1, {"bot0x9": "zebulon"}, *rename(START + 900, "bot0x9", "zebulon"))
-        for number in range(2, 6):
-            (group,) = period(cluster, number, {"bot0x9": "zebulon"})["groups"]
+        for number in range(2, 6):  # they are silent for as long as an alias lasts
+            (group,) = period(cluster, number, {"bot0x9": "zebulon" if number == 5 else "substitute"})["groups"]
         assert "zebulon" in group["members"]
         wait_for(lambda: b'"name":"zebulon"' in cluster.request("GET", f"/v1/member-lists?group={group['id']}"), "")
         quiet(cluster, 24, 25)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.erasure.keyring import LEVEL, Keyring
+from shoal.erasure.keyring import Keyring
 from shoal.ledger.encrypted import EncryptedLedger
 from shoal.ledger.key_file import KeyFile
 from shoal.ledger.sqlite.database import entries_at_rest
@@ -17,7 +17,7 @@ from tests.support.etcd import closing
 @pytest.fixture
 async def nodes(tmp_path):
     """Each has the key from the first one's file, so they need no network."""
-    calendar, made = SimpleNamespace(page=SimpleNamespace(level=LEVEL), urls=["only"]), []
+    calendar, made = SimpleNamespace(urls=["only"], page=SimpleNamespace(is_upgrading=False)), []
     async with contextlib.AsyncExitStack() as stack:
         for number in range(3):
             (folder := tmp_path / str(number)).mkdir()
@@ -27,7 +27,7 @@ async def nodes(tmp_path):
             for key in made[0].keyring.file.keys.values() if made else ():
                 await keyring.file.add(key)
             await keyring.for_writing()
-            made.append(SimpleNamespace(keyring=keyring, ledger=EncryptedLedger(plain, keyring)))
+            made.append(SimpleNamespace(keyring=keyring, plain=plain, ledger=EncryptedLedger(plain, keyring)))
         yield made
 
 
@@ -67,13 +67,12 @@ async def test_encrypting_again_undoes_no_write_and_fails_no_swap(nodes):
     assert {key: now[key] for key in quiet} == {key: (value, revisions[key]) for key, value in quiet.items()}
 
 
-async def test_a_node_that_has_not_heard_of_the_upgrade_encrypts_a_key_that_no_list_names(nodes, monkeypatch, tmp_path):
+async def test_a_value_that_an_earlier_release_left_plain_is_encrypted_with_the_next_generation(nodes, tmp_path):
     def at_rest():
         return b"".join(entries_at_rest(tmp_path / "ledger.db", ["novel/"]).values())
 
-    revision = await nodes[1].ledger.swap("novel/early", 0, b"zqvictim")
+    revision = await nodes[1].plain.swap("novel/early", 0, b"zqvictim")
     assert b"zqvictim" in at_rest()
-    monkeypatch.setattr(nodes[0].keyring, "may_cover_all", lambda: True)
     await nodes[0].ledger.drop_history()
     assert await nodes[1].ledger.swap("novel/late", 0, b"zqvictim")
     assert b"zqvictim" not in at_rest()

@@ -16,7 +16,7 @@ from shoal.runtime.network import RetryLater
 from tests.erasure.test_erasing import NAME, NICK, RENAMED, SECRETS, publish
 from tests.support.cluster import rig, shoal, shoal_json, up, wait_for
 from tests.support.etcd import require_etcd
-from tests.support.release import RELEASE_0_4, release_environment, require_release
+from tests.support.release import RELEASE_0_4, release_environment
 from tests.support.scripted import START
 from tests.support.traces import files_with
 
@@ -123,9 +123,8 @@ def test_a_cluster_goes_on_without_any_of_its_disks_and_has_its_entries_again_if
 
 @pytest.mark.parametrize("flags", [(), ("--etcd",)], ids=["sqlite", "etcd"])
 def test_an_upgrade_takes_the_names_out_and_a_restore_writes_none(tmp_path, flags):
-    require_release(RELEASE_0_4)
     site, copy = tmp_path / "site", tmp_path / "copy"
-    with up(site, "--nodes", 3, "--clock", START, *flags, env=release_environment(tmp_path / "old", RELEASE_0_4)):
+    with up(site, "--nodes", 3, "--clock", START, *flags, env=release_environment(RELEASE_0_4)):
         shoal("allow", NAME, RENAMED, "--reason", "bots", "--cluster", site)
         shoal("lookup", "--user", NICK, "--cluster", site)
     assert in_the_ledger(site)

@@ -29,9 +29,24 @@ def test_shoal_up_records_both_in_a_backup_before_its_machine_is_lost(tmp_path):
         ask("DELETE", "/v1/tokens/analyst")
         wait_for(lambda: has_recorded("erasures") and has_recorded("revoked"), "the backup to have both")
     shutil.rmtree(site)
-    with restored(backup, tmp_path / "new", "--nodes", 1) as new:
+    with restored(backup, tmp_path / "new", "--nodes", 1, "--keep-tokens") as new:
         assert (users := {each["user"] for each in new.messages(START, END)}) and BOT not in users
         assert call(new.url("n0"), "GET", "/v1/me", token=manifest["tokens"]["analyst"]).status == 401
+
+
+def test_no_token_outlasts_a_restore_that_cannot_read_the_old_ledger(tmp_path):
+    with rig(1, clock=START) as old:
+        leaver = shoal("token", "add", "leaver", "--role", "analyst", "--cluster", old.directory).stdout.strip()
+        secrets = [leaver, *old.local.tokens.values()]
+        assert call(old.url("n0"), "GET", "/v1/me", token=leaver).status == 200
+        shoal("backup", "--out", tmp_path / "backup", "--cluster", old.directory)
+        old.request("DELETE", "/v1/tokens/leaver")
+    with restored(tmp_path / "backup", tmp_path / "new", "--nodes", 1) as new:
+        assert {call(new.url("n0"), "GET", "/v1/me", token=each).status for each in secrets} == {401}
+        renewed = json.loads((tmp_path / "new" / "new-tokens.json").read_text())
+        assert renewed["admin"] == new.local.tokens["admin"]
+        me = call(new.url("n0"), "GET", "/v1/me", token=renewed["leaver"]).json()
+        assert (me["name"], me["role"]) == ("leaver", "analyst")
 
 
 @pytest.mark.parametrize(

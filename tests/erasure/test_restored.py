@@ -4,7 +4,12 @@ import json
 import os
 import time
 
+import msgspec
+
 from shoal.backup import record_files
+from shoal.backup.folder import BackupFolder
+from shoal.backup.withdrawals import Withdrawals
+from shoal.windows.erasure_keys import keys_in
 from tests.cluster.test_backup import restored
 from tests.erasure.test_finding import BOT, acting, much_later, publish, rename
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
@@ -80,7 +85,7 @@ if "node" in sys.orig_argv:
 
 def test_a_stranger_is_spared_although_slots_close_before_the_erasure_has_its_turn(tmp_path, monkeypatch):
     def has_expired(ts):
-        old.save([sighting(str(time.time()), time.time())])
+        old.save([sighting(str(time.time()), time.time(), "somebody")])
         return old.call("GET", f"/v1/messages?from={int(ts)}&to={int(ts) + 1}").status == 410
 
     with rig(1, window_s=1, every_s=2, horizon_s=2, retain_s=3600) as old:
@@ -119,8 +124,10 @@ def test_an_entry_that_does_not_say_whether_it_found_anybody_takes_the_backups_o
         shoal("backup", "--messages", "--out", tmp_path / "backup", "--cluster", old.directory)
         much_later(old, START + 7200)
         shoal("erase", "ann", "--cluster", old.directory)
+    keys = keys_in(BackupFolder(tmp_path / "backup").read().snapshot.entries)
     for file in list(tmp_path.glob("backup/objects/withdrawn/*.json")):  # as release 0.5.0 wrote it
-        record = json.loads(file.read_text().replace('"found_nobody": true,', ""))
+        plain = msgspec.json.decode(file.read_bytes(), type=Withdrawals).with_erasures_opened(keys)
+        record = json.loads(msgspec.json.encode(plain).replace(b'"found_nobody":true,', b""))
         file.unlink()
         record_files.add(file.parent, record)
     with restored(tmp_path / "backup", tmp_path / "new") as new:

@@ -143,6 +143,7 @@ def await_complete(cluster, chat):
 
     def is_complete(relay):
         """The slot moves at half the clock's pace, so it gets past any gap, and no lag keeps the feed behind it."""
+        assert not [each.arguments for each in chat.sources if each.process and each.process.poll() is not None]
         end = int(min(time.time() - 0.3, (since + time.time()) / 2 + SLOT_S)) // SLOT_S * SLOT_S
         result = cluster.query(end - SLOT_S, end, rooms=[f"#{relay}"])
         if delivery(result).get(relay, {}).get("state") != "complete":

@@ -57,6 +57,16 @@ def test_listeners_agree_on_the_id_of_a_line_that_came_without_one():
     assert counted(said_by_a_service("1AA", 1.99), said_by_a_service("2AA", 2.01)) == (2, 1)
 
 
+@pytest.mark.parametrize(
+    ("tag", "ids"), [("", ["1AA~5~1", "1AA~5~1"]), (";inspircd.org/service", ["1AA~5~1", "2AA~5~1"])]
+)
+def test_listeners_agree_on_ids_where_the_network_hides_its_servers(tag, ids):
+    sessions = [listening("ann!w@h", server=server) for server in ("1AA", "2AA")]
+    for session, id in zip(sessions, ids, strict=True):
+        hear(session, at(1, "ann!w@h", "PRIVMSG #a :hi", id + tag), *whois("ann", "s"))
+    assert counted(*sessions) == (1, 1)
+
+
 def test_a_server_that_stops_answering_loses_no_line_and_is_not_flooded(monkeypatch):
     session, now, asked = listening(" ".join(f"u{n}!w@h" for n in range(9))), [0], []
     monkeypatch.setattr(connections, "time", type("Clock", (), {"monotonic": lambda: now[0]}))

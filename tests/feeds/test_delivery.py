@@ -68,6 +68,17 @@ async def delivering(spool, monkeypatch):
         running.cancel()
 
 
+@pytest.mark.parametrize(("bytes_a_second", "shares"), [(1000, 1), (800_000, 2), (10_000_000, 3)])
+def test_a_busy_relays_rounds_hold_as_much_chat_as_the_others_do(bytes_a_second, shares, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: 1_800_000_000.0)
+
+    def second(age_s):
+        return Chunk("chat.jsonl", aged("id", age_s).body.rjust(bytes_a_second, b"\n"), [1])
+
+    chunks = {1: second(9000), 7: second(102), 8: second(101), 9: second(100)}
+    assert delivery._next_round_bytes(chunks) == shares * delivery.ROUND_BYTES
+
+
 async def test_live_records_and_aliases_pass_a_backlog_that_waits(spool, monkeypatch):
     alias = {"id": "alias", "ts": time.time() - 4000, "user": "alice_", "same_as": "alice"}
     spool.add([aged("old", 5000), chunk(alias), aged("recent", 60)])

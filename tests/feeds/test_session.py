@@ -42,6 +42,22 @@ def test_a_message_becomes_a_sighting(session, line, differences):
     assert session.records == [*aliases, usual | differences]
 
 
+def test_a_join_is_under_the_name_that_its_persons_messages_lead_to(session):
+    timed = "@time=2026-01-01T00:00:01.500Z"
+    lines = f"{TAGS} :Ann!id@Host JOIN #A[", f"{timed} :Bo!id@Host JOIN #a", f"{timed};account=cy :Cy!c@h JOIN :#a"
+    hear(session, ":me!i@h JOIN #a", ":s 353 me = #a :old!o@h", *lines, f"{timed} :Bo!id@Host PART #a", lines[1])
+    first, *others = session.records
+    usual = {"id": "m1", "ts": 1767225601.5, "room": "#a{", "user": "id@host"}
+    assert first == usual | {"kind": "join", "tags": ["host:host"]}
+    assert [each["user"] for each in others] == ["bo!id@host", "account:cy", "bo!id@host"]
+    assert len({each["id"] for each in others}) == 3
+
+
+def test_a_bridges_message_says_which_bridge_carried_it(session):
+    hear(session, f"{TAGS};draft/relaymsg=bot :ann/d!relay@h PRIVMSG #a :hi")
+    assert [(each["user"], each["via"]) for each in session.records] == [("ann/d!relay@h", "bot")]
+
+
 def test_private_messages_server_notices_and_replayed_history_are_left(session):
     replay = ":s BATCH +1 chathistory #a", f"{TAGS};batch=1 :a!i@h PRIVMSG #a :old", ":s BATCH -1"
     hear(session, f"{TAGS} :a!i@h PRIVMSG me :secret", ":s.test NOTICE #a :news", *replay)

@@ -1,8 +1,9 @@
-"""A spool on a disk that fills. Each test has a small disk of its own, in a mount namespace."""
+"""A spool on a disk that fills. Most tests have a small disk of their own, in a mount namespace."""
 
 import contextlib
 import os
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -134,6 +135,30 @@ def test_a_listener_that_is_killed_with_more_than_its_disk_holds_knows_when_its_
 
 def test_lines_that_were_delivered_from_memory_leave_no_gap(tmp_path):
     assert on_a_small_disk(tmp_path, killed_after_delivering_more_than_fits) == b"0 False\n"
+
+
+def filled_in_the_middle_of_a_write(folder):
+    """The journal finds room. The database does not, even to roll back, as on a disk that never writes in place."""
+    with Spool.open(folder) as spool:
+        spool.add([early := Chunk("log", bytes(1000), [1])] * 200)
+        spool.begin_run(1.0)
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 16, limits[1]))
+        spool.add([line := Chunk("log", b"line", [1])])
+        spool.progress.vouch(201, {"r": 9.0})
+        assert spool.trouble and (folder / "spool-1.db-journal").exists()
+        assert dict(spool.newest_first()) == dict(spool.oldest_first()) == {201: line}
+        spool.remove({201: line})
+        assert spool.watermarks() == []
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert drained(spool) == [early.body] * 200
+        assert not spool.trouble and [each.before for each in spool.watermarks()] == [9.0]
+
+
+def test_a_spool_outlasts_a_write_that_cannot_be_rolled_back(tmp_path):
+    argv = [sys.executable, __file__, filled_in_the_middle_of_a_write.__name__, tmp_path]
+    done = subprocess.run(argv, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_listener_says_when_its_last_run_began_to_lose_lines(tmp_path, capsys):

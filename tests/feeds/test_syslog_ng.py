@@ -1,8 +1,12 @@
 """The manual's configuration for syslog-ng, on the real program and a cluster of three hosts with TLS."""
 
 import asyncio
+import contextlib
 import json
 import re
+import signal
+import subprocess
+from collections import defaultdict
 from pathlib import Path
 
 import psutil
@@ -11,7 +15,6 @@ from tests.support.cluster import json_lines, wait_for
 from tests.support.programs import running
 from tests.support.scripted import sighting
 from tests.support.site import START, Site, all_up, eventually, shoal
-from tests.test_known_issues import known
 
 EXAMPLE = Path(__file__).parents[2] / "docs" / "syslog-ng.conf"
 
@@ -94,28 +97,65 @@ async def test_every_record_arrives_through_bad_lines_a_dead_host_an_outage_and_
 
 
 def test_the_buffer_keeps_room_for_a_whole_window_of_the_longest_lines():
-    sizes = {name: int(size) for name, size in re.findall(r"([\w-]+)-size\((\d+)\)", EXAMPLE.read_text())}
-    assert 2 * sizes["log-iw"] * sizes["log-msg"] <= sizes["mem-buf"] < sizes["disk-buf"]
+    sizes = defaultdict(list)
+    for name, size in re.findall(r"([\w-]+)-size\((\d+)\)", EXAMPLE.read_text()):
+        sizes[name].append(int(size))
+    assert 2 * sum(sizes["log-iw"]) * max(sizes["log-msg"]) <= sizes["mem-buf"][0] < sizes["disk-buf"][0]
 
 
-@known("syslog-ng knows a log by its name, so a source for the rotated name would send every line twice.")
-def test_the_recipes_source_reads_a_log_that_was_rotated_while_it_was_stopped(tmp_path):
-    log, out, config = tmp_path / "relay.jsonl", tmp_path / "out", EXAMPLE.read_text()
-    config = re.sub(r"(?m)^@define log .*$", f'@define log "{log}"', config)
+def test_the_recipes_source_reads_logs_that_were_rotated_while_it_was_stopped_or_held_up(tmp_path):
+    log, out, marker = tmp_path / "relay.jsonl", tmp_path / "out", tmp_path / "shoal-rotated"
+    config = re.sub(r"(?m)^@define log .*$", f'@define log "{log}"', EXAMPLE.read_text())
+    config = re.sub(r"(?m)^@define buffer .*$", f'@define buffer "{tmp_path}"', config)
     to_file = f'destination d_shoal {{ file("{out}" template("$MESSAGE ")); }};'
     (tmp_path / "cfgfile").write_text(re.sub(r"(?ms)^destination .*?^};", to_file, config))
     flags = [f"--{flag}={tmp_path / flag}" for flag in ("cfgfile", "persist-file", "pidfile", "control")]
 
-    def ship(line):
-        log.write_text(line + "\n")
+    def ship(*lines, meanwhile=None):
+        """Gives all that it sent, once that includes these lines and it has noted the newest rotated log."""
+        out.write_text("")
         with running("syslog-ng", "--foreground", "--stderr", "--no-caps", *flags, log=tmp_path / "said") as shipper:
-            wait_for(lambda: out.exists() and line in out.read_text(), "the line to be read")
+            if meanwhile:
+                meanwhile(shipper)
+            rotated_at = max((each.stat().st_mtime for each in tmp_path.glob("relay.jsonl.*")), default=0)
+            wait_for(lambda: {*lines} <= {*out.read_text().split()}, "the lines to be read")
+            wait_for(lambda: marker.exists() and marker.stat().st_mtime == rotated_at, "the marker")
             shipper.terminate()
             shipper.wait()
+        return sorted(out.read_text().split())
 
-    ship("first")
-    with log.open("a") as file:
-        file.write("second\n")
+    def append(line):
+        with log.open("a") as file:
+            file.write(f"{line}\n")
+
+    append("a")
+    assert ship("a") == ["a"]
+    append("b")
+    (inode := tmp_path / "inode").hardlink_to(log)
+    subprocess.run(["gzip", "--force", log.rename(f"{log}.2")], check=True)
+    append("c")
     log.rename(f"{log}.1")
-    ship("third")
-    assert sorted(out.read_text().split()) == ["first", "second", "third"]
+    inode.rename(log).write_text("d\n")  # a new log may get the inode that gzip has freed
+    assert ship("b", "c", "d") == ["a", "b", "c", "d"]
+    append("e")
+    assert ship("e") == ["e"]
+
+    def rotate_twice_while_it_is_held_up(shipper):
+        wait_for(lambda: "f" in out.read_text(), "it to read the log")
+        shipper.send_signal(signal.SIGSTOP)
+        for line in "gh":
+            log.rename(f"{log}.{line}")
+            append(line)
+        (script,), pauses = psutil.Process(shipper.pid).children(), set()
+
+        def has_looked_often():
+            for child in script.children():
+                with contextlib.suppress(psutil.Error):
+                    pauses.update([child.pid] * (child.name() == "sleep"))
+            return len(pauses) > 4
+
+        wait_for(has_looked_often, "the script to see that it is held up")
+        shipper.send_signal(signal.SIGCONT)
+
+    append("f")
+    assert {*ship("g", "h", meanwhile=rotate_twice_while_it_is_held_up)} == {*"defgh"}

@@ -1,7 +1,5 @@
 """Counts lines as a cluster of some format level would save them, without one."""
 
-import numpy as np
-
 from shoal.collectives.threads import run_team
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.nearby import Nearby
@@ -14,9 +12,9 @@ from shoal.records.record import ALIAS_PREFIX, stable_hash, stable_hashes
 from shoal.records.reported import aliases_in, notes_on
 from shoal.records.seconds import first_in_each_second
 from shoal.records.sightings import united
-from shoal.records.stamps import sampled
 from shoal.records.table import Table
 from tests.support.cluster import json_lines
+from tests.support.old_records import sampled, saved_at
 
 WINDOW_S, HORIZON_S = 150, 900
 
@@ -26,8 +24,7 @@ class Saved:
 
     def __init__(self, lines, level=5, stamped=0.0):
         parsed = parse(json_lines(lines).encode())
-        hands, _ = parsed.deal(np.zeros(len(parsed.rows), np.int64), parsed.spans(WINDOW_S), level=level)
-        blob = blobs.ordered(united(distinct(b"".join(hand for _, hand in hands)), WINDOW_S))
+        blob = blobs.ordered(united(distinct(b"".join(saved_at(level, parsed))), WINDOW_S))
         self.table, self.relays = Table.of_blob(first_in_each_second(blob)), set(filter(None, parsed.relay_names))
         notes = [note for _, note in notes_on(parsed) if level]
         self.aliases = aliases_in(b"".join([blobs.starting_with(blob, ALIAS_PREFIX), *notes]))

@@ -83,7 +83,7 @@ def test_a_relay_that_alone_sees_one_side_of_some_edits_is_not_blamed(alone, key
 
 def test_a_relay_that_cuts_every_text_is_measured_all_the_same():
     cuts = [each for n in range(9) for each in ((n, "a", 100, LONG), (n, "b", 100, LONG), (n, "c", 70, LONG[:20]))]
-    assert found(cuts, seats=3) == (WrongClock("c", -30, -30, 0, 900, alters=True, stands=True),)
+    assert found(cuts, seats=3) == (WrongClock("c", -30, -30, 0, 900, alters=True, stands=True, is_taken_off=True),)
 
 
 def test_edits_whose_right_copies_are_still_to_come_neither_widen_an_error_nor_show_altered_texts():

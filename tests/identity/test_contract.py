@@ -1,4 +1,4 @@
-"""Input that two different truths both give (docs/contract.md). Each test builds it from both, and shows the result."""
+"""Input that two truths both give (docs/internals/two-readings.md). Each test builds both, and shows the result."""
 
 import pytest
 
@@ -134,13 +134,13 @@ def test_stamps_of_release_0_3_0_do_not_say_which_text_they_are_of_so_the_longer
     assert sorted(texts) == sorted([seen[first][2], LONG])
 
 
-def test_a_message_that_only_one_relay_saw_keeps_that_relays_time_and_the_relay_is_listed():
-    for relay, error in ("slow", -40), ("lone", 3600):
+def test_a_message_that_only_one_relay_saw_keeps_a_time_that_may_be_right_and_the_relay_is_listed():
+    for relay, error in ("fast", 40), ("lone", 3600):
         reports = reported([(AT - error, LONG, [relay])], {relay: error})
         assert reports == reported([(AT, LONG, [relay])], {})
         assert ours(background() + lines_of(reports)) == [(AT, LONG)]
     coverage = shoal.analyze(background() + lines_of(reports)).coverage
-    assert (coverage.wrong_clocks["slow"], coverage.unmeasured) == ([-40], ["lone"])
+    assert (coverage.wrong_clocks["fast"], coverage.unmeasured) == ([40], ["lone"])
 
 
 def test_a_measured_error_does_not_say_when_a_line_was_said_that_only_its_relay_saw():

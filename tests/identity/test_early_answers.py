@@ -52,11 +52,19 @@ def test_nothing_is_measured_after_an_upgrade_or_while_a_range_in_the_stretch_wa
 
 
 def close_beside_a_slow_clock(cluster, end, relays=("a", "b", "c", "slow")):
-    """20 messages are said before the end, and 20 just after it. So are 3 more, which only the slow relay sees."""
+    """20 messages are said before the end, and 20 just after it. So are 3 more, which only the slow relay sees.
+
+    Its error varies, so it is not taken off.
+    """
 
     def seen(name, ts, relays):
         talk = [sighting(f"{name}{ts + n}", ts + n, f"user{n}", LONG) for n in range(20)]
-        return [each | {"relay": r, "ts": each["ts"] - 60 * (r == "slow")} for each in talk for r in relays]
+        errors = [-56 - n % 9 for n in range(20)]
+        return [
+            each | {"relay": r, "ts": each["ts"] + error * (r == "slow")}
+            for each, error in zip(talk, errors, strict=True)
+            for r in relays
+        ]
 
     cluster.save(seen("before", end - 400, relays))
     cluster.save([*seen("after", end + 1, relays), *seen("alone", end + 1, ["slow"])[:3]])

@@ -30,10 +30,9 @@ def test_a_measured_slow_clock_does_not_bring_the_next_periods_messages_into_any
         assert first["messages"] == 225
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", first["version"])["ok"]
         cluster.save(talk(range(END + 20, END + 50), -60))
-        # The line that no other relay saw has only its own time.
-        assert cluster.query(END - 900, END)["messages"] == len(cluster.messages(END - 900, END)) == 226
+        assert cluster.query(END - 900, END)["messages"] == len(cluster.messages(END - 900, END)) == 225
         close(cluster, END + 900)
-        wait_for(lambda: newest(cluster)[END - 900]["messages"] == 226, "that line to count")
+        assert [each["ts"] for each in cluster.messages(END, END + 900)].count(END + 10) == 1  # only "w" saw it
 
 
 @pytest.mark.parametrize("is_late", [False, True])

@@ -44,7 +44,7 @@ def test_each_message_counts_once_and_the_relay_is_named(error, arrives):
             return is_named and sum(each["messages"] for each in results.values()) == len(talk + others) + 1 and results
 
         results = wait_for(settled, "each message to count once")
-        assert (results[NOON]["messages"], member_lists(results[NOON])) == (len(talk), [bot_names(0)])
+        assert (results[NOON]["messages"], member_lists(results[NOON])) == (len(talk) + 1, [bot_names(0)])
         assert member_lists(results[there]) == [[f"other-{name}" for name in bot_names(0)]]
         assert f"relay zone is {abs(error):,} s" in read(cluster, "/v1/status")["summary"]
 
@@ -52,7 +52,7 @@ def test_each_message_counts_once_and_the_relay_is_named(error, arrives):
         assert shoal_json("verify", "--cluster", cluster.directory, "--version", version)["ok"]
         assert read(cluster, "/v1/evidence", version=version, group=group)["messages"] == 90
         assert cluster.query(there, there + 900)["messages"] == len(cluster.messages(there, there + 900))
-        assert cluster.query(there, there + 900)["messages"] == len(others) + 1
+        assert cluster.query(there, there + 900)["messages"] == len(others)
 
 
 def test_a_query_finds_the_right_copies_in_open_windows():

@@ -101,10 +101,9 @@ def test_it_counts_as_all_the_saved_aliases_do(seed, monkeypatch):
         assert {*plain(table.reports(asked, both_ways))} == {*plain(NameTable(every).reports(asked, both_ways))}
 
     def work(team):
-        keepers_of = (lambda hashes: team.seats_of(hashes) // 2 * 2) if seed % 3 == 0 else None
         seats = team.seats_of(stable_hashes(each.user for each in said))
         own = Table.of([encode(each) for each, seat in zip(said, seats, strict=True) if seat == team.seat])
-        return counted([own], NameTable(table.aliases, table.checkpoints, keepers_of), question, life, team, nearby)
+        return counted([own], table, question, life, team, nearby)
 
     monkeypatch.setattr(aliases, "WHOLE_FROM", draw.choice([0, 2]))
     monkeypatch.setattr(chains, "LEAST_ROUNDS", draw.choice([1, 3, 40]))

@@ -2,7 +2,6 @@
 
 import random
 
-import numpy as np
 import pytest
 
 from shoal.collectives.team import Team
@@ -20,6 +19,7 @@ from tests.identity.scenes import Saved, listed
 from tests.identity.test_people import LONG, QUESTION, renames, rows
 from tests.identity.test_several_clocks import by
 from tests.support.cluster import json_lines, rig
+from tests.support.old_records import saved_at
 from tests.support.scripted import END, START, sighting
 
 SLOW, FAST = WrongClock("slow", -40, -40, alters=True), WrongClock("fast", 40, 40)
@@ -27,9 +27,7 @@ SLOW, FAST = WrongClock("slow", -40, -40, alters=True), WrongClock("fast", 40, 4
 
 def saved(lines, is_marked=True):
     parsed = parse(json_lines(lines).encode())
-    one_window = np.zeros(len(parsed.rows), np.int64)
-    [(_, blob)], _ = parsed.deal(one_window, one_window, level=4 * is_marked)
-    return blob
+    return b"".join(saved_at(4 * is_marked, parsed))
 
 
 def count(seen, clocks, aliases=()):

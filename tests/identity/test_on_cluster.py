@@ -87,6 +87,7 @@ def test_no_lane_uses_the_aliases_of_a_gap_from_before_a_growth():
         cluster.save([*guests, *(sighting(n, END - 20, f"user{n}") for n in range(90))])
         cluster.close_through(END)
         cluster.latest()
+        cluster.close_through(END + 150)  # an owner that restarts may make the newest window again from its batches
         for name in cluster.names:
             cluster.kill(name)
         for path in list(cluster.directory.rglob("messages-*")):
@@ -157,15 +158,15 @@ s.SecondOpinion._can_read, q.QueryReading._stretch = if_back, once_back
 
 def test_a_search_lists_a_window_whose_aliases_only_a_newer_lane_lacked(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(f"""
-import contextvars, shoal.search.lane_search as s, shoal.refresh.work.alias_reading as a
-reader, own, usual = contextvars.ContextVar("lane", default=0), s.LaneSearch._own_aliases, a.AliasReader.unless_lost
+import contextvars, shoal.reading.scan as s, shoal.refresh.work.alias_reading as a
+reader, own, usual = contextvars.ContextVar("lane", default=0), s.LaneScan.aliases, a.AliasReader.unless_lost
 async def as_lane(self):
     reader.set(self.lane)
     return await own(self)
 async def unless_cut_off(self, lane, *given):
     is_cut_off = reader.get() == 3 != lane
     return (a.NameTable(), [a.AliasGap(lane, {START})]) if is_cut_off else await usual(self, lane, *given)
-s.LaneSearch._own_aliases, a.AliasReader.unless_lost = as_lane, unless_cut_off
+s.LaneScan.aliases, a.AliasReader.unless_lost = as_lane, unless_cut_off
 """)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with rig(3, clock=float(START), lanes=3) as cluster:

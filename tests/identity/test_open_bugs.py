@@ -1,35 +1,19 @@
 """Counts that the saved records could decide, and that are still wrong. Each test says what should happen."""
 
-import pytest
-
 import shoal
 from shoal.records.question import Question
-from tests.identity.test_contract import lines_of, ours, reported
+from tests.identity.test_contract import lines_of
 from tests.identity.test_people import count, path, rows, said
-from tests.identity.test_rules import AT, CUT, LONG, background
+from tests.identity.test_rules import AT, CUT, LONG
 from tests.support.cluster import rig
-from tests.support.scripted import END, START, sighting
+from tests.support.scripted import END, START
 from tests.test_known_issues import known
-
-
-@known("Only the name is resolved with the clock's error taken off.")
-def test_a_message_that_only_a_measured_slow_clock_saw_has_its_true_time():
-    ((ts, _),) = ours(background() + lines_of(reported([(AT, LONG, ["slow"])], {"slow": -40})))
-    assert ts == pytest.approx(AT, abs=2)
 
 
 @known("Nothing keeps what an earlier range found of the middle name.")
 def test_two_renames_at_one_instant_are_the_same_persons_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
-
-
-@known("An alias lasts only as long as a message does.")
-def test_a_renamed_person_who_keeps_speaking_stays_one_person():
-    talk = [said("b", ts, id=str(ts)) for ts in (110.0, 150.0, 190.0)]
-    assert {person for person, *_ in rows(count(talk, path("ab", 100, 0), retain_s=60))} == {
-        person for person, *_ in rows(count(talk, path("ab", 100, 0)))
-    }
 
 
 @known("A first version is made before the window with the whole text has closed.")
@@ -47,11 +31,6 @@ def test_ranges_count_far_copies_that_name_no_relay_as_the_whole_time_does():
     copies = [said("a", 110.0), said("a", 390.0)]
     ranges = [rows(count(copies, [], question=Question(at, at + 100), since=at - 100)) for at in (100, 200, 300)]
     assert sum(map(len, ranges)) == len(rows(count(copies, [], question=Question(100, 400))))
-
-
-@known("They may also be two spellings of one name.")
-def test_two_users_whose_ids_differ_only_in_case_are_two_people():
-    assert shoal.analyze([sighting(1, AT, "aB3x"), sighting(2, AT + 9, "Ab3X")]).users == 2
 
 
 @known("A relay that lags by that gap, beside one that cuts texts, gives the same records.")

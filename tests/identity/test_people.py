@@ -258,7 +258,7 @@ def test_a_rename_within_a_second_over_the_cap_leaves_the_sample_the_same_on_any
 
 def test_nobody_can_speak_under_a_former_holders_name():
     typed = until("Carol", 120)
-    assert as_shown(typed) == until("carol", 120) != fold(typed) == founding_name(fold(typed))
+    assert as_shown(typed, False) == until("carol", 120) != fold(typed) == founding_name(fold(typed))
 
 
 LONG = "claim your free lantern tokens before midnight"
@@ -445,7 +445,17 @@ def test_a_long_chain_takes_few_exchanges(loop, most_at_root, most_exchanges, mo
     monkeypatch.setattr(chains, "MOST_AT_ROOT", most_at_root)
     monkeypatch.setattr(AllToAll, "exchange", lambda hops, *a: exchanges.append(hops._wire.seat) or exchange(hops, *a))
     assert [row[0] for row in rows(count([said("n7")], aliases, seats=3))] == ["n0" if loop else f"n{length}"]
-    assert exchanges.count(0) - 1 < most_exchanges, "less the one that moves the messages"
+    assert exchanges.count(0) - 2 < most_exchanges, "less those that move the messages and agree on the claims"
+
+
+@pytest.mark.parametrize("links", range(4))
+def test_names_and_clocks_take_one_round_more_than_the_longest_chain(links, monkeypatch):
+    rounds, exchange = [], AllToAll.exchange
+    monkeypatch.setattr(AllToAll, "agree", None)
+    monkeypatch.setattr(AllToAll, "exchange", lambda hops, *a: rounds.append(hops._wire.seat) or exchange(hops, *a))
+    aliases = [Alias(f"n{i + 1}", 100.0, f"n{i}") for i in range(links)]
+    assert [row[0] for row in rows(count([said(f"n{links}")], aliases, seats=5))] == ["n0"]
+    assert rounds.count(0) == links + 1
 
 
 def test_the_fingerprint_follows_what_counts():

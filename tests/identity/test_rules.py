@@ -27,7 +27,7 @@ def background(errors=ERRORS):
         pytest.param([("slow", -40, CUT), ("a", 0, LONG)], [(0, LONG)], id="a slow relay cuts just once"),
         pytest.param([("a", 0, CUT), ("fast", 40, LONG)], [(0, LONG)], id="only a fast relay has it whole"),
         pytest.param([("slow", -40, LONG), ("a", 0, CUT)], [(0, LONG)], id="only a slow relay has it whole"),
-        pytest.param([("slow", -40, CUT), ("fast", 40, LONG)], [(-40, LONG)], id="only wrong relays saw it"),
+        pytest.param([("slow", -40, CUT), ("fast", 40, LONG)], [(0, LONG)], id="only wrong relays saw it"),
         pytest.param([("a", 0, LONG), ("b", 40, LONG)], [(0, LONG)], id="a lag equals another's slowness"),
         pytest.param([("a", 0, LONG), ("b", 0, LONG), ("new", -70, LONG)], [(0, LONG)], id="a tiny slow relay"),
         pytest.param([("a", 0, LONG), ("b", 0, LONG), ("new", -70, CUT)], [(0, LONG)], id="which cuts"),
@@ -41,11 +41,11 @@ def background(errors=ERRORS):
         pytest.param([("a", 0, LONG), ("b", 40, EDIT)], [(0, LONG), (40, EDIT)], id="right relays share out an edit"),
         pytest.param(
             [("slow", -40, LONG), ("slow", -30, EDIT), ("a", 10, EDIT)],
-            [(-40, LONG), (10, EDIT)],
+            [(0, LONG), (10, EDIT)],
             id="a wrong relay saw both texts",
         ),
         pytest.param(
-            [("slow", -40, LONG), ("a", 70, EDIT)], [(-40, LONG), (70, EDIT)], id="its error is not the edit's gap"
+            [("slow", -40, LONG), ("a", 70, EDIT)], [(0, LONG), (70, EDIT)], id="its error is not the edit's gap"
         ),
         pytest.param(
             [("a", 0, LONG), ("a", 40, EDIT), ("slow", -40, CUT), ("slow", 0, CUT)],

@@ -8,15 +8,16 @@ import pytest
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.identity import measuring
+from shoal.identity import chains, measuring
+from shoal.identity.clocks import by_mark
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.memo import CountingMemo
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted
-from shoal.identity.votes import AlikeVotes
+from shoal.identity.votes import AlikeVotes, VoteKind
 from shoal.records.question import Question
-from shoal.records.record import stable_hash, stable_hashes
-from shoal.records.table import Located
+from shoal.records.record import Alias, Message, encode, stable_hash, stable_hashes
+from shoal.records.table import Located, Table
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import Scenario
 from tests.identity.network import drawn
@@ -86,3 +87,53 @@ def test_votes_that_are_merged_and_shared_measure_as_single_ones_do_in_fewer_rou
     assert summary(saved.count(START + 900, START + 1800, stored, seats=3)) == summary(short)
     assert len(tallies) == 6 and all(np.array_equal(each, tallies[0]) for each in tallies)
     assert rounds.count(0) - fewer == fewer + 1 + measuring.RECOUNTS
+
+
+def test_a_large_team_shares_more_close_votes_than_a_small_one(monkeypatch):
+    saved, rounds = Saved([record for _, record in drawn(1, START).reports]), []
+    stored, agree = saved.clocks([START]), Team.agree
+    monkeypatch.setattr(ClockReadings, "shared", lambda readings, _: readings.whole())
+    monkeypatch.setattr(Team, "agree", lambda team, *a: rounds.append(team.seat) or agree(team, *a))
+
+    def measured(large_team):
+        rounds.clear()
+        monkeypatch.setattr(measuring, "LARGE_TEAM", large_team)
+        return summary(saved.count(START + 900, START + 1800, stored, seats=3)), rounds.count(0)
+
+    monkeypatch.setattr(measuring, "MOST_SHARED", 1)
+    (small, more), (large, fewer) = measured(3), measured(1e-6)
+    assert large == small and more == fewer + 1 + measuring.RECOUNTS
+
+
+def test_only_relays_that_were_off_or_are_listed_are_judged(monkeypatch):
+    """Among hundreds of lanes nearly every relay has some close vote, and a verdict on it would change nothing."""
+    saved, judged = Saved([record for _, record in drawn(1, START).reports]), []
+    stored, table, verdict_on = saved.clocks([START]), ClockReadings.table, measuring.verdict_on
+    usual = saved.count(START + 900, START + 1800, stored)
+    monkeypatch.setattr(measuring, "verdict_on", lambda own, *a: judged.append(own) or verdict_on(own, *a))
+    monkeypatch.setattr(ClockReadings, "table", lambda o, s, w, *a: table(o, s, w._replace(close=w.compared), *a))
+    assert summary(saved.count(START + 900, START + 1800, stored)) == summary(usual)
+    assert 0 < len(judged) < len(usual[0].word.compared)
+    assert all(own[0].mark in by_mark(stored) or any(each.kind & VoteKind.OFF for each in own) for own in judged)
+
+
+def test_what_seats_send_as_they_follow_chains_does_not_depend_on_their_checkpoints(monkeypatch):
+    """A node's checkpoints change its estimate of a history's size, and its mates must send the same bytes."""
+    aliases = [Alias(f"n{number}", 100.0, f"n{number + 1}") for number in range(6)]
+    table, begin = Table.of([encode(Message("n0", "1", 150.0, "#room", "hello"))]), chains.Walks.__init__
+
+    def sent_with(more):
+        def work(team):
+            sent, send = [], team._wire.send
+            team._wire.send = lambda *given: (sent.append(given), send(*given))
+            own = [each for each in aliases if team.seat_of(stable_hash(each.user)) == team.seat]
+            counted([table] * (team.seat_of(stable_hash("n0")) == team.seat), own, Question(0, 900), 3600, team)
+            return sent
+
+        def begun(walks, its, *rest):
+            begin(walks, its._replace(size=its.size + more), *rest)
+
+        monkeypatch.setattr(chains.Walks, "__init__", begun)
+        return run_team(5, work)
+
+    assert sent_with(0) == sent_with(23)

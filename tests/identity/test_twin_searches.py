@@ -33,7 +33,7 @@ s.TwinSearch._find = find
 FINDS_NOTHING = """
 import os, shoal.refresh.twin_search as s
 async def of_lane(self, lane, call, usual=s.TwinSearch._of_lane):
-    return [s._Found(lane, "done")] if os.path.exists({mark!r}) else await usual(self, lane, call)
+    return [] if os.path.exists({mark!r}) else await usual(self, lane, call)
 s.TwinSearch._of_lane = of_lane
 """
 
@@ -85,17 +85,6 @@ s.SEARCHED_SLOTS, r.TwinReview.has_work = 1, lambda *_: False
         cluster.close_through(later + 900)
         wait_for_review(cluster, later + 900)
         assert (cluster.query(later, later + 900)["messages"], ask(cluster, "search")["total"]) == (0, len(TALK))
-
-
-def test_a_search_that_an_earlier_release_answered_is_made_again(patched, tmp_path):
-    (mark := tmp_path / "old").touch()
-    patched(FINDS_NOTHING.format(mark=str(mark)))
-    with rig(1, clock=float(NOON), lanes=2) as cluster:
-        say(cluster, NOON + 3600)
-        send_again(cluster, NOON + 3600)
-        assert counts(cluster) == {NOON: len(TALK), NOON + 3600: len(TALK)}
-        mark.unlink()
-        wait_until_each_counts_once(cluster)
 
 
 def test_a_search_that_lacked_a_window_is_made_again_and_answers_say_so_until_then(patched, tmp_path):
@@ -155,7 +144,7 @@ def test_twins_are_found_though_the_files_of_their_keys_are_damaged(patched):
 @pytest.mark.parametrize("is_slow", [False, True], ids=["reissue", "search"])
 def test_twins_do_not_expire_before_their_copies_range_is_made_again(is_slow, patched, tmp_path):
     mark = tmp_path / "slow"
-    patched(FINDS_NOTHING.format(mark=str(mark)).replace('[s._Found(lane, "done")]', "[]"))
+    patched(FINDS_NOTHING.format(mark=str(mark)))
     with rig(1, clock=float(NOON), retain_s=2700) as cluster:
         say(cluster, NOON + 3600)
         if is_slow:

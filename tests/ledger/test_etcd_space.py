@@ -81,7 +81,8 @@ def test_status_names_a_full_ledger_until_it_has_room(tmp_path):
         raise_alarm(member.url, context, "7")
         status = wait_for(lambda: (status := cluster.status())["troubles"] and status, "a trouble")
         assert (status["healthy"], status["summary"]) == (False, "The ledger is full and refuses writes.")
-        refused = cluster.call("GET", "/v1/backup")
+        assert cluster.call("GET", "/v1/backup").status == 503  # the first has a key to write
+        refused = cluster.call("GET", "/v1/backup?only=withdrawals")
         assert (refused.status, b"audit log" in refused.body) == (503, True)
 
         for supervisor in supervisors:

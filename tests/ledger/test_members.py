@@ -21,6 +21,7 @@ from shoal.deploy.local.etcd import client_tls, local_members
 from shoal.ledger.etcd.restart import Waiting
 from shoal.ledger.etcd.wal import last_added, log_position
 from shoal.node.tls import client_context
+from shoal.runtime.errors import LedgerUnavailable
 from tests.support.etcd import PATIENCE_S, etcd_cluster, patiently, until
 
 
@@ -227,7 +228,6 @@ async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's pages have no checksums")
 async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd):
     database = etcd.disk(0) / "member/snap/db"
     async with etcd.ledger(0) as ledger:
@@ -237,6 +237,10 @@ async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd):
         with database.open("r+b", buffering=0) as file:
             for found in re.finditer(b"and sound", file.read()):
                 os.pwrite(file.fileno(), b"but wrong", found.start())
+        with pytest.raises(LedgerUnavailable, match="checksum"):
+            await ledger.get("a")
+    async with etcd.ledger() as ledger:
+        ledger._gateway.member = etcd.urls[0]
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound"
 
 

@@ -4,17 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.deploy.settings import settings_for
+from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head, LongHead
-from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.groups.campaigns import BothSeries
 from shoal.refresh.groups.folding import Unfiled
 from shoal.refresh.long import schedule
-from shoal.refresh.result import LongRun
+from shoal.refresh.result import FIRST_LONG, LongRun
 from shoal.runtime.errors import CommandError
 from shoal.windows.calendar import Page
-from shoal.windows.retuning import NewTiming, retuned
 from shoal.windows.settings import Settings
 from tests.refresh.test_group_records import SETTINGS, result_of
 from tests.refresh.test_tracking import people
@@ -22,20 +21,20 @@ from tests.refresh.test_tracking import people
 DAY = 86_400
 
 
-def page_of(level=5, **settings):
-    return Page(level=level, settings=Settings(lanes=1, **settings), first=0, closed=10**6, floor=0, clock=None)
-
-
-def test_nothing_of_long_results_is_written_until_the_upgrade_is_finished():
-    head = Head(reviewed=10 * DAY + 900)
-    assert [schedule.newest_end(head, LongHead(), page_of(level)) for level in (4, 5)] == [0, 10 * DAY]
-    with pytest.raises(ValueError, match="upgrade --finish"):
-        retuned(page_of(4), NewTiming(long_every_s=0))
+def page_of(**settings):
+    return Page(settings=Settings(lanes=1, **settings), first=0, closed=10**6, floor=0, clock=None)
 
 
 @pytest.mark.parametrize(("retain_s", "span_s"), [(DAY, DAY - 3600), (3 * DAY + 3600, 3 * DAY), (3600, 1800)])
 def test_a_range_is_what_lasts_until_the_next(retain_s, span_s):
     assert schedule.range_to(10 * DAY, page_of(retain_s=retain_s)).start == 10 * DAY - span_s
+
+
+@pytest.mark.parametrize(("opened", "floor", "can_finish"), [(120, 120, True), (120, 121, False), (60, 120, True)])
+def test_a_pass_ends_only_once_a_window_that_it_reads_has_expired(opened, floor, can_finish):
+    began = replace(page_of(), closed=0).opening([opened])
+    question = Question(100 * 150, 200 * 150)
+    assert schedule.can_finish(question, began, replace(began, floor=floor)) == can_finish
 
 
 def test_only_a_large_hour_on_the_wall_clock_waits_for_the_horizon_after_it():
@@ -137,16 +136,6 @@ def test_a_row_that_has_shown_a_pool_goes_back_to_its_own_people():
     records.publish(5, others)
     assert records.publish(8, [*crew, *others], long=True) != [id]
     assert records.records[id].summary.size == 20 and records.records[id].summary.was_ruled_on
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A verdict that names no place could then cover them unseen."
-)
-def test_a_row_has_the_slow_members_of_a_group_that_is_in_every_period():
-    records = Records()
-    (id,) = records.publish(4, people(0, 20))
-    records.publish(4, people(0, 26), long=True)
-    assert records.records[id].summary.size == 26
 
 
 def test_a_new_group_never_gets_an_id_that_leads_to_another():

@@ -39,7 +39,7 @@ def check_columnar(rng, others, damaged):
     chosen = [record for record, is_wanted in zip(records, wanted, strict=True) if is_wanted]
     assert_same_table(Table.of_columnar(columns, wanted), Table.of(chosen))
     nicks = [decode(record).nick for record in records]
-    assert columns.nick.hashes[columns.nick.entries].tolist() == list(map(stable_hash, nicks))
+    assert columns.nick.hashes[columns.nick.entries].tolist() == [stable_hash(decode(each).shown) for each in records]
     assert columns.nick.folded_hashes()[columns.nick.entries].tolist() == [stable_hash(fold(each)) for each in nicks]
 
     with contextlib.suppress(ValueError):

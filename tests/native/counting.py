@@ -20,6 +20,7 @@ from shoal.detector.screen import cells, marks, phrases
 from shoal.detector.screen.cells import Own
 from shoal.detector.screen.marks import FEWEST_USERS, HABIT_CHANCE, Mark, Role, notices, places
 from shoal.native import merging, numbers, spans
+from tests.native.cosines import check_cosines
 from tests.native.plain_marks import plain_marks
 from tests.native.postings import check_postings
 from tests.native.timing import check_ticks
@@ -61,7 +62,6 @@ def some_index(rng):
     words, activity = np.unique(said[:, 0]), np.bincount(user, minlength=users)
     _, visits, in_room = np.unique(user * 4 + room, return_index=True, return_counts=True)
     return SimpleNamespace(
-        ahead=None,
         visits=visits,
         bins=Bins(int(rng.integers(9999)), 30.0, np.arange(3), np.ones(3)),
         tokens=said[:, 0] << np.uint64(MESSAGE_BITS) | said[:, 1],
@@ -126,17 +126,15 @@ def check_cells(rng):
     counter, expected = cells.Cells(index), list(plain_cells(index))
     for key, counted, _ in expected:
         counts[key] += int(counted)
-    first = Counts.sum(counter.change())
+    first = Counts.sum(counter.counts())
     assert as_dict(first) == +counts
     repeats = index.tokens[np.array([bool(own & Own.REPEAT) for *_, own in expected], bool)]
     assert counter.take_repeats().tolist() == (repeats << WORD_BITS | repeats >> MESSAGE_BITS).tolist()
     check_marking(rng, index, counter, expected)
-    index.uses, index.volume = rng.permutation(index.uses), rng.permutation(index.volume)
-    assert as_dict(Counts.sum([first, *counter.change()])) == as_dict(Counts.sum(cells.Cells(index).change()))
     index.starts = index.starts + rng.integers(-1, 2, len(index.starts)) * rng.integers(2)
     index.tokens = rng.choice([rng.permutation, np.sort])(index.tokens + np.uint64(rng.integers(3)))
     index.activity = index.activity * rng.integers(2)
-    for spoilt in (lambda: counter.change()), (lambda: counter.marked(rng.permutation(first.keys), [])):
+    for spoilt in counter.counts, (lambda: counter.marked(rng.permutation(first.keys), [])):
         with contextlib.suppress(ValueError, IndexError):
             spoilt()
 
@@ -189,22 +187,15 @@ def as_dict(counts):
 def check_counts(rng):
     keys = some_numbers(rng)
     left, right = (np.repeat(keys, rng.poisson(rng.choice([0.05, 1]), len(keys))) for _ in range(2))
-    (expected := Counter(left.tolist())).subtract(right.tolist())
-    change = Counts.of(left).minus(Counts.of(right))
-    assert as_dict(change) == {key: count for key, count in expected.items() if count}
+    whole = Counts.of(left.copy()).plus(Counts.of(right.copy()))
+    assert as_dict(whole) == Counter([*left.tolist(), *right.tolist()])
 
-    wide, narrow, by_topic = int(rng.choice([8, 28])), 8, Counter()
-    for key, count in expected.items():
-        by_topic.update({key >> bits << bits | 2: count for bits in (wide, narrow)})
-    held = Counts(np.empty(2 * len(change.keys), np.uint64), np.empty(2 * len(change.keys), np.int32))
-    held = held.take(slice(merging.by_topic(*change, wide, narrow, 2, *held)))
-    assert as_dict(held) == {key: count for key, count in by_topic.items() if count}
-
-    each = [(key, wide if key % 2**wide < 5000 else narrow) for key in sorted(keys.tolist())]
-    wanted = np.array([key for key, bits in each if by_topic[key >> bits << bits | 2]], np.uint64)
-    assert merging.deal(np.sort(keys), held.keys, wide, narrow, 5000, 3) == [b"", b"", wanted.tobytes()]
-    with contextlib.suppress(ValueError):
-        merging.deal(keys, rng.permutation(held.keys), wide, narrow, 5000, rng.integers(4))
+    wide, narrow = int(rng.choice([8, 28])), 8
+    topics = {(key >> bits, bits) for key in whole.keys.tolist() for bits in (wide, narrow)}
+    each = [(key, wide if key % 2**wide < 5120 else narrow) for key in sorted(keys.tolist())]
+    wanted = np.array([key for key, bits in each if (key >> bits, bits) in topics], np.uint64)
+    assert merging.concerning(np.sort(keys), whole.keys, wide, narrow, 5120) == wanted.tobytes()
+    merging.concerning(keys, rng.permutation(whole.keys), wide, narrow, 5120)
 
 
 def check_spans(rng):
@@ -305,5 +296,5 @@ def check_counting(seed):
     rng = np.random.default_rng(seed)
     for check in check_numbers, check_counts, check_spans, check_merging, check_adding:
         check(rng)
-    for check in check_cells, check_marks, check_pairs, check_ticks, check_matching, check_postings:
+    for check in check_cells, check_marks, check_pairs, check_ticks, check_matching, check_postings, check_cosines:
         check(rng)

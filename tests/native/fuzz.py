@@ -15,10 +15,12 @@ import numpy as np
 from shoal.native import blobs
 from shoal.native.copies import RecordSet, distinct
 from shoal.native.lines import count_line_feeds
-from shoal.records.marks import SIGHTED_LEVEL, mark_for
+from shoal.records.fact_columns import FactColumns
+from shoal.records.facts import Family, values_in
+from shoal.records.marks import mark_for
 from shoal.records.parse import parse
 from shoal.records.readers.layout import PADDING
-from shoal.records.record import Heard, Message, Stamp, decode, encode, stable_hash
+from shoal.records.record import PRESENCE_PREFIX, Heard, Message, Presence, Stamp, decode, encode, stable_hash
 from shoal.records.table import Table
 from shoal.windows.rows import rows_of, times_of
 from tests.native import reference
@@ -42,6 +44,7 @@ ODD_VALUES = """null true false nul tru [] {} [1,{"a":[null,"\\u00e9"]}] [1,] {"
 1767225612.4001234 1767225612400.25 0.00000000000000000001 123456789012345678901234567890 100000000000 "1767225612.4"
 "2026-01-01T00:00:12.4Z" "2026-01-01T05:30:12+05:30" "01/02/2026" "\\ud800" "\\udc00" "\\ud83d\\ude00" "\\ud83d\\u0041"
 "\\ud83dx" "\\u00g0" "\\x" NaN""".split()  # noqa: SIM905
+JOIN = "id", "ts", "room", "user", "kind", "relay"
 JUNK = [
     *(bytes([byte]) for byte in b'"\\{}[],: \t\r\n\x00\x0b\x0c0-.eu'),
     *map(bytes.fromhex, ("efbbbf", "80", "c0af", "c3", "e08080", "eda080", "f0808080", "f4908080", "f09f98", "ff")),
@@ -59,13 +62,17 @@ def some_text(rng):
 def some_value(rng, field):
     if rng.random() < 0.05:
         return rng.choice([*ODD_VALUES, "9" * 1024, "9" * 1025])
-    if field == "ts" and rng.random() < 0.3:
+    if field == "kind" and rng.random() < 0.8:
+        return rng.choice(('"join"', '"part"', '"JOIN"', '" P\\u0061rt"', '"message"', '"joins"'))
+    if field == "tags" and rng.random() < 0.9:
+        return f"[{rng.choice((',', ' , ')).join(some_value(rng, 'tag') for _ in range(rng.choice((0, 1, 1, 3, 60))))}]"
+    if field in ("ts", "created") and rng.random() < 0.3:
         day, fraction = rng.choice(("2026-01-31", "2026-02-30", "1970-01-01", "5138-11-16")), str(rng.getrandbits(64))
         fraction = rng.choice(("", ".", f".{fraction[: rng.randrange(1, 17)]}"))
         zone = rng.choice(("", "Z", "Z", "z", "+01:00", "-0530", "+00", "+1", "Z1", "+24:00", "+000001", " UTC"))
         clock = rng.choice(("T00:00:0", "T09:46:4", " 09:46:4", "T09:46:6")) + rng.choice("012")
         return f'"{day}{clock}{fraction}{zone}"'
-    if field == "ts":
+    if field in ("ts", "created"):
         return f"{rng.uniform(1.7e9, 1.7e9 + 500):.{rng.randrange(11)}f}"
     return json.dumps(rng.choice(("r1", "r2", some_text(rng))), ensure_ascii=rng.random() < 0.5)
 
@@ -76,8 +83,9 @@ def damaged(rng, data):
 
 
 def some_line(rng):
-    usual = rng.choice([("id", "ts", "room", "user", "text", "relay")] * 4 + [("ts", "user", "same_as")])
+    usual = rng.choice([("id", "ts", "room", "user", "text", "relay")] * 4 + [("ts", "user", "same_as"), JOIN])
     fields = [field for field in usual if rng.random() < 0.98]
+    fields += rng.choices(("kind", "tags", "created", "via"), k=rng.choice((0, 0, 1, 4)))
     fields += rng.sample(("nick", "same_as", "text", "id", "other", "\\u0075ser"), rng.choice((0, 0, 0, 1, 2)))
     rng.shuffle(fields)
     space = rng.choice(("", "", " ", "\t \r"))
@@ -89,7 +97,7 @@ def some_line(rng):
 
 
 def check_parsing(body):
-    parsed, (accepted, rejected) = parse(body, trims=False), reference.parse(body)
+    parsed, (accepted, rejected) = parse(body, refuses_padding=True), reference.parse(body)
     assert parsed.rejected == rejected, (body, set(parsed.rejected) ^ set(rejected))
     assert parsed.records == [encode(record) for _, record, _ in accepted], body
     assert count_line_feeds(body, 3, len(body) - 9) == body.count(b"\n", 3, len(body) - 9)
@@ -118,11 +126,12 @@ def check_trimming(rng):
 def check_dealing(parsed, lanes):
     windows = (parsed.name_hash % np.uint64(lanes)).view(np.int64), parsed.spans(150)
     hands, sighted = defaultdict(bytes), {}
-    for lane, slot, record, relay in zip(*windows, parsed.records, parsed.relays, strict=True):
+    for lane, slot, record, relay in zip(*windows, parsed.as_saved(), parsed.relays, strict=True):
         hands[lane, slot] += record
-        sighted[lane, slot, relay] = None
+        if not record.startswith(PRESENCE_PREFIX):
+            sighted[lane, slot, relay] = None
     assert parsed.deal(*windows) == (list(hands.items()), [each for each in sighted if each[2]])
-    for saved, record, relay in zip(parsed.as_saved(SIGHTED_LEVEL), parsed.records, parsed.relays, strict=True):
+    for saved, record, relay in zip(parsed.as_saved(), parsed.records, parsed.relays, strict=True):
         each = decode(record)
         assert saved == (record_of(each, [(mark_for(relay), each.ts)]) if isinstance(each, Message) else record)
 
@@ -168,9 +177,22 @@ def check_nicks(rng, records):
     messages = [record for record in records for _ in range(rng.randint(1, 3)) if isinstance(decode(record), Message)]
     blob = b"".join(messages)
     shown = {(each.user, each.nick) for each in map(decode, messages) if each.nick}
+    ids = np.frombuffer(blobs.sent_as_hashes(blob), np.uint64).tolist()
+    assert ids == [stable_hash(each.sent_as) for each in map(decode, blobs.split(blob)) if isinstance(each, Message)]
     assert blobs.nicks(b"".join(records)) == blobs.nicks(blob) == shown
     with contextlib.suppress(ValueError):
         blobs.nicks(damaged(rng, blob))
+
+
+def check_facts(rng, records):
+    expected = []
+    for row, each in enumerate(map(decode, records)):
+        expected += [(row, Family.ROOM, stable_hash(each.room))] if isinstance(each, Presence) else []
+        for family, values in values_in(getattr(each, "shown", "")).items():
+            expected += [(row, family, int(it) if family == Family.CREATED else stable_hash(it)) for it in values]
+    assert list(zip(*(each.tolist() for each in FactColumns.of(b"".join(records))), strict=True)) == expected
+    with contextlib.suppress(ValueError):
+        FactColumns.of(damaged(rng, b"".join(records)))
 
 
 def check_rows(rng, records):
@@ -195,6 +217,7 @@ def main():
         check_trimming(rng)
         check_blobs(rng, parsed.records)
         check_nicks(rng, parsed.records)
+        check_facts(rng, parsed.records)
         check_rows(rng, parsed.records)
         check_tables(rng, parsed.records)
         check_uniting(rng, parsed.records, damaged)

@@ -60,9 +60,7 @@ def check_majorities(rng, damaged):
     short = Majorities(records, order := np.arange(len(table)), is_first, listed)
     if rows := len(short.taken):
         full = Copies([0] * rows, records.take(short.taken).records(), Witnesses(list), np.zeros(rows, np.bool_))
-        (*ours, our_copies), (*theirs, their_copies) = short.messages(known), full.messages(known)
-        assert [each.tolist() for each in ours] == [each.tolist() for each in theirs]
-        assert set(zip(*our_copies, strict=True)) == set(zip(*their_copies, strict=True))
+        assert comparable(short.messages(known)) == comparable(full.messages(known))
         ballots = short.votes(8, lambda ts: np.zeros(len(ts), np.int64))
         found = VoteTally.joined(
             [
@@ -80,6 +78,12 @@ def check_majorities(rng, damaged):
     counting.gathered(wrong.buffers(), wrong.places)
     with contextlib.suppress(ValueError):
         Majorities(wrong, order, is_first, listed)
+
+
+def comparable(messages):
+    """Every field by its name. Only the pairs of `copies` may come in any order."""
+    columns = {name: column.tolist() for name, column in messages._asdict().items() if name != "copies"}
+    return columns | {"copies": set(zip(*messages.copies, strict=True))}
 
 
 def off_in(votes):

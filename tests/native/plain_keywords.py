@@ -9,6 +9,7 @@ from itertools import groupby, islice
 
 import xxhash
 
+from shoal.records.link_readings import unmasked
 from shoal.records.record import stable_hash
 from tests.native.plain_characters import (
     IDEOGRAPH,
@@ -74,12 +75,16 @@ _TOKEN = re.compile(
 )
 _CHARACTER = re.compile(f".(?:{MARK})*")
 _EMPHASIS = re.compile(r"[*~`]|__|\|\|")
+_MASK_IN_A_WORD = rf"[{SPACED}{MARK}][*_~|`]*[\[<]|[)>][*_~|`]*[{SPACED}]"
 _ADDRESS = re.compile(r"\.[^0-9.]{2}")
 
 
 def keywords(text: str) -> list[str]:
     """As spelt, in text order and with repeats; then any art. No keyword holds a space."""
-    return [word[:LONGEST_KEYWORD] for word in islice(_scanned(_seen(text)), MOST_KEYWORDS)]
+    seen = _seen(text)
+    if all(re.search(each, seen.shape) for each in (r":[/\\]", r"\]\(|<.*\|", _MASK_IN_A_WORD)):
+        seen = _seen(unmasked(text))
+    return [word[:LONGEST_KEYWORD] for word in islice(_scanned(seen), MOST_KEYWORDS)]
 
 
 def keyword_hash(keyword: str) -> int:

@@ -34,7 +34,7 @@ _LABELS = rf"(?:[{_LABEL}]{{1,63}}+\.){{1,5}}"
 _LAST_LABEL = rf"(?>(?i:xn--)(?!-)[{_LABEL}]{{1,63}}(?<!-)|[{LATIN}]{{2,24}})"
 _NOT_A_SCHEME = r"(?!(?i:(?<=http|ircs)|(?<=ftp|irc)|(?<=https)):[/\\])"
 BARE_HOST = rf"{_LABELS}{_LAST_LABEL}(?!\.[{SPACED}]|[{LATIN}0-9]){_NOT_A_SCHEME}"
-_PORT = rf"(?::[0-9]{{1,5}}+(?![{LATIN}0-9]))?+"
+_PORT = rf"(?::(?=[0-9])0*+[0-9]{{0,5}}+(?![{LATIN}0-9]))?+"
 _HOST_WITH_PATH = rf"{_LABELS}{_LAST_LABEL}(?={_PORT}(?:[/\\]|\?\w{{1,64}}=))"
 LINK_START = rf"(?i:www)\.|{_HOST_WITH_PATH}|{SCHEME}"
 
@@ -90,7 +90,11 @@ class SeenText:
                 seems_path = self._is_styled(at) and not self._is_styled(start - 1)
             if not seems_path and self.after(rf"[{_ENDS}/\\?#]", at):
                 break
-            host = self.after(rf"@(?=[\[0-9]|{_label_of(_IN_HOST)}[.{WIDE_DOT}])", at) or host
+            label = self.after(f"@{_label_of(_IN_HOST)}", at)
+            if label and (
+                self.after(rf"@(?:[\[0-9]|{_label_of(_IN_HOST)}[.{WIDE_DOT}])", at) or "%" in self.shape[at:label]
+            ):
+                host = at + 1
         return host
 
     def _after_host(self, at):

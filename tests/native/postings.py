@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from shoal.detector.index.messages import OrderedMessages, Users, with_known_users_first
+from shoal.detector.index.messages import OrderedMessages, Users, in_order_of_hash
 from shoal.detector.index.packed import MESSAGE_BITS
 from shoal.detector.index.postings import SortedTokens
 from shoal.native import postings
@@ -30,7 +30,7 @@ def check_postings(rng):
         table = whole.take(rng.permutation(rows))
         order = rng.permutation(len(table.names))
         table = replace(table, names=[table.names[at] for at in np.argsort(order)], user=order[table.user].astype("i4"))
-        table, users = with_known_users_first(table, old.messages.users if old else Users.none())
+        table, users = in_order_of_hash(table, old.messages.users if old else Users.none())
         keep = rng.random(len(table)) < 0.98
         messages = OrderedMessages.of(table, keep, users, Question(start, 90_000))
         old = old.mended(table, messages) if old else SortedTokens.of(table, messages, rng.choice([0, 0.5]))
@@ -52,4 +52,4 @@ def check_postings(rng):
         OrderedMessages.of(spoilt, keep, users, Question(0, 90_000))
     with contextlib.suppress(ValueError):
         numbers, added = rng.integers(-1, 9, max(len(messages.row) - rng.integers(2), 0), np.int32), table.words[:3]
-        postings.mend(old.tokens, old.cells, 3, len(tokens), numbers, added, np.empty(rng.choice([2, 9999]), np.uint64))
+        postings.mend(old.tokens, 3, len(tokens), numbers, added)

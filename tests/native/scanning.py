@@ -37,7 +37,18 @@ SITES = [
         "/..",
     ],
 ]
-KINDS = [WORDS, PUNCTUATION, LINKS, HOSTS, SITES, UNSEEN, SCRIPTS, EMOJI, SPACED_OUT]
+MASKS = [
+    *"a *_|<>[])é日\n",
+    "](https://a.io)",
+    "](<http://b.io/x>)",
+    "<https://a.io|",
+    "[m]",
+    "[.]",
+    "%2E",
+    "@",
+    ":0000443",
+]
+KINDS = [MASKS, WORDS, PUNCTUATION, LINKS, HOSTS, SITES, UNSEEN, SCRIPTS, EMOJI, SPACED_OUT]
 LIMITS = (5, 8, 12, 24, 32, 63, 64, 256)
 
 

@@ -13,6 +13,7 @@ import shoal
 from shoal.native import blobs
 from shoal.records.folding import fold, starts_piece
 from shoal.records.parse import LONGEST_TEXT, parse
+from shoal.records.readers.layout import PADDING
 from shoal.records.record import Message, decode, encode
 from tests.native.fuzz import check_parsing
 
@@ -56,7 +57,7 @@ def test_no_piece_starts_with_a_character_that_composes_or_is_reordered():
 def test_every_character_folds_in_a_name_as_it_does_in_python():
     names = [f"A{chr(point)}\u0301{chr(point)}" for point in range(0x20000) if not 0xD800 <= point < 0xE000]
     body = msgspec.json.Encoder().encode_lines([{"ts": 1, "user": name, "same_as": "x"} for name in names])
-    assert [decode(record).user for record in parse(body, trims=False).records] == list(map(fold, names))
+    assert [decode(record).user for record in parse(body).records] == [fold(name.strip(PADDING)) for name in names]
 
 
 def test_long_strings_and_long_lists_get_wider_headers():

@@ -1,4 +1,4 @@
-"""Sighted messages in plain Python, as docs/formats.md describes them, and the native code checked against that."""
+"""Sighted messages in plain Python, as in docs/internals/formats.md, and the native code checked against that."""
 
 import contextlib
 import struct
@@ -29,7 +29,7 @@ def record_of(body, seen):
     width = -(-(max(numbers) - min(numbers)).bit_length() // 8)
     packed = b"".join(mark.to_bytes(4, "little") for mark in marks)
     packed += b"".join((number - min(numbers)).to_bytes(width, "little") for number in numbers)
-    return encode((0, body.user, body.id, min(times), body.room, body.text, body.nick, width + 16 * in_ms, packed))
+    return encode((0, body.user, body.id, min(times), body.room, body.text, body.shown, width + 16 * in_ms, packed))
 
 
 def records_of(reports):

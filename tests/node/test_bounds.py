@@ -222,6 +222,35 @@ def test_a_listing_that_would_not_fit_is_refused_before_its_first_line(
         assert len(cluster.messages(END + 1900, END + 2700)) == 1
 
 
+def test_a_listing_of_renamed_peoples_long_texts_stays_within_what_it_asks_for(tmp_path, monkeypatch):
+    """Its 12 MB of text wait for the last lane. Written all at once, they would take more than it may have."""
+    small = f"""
+import tracemalloc, shoal.refresh.listing_memory as memory
+memory.MOST_LISTING_BYTES = 56 << 20
+import shoal.refresh.export as export
+
+async def traced(*given, lines=export.lines):
+    tracemalloc.start()
+    async for piece in lines(*given):
+        yield piece
+    open({str(tmp_path / "peak")!r}, "w").write(str(tracemalloc.get_traced_memory()[1]))
+    tracemalloc.stop()
+
+export.lines = traced
+"""
+    with node_with(small, tmp_path, monkeypatch, lanes=12) as (cluster, _):
+        cluster.save({"type": "alias", "user": f"u{n}_", "same_as": f"u{n}", "ts": START} for n in range(300))
+        for first in range(0, 4000, 500):
+            lines = (sighting(n, START + 1 + n % 800, f"u{n % 300}_") for n in range(first, first + 500))
+            cluster.save(each | {"text": f"{each['id']} {'.' * 3000}"} for each in lines)
+        cluster.close_through(END)
+        cluster.latest()
+        for more in ("", "&facts=true"):
+            answer = cluster.when_sealed("GET", f"/v1/messages?from={START}&to={END}{more}")
+            assert (answer.status, len(answer.body.splitlines())) == (200, 4000)
+            assert int((tmp_path / "peak").read_text()) < 56 << 20
+
+
 @pytest.mark.skipif(not psutil.LINUX, reason="it looks at /proc")
 def test_a_query_that_is_refused_gives_its_tables_back(tmp_path, monkeypatch):
     small = """

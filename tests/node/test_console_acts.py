@@ -206,3 +206,5 @@ def test_the_page_shows_the_weakest_members_beside_the_plainest_spam(cluster, pa
     page.goto(f"{cluster.url('n0')}/#/group?version=2&group={cluster.id}")
     expect(part(page, "The weakest members").locator("tbody tr")).to_contain_text([f"{BOTS[0]}"])
     expect(part(page, "The weakest members")).to_contain_text("and so on")
+    part(page, "The weakest members").get_by_role("checkbox").first.check()
+    expect(page.locator(".verdict")).to_contain_text(f"and leave out {BOTS[0]}")

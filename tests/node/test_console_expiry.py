@@ -1,5 +1,7 @@
 """A link leads to its page, or to a sentence that says why that is gone."""
 
+import csv
+
 from playwright.sync_api import expect
 
 from tests.casework.test_interim_versions import EVERY_S, live
@@ -29,6 +31,7 @@ def test_a_campaign_opens_with_every_member_after_part_of_it_has_expired():
             expect(page.locator("main > p.note").first).to_contain_text(f"Long result {version}")
             expect(page.locator("nav [aria-current]")).to_have_text("Campaigns")
             assert "kept" not in page.url
+            assert part(page, "Keywords").locator(".table").evaluate("it => it.scrollWidth <= it.clientWidth")
             cluster.call("PUT", f"/v1/verdicts/{group['id']}", {"verdict": "watch", "reason": "a drip"})
             page.reload()
 
@@ -39,7 +42,8 @@ def test_an_interim_version_says_so_and_is_then_gone_even_where_it_was_cached():
         id = read(cluster, "/v1/report", version=version)["groups"][0]["id"]
         page.goto(f"{cluster.url('n0')}/#/group?version={version}&group={id}&token={cluster.local.tokens['analyst']}")
         expect(page.locator("main")).to_contain_text("This is an interim version")
-        assert cluster.call("GET", f"/v1/report?version={version}&format=csv").body.endswith(b'"yes"\r\n')
+        exported = cluster.call("GET", f"/v1/report?version={version}&format=csv").body.decode()
+        assert {row["interim"] for row in csv.DictReader(exported.splitlines())} == {"yes"}
         cluster.close_through(start_of(7))
 
         def only_tiles():

@@ -79,6 +79,7 @@ def query(page, start, end, rooms=""):
 def give_verdict(page, verdict, reason):
     page.locator(".verdict").get_by_role("combobox").select_option(verdict)
     page.locator(".verdict").get_by_label("Reason").fill(reason)
+    expect(page.locator(".verdict [aria-busy=true]")).to_have_count(0)
     page.keyboard.press("Enter")
 
 
@@ -196,6 +197,7 @@ def test_whatever_makes_a_result_less_than_whole_is_shown(cluster, page):
     report["coverage"] |= {"outages": [{"from": START, "to": START + 150}], "wrong_clocks": {"r2": [-600]}}
     report["coverage"]["windows"][0]["state"] = "down"
     report |= {"failure": "<b>out of memory</b>", "capped": {"users": 1, "left_out": 9, "loudest": [{"user": "loud"}]}}
+    report["coverage"]["over_quota"], report["skipped"] = 1200, [{"reason": "A bound left some rooms out."}]
     report["groups"][0] |= {"probability": 0.97, "reasons": ["They send one text."]}
     page.route("**/v1/report*", lambda route: route.fulfill(json=report))
     page.reload()
@@ -204,6 +206,8 @@ def test_whatever_makes_a_result_less_than_whole_is_shown(cluster, page):
         "The cluster was down from 2026-01-01 00:00:00 to 00:02:30 UTC",
         "71 of 72 windows sealed",
         "r2 (-600 s)",
+        "1,200 lines rejected for want of room.",
+        "A bound left some rooms out.",
         "9 messages left out, but counted. The loudest: loud.",
     ):
         expect(page.locator("main")).to_contain_text(words)

@@ -90,14 +90,15 @@ def test_names_rooms_and_links_are_read_as_people_type_them(cluster):
     assert get(cluster, "conversation", room="docks", ts=START + 300)["room"] == "#docks"
     assert get(cluster, "lookup", user="@crew01")["matches"][0]["group"] == cluster.ids["crew"]
     assert len(get(cluster, "lookup", keyword=BROKEN)["matches"]) == get(cluster, "queue", keyword=BROKEN)["total"] == 3
+    assert len(get(cluster, "lookup", keyword="coins.example")["matches"]) == 3
     room = get(cluster, "report", version=1)["groups"][0]["rooms"][0].removeprefix("#")
     assert get(cluster, "report", version=1, user="@crew01", keyword=BROKEN, in_room=room)["groups"]
     assert get(cluster, "queue", room=room)["total"]
 
 
-def test_an_exact_name_or_text_goes_first(cluster):
+def test_an_exact_name_goes_first_and_a_defanged_link_is_found_beside_the_whole_one(cluster):
     found = get(cluster, "search", q=(typed := "spam[.]example/free"))
-    assert found["first"]["id"] == "broken" and "unbroken link is in 1 message" in found["notes"][0]
+    assert found["total"] == 2 and "broken" in {each["id"] for each in found["messages"]}
     assert cluster.call("POST", "/v1/watches", {"text": typed, "reason": "spam"}).json()["text"] == typed
     assert [each["id"] for each in get(cluster, "search", user="@crew02")["messages"]] == ["at"]
     assert get(cluster, "search", user="@crew02", q="coins")["total"] == 0

@@ -68,8 +68,6 @@ def test_a_draft_brings_no_erased_name_back(cluster, page, crew, added):
     expect(reason(page)).to_have_value(f"led by [erased]{added}")
     assert name not in page.locator("main").inner_text()
     give_verdict(page, "coordinated", f"still {name}")
-    expect(page.get_by_role("alert")).to_contain_text("Nothing was changed")  # the erasure has rewritten what she read
-    press(page, "Save the verdict")
     expect(page.locator(".standing")).to_contain_text("coordinated still [erased]")
 
 
@@ -122,9 +120,9 @@ def test_a_verdict_on_many_says_which_part_stands(page):
     page.route("**/v1/verdicts", only_the_first)
     page.get_by_label("Choose all").check()
     review(page, "coordinated", "a raid").get_by_role("button", name="Rule on").click()
-    expect(page.get_by_role("status")).to_have_text("Ruled 25 groups coordinated.")
-    expect(page.get_by_role("alert")).to_contain_text("still chosen may not have been ruled on")
-    expect(page.locator(".bulk")).to_contain_text("3 groups chosen")
+    expect(page.get_by_role("status")).to_have_text("Ruled 4 groups coordinated.")
+    expect(page.get_by_role("alert")).to_contain_text(["are not known to be saved", "with 20 groups not ruled on"])
+    expect(page.locator(".bulk")).to_contain_text("24 groups chosen")
     expect(page.get_by_label("Reason")).to_have_value("a raid")
 
 

@@ -21,10 +21,10 @@ START = 1_767_225_600
 FULL_FOR_THREE_LINES = """
     from shoal.windows.save.intake import Intake, RetryLater
 
-    def take(self, parsed, token, take=Intake.take):
+    def take(self, parsed, token, *more, take=Intake.take):
         if len(parsed.rows) == 3:
             raise RetryLater("full")
-        return take(self, parsed, token)
+        return take(self, parsed, token, *more)
 
     Intake.take = take
 """

@@ -19,16 +19,16 @@ signal.signal(signal.SIGUSR1, lambda *_: time.sleep(600))
 NEVER_ENDS_ON_ONE_NODE = """
 import asyncio, sys
 if sys.orig_argv[-1].endswith("n1.json"):
-    import msgspec, shoal.refresh.work.seat as seat, shoal.refresh.work.worker as worker
+    import pathlib, shoal.refresh.work.seat as seat, shoal.refresh.work.worker as worker
 
-    def spin(*_):
+    def hang(then):
+        pathlib.Path(__file__).with_name("hung").touch()
+        return then()
+
+    def spin():
         while True:
             pass
 
-    def hasty(self, plan, boxes, overrun=worker.Worker._overrun):
-        return overrun(self, msgspec.structs.replace(plan, patience_s=3), boxes)
-
-    worker.Worker._overrun = hasty
     {fault}
 """
 
@@ -51,15 +51,16 @@ def test_hung_processes_fail_no_range(tmp_path, monkeypatch, names):
 
 
 @pytest.mark.parametrize(
-    "fault", ["seat.examine = spin", "worker.Worker._read = lambda *_: asyncio.Future()"], ids=["analysing", "reading"]
+    "fault",
+    ["seat.examine = lambda *_: hang(spin)", "worker.Worker._read = lambda *_: hang(asyncio.Future)"],
+    ids=["analysing", "reading"],
 )
-def test_the_seat_that_holds_up_the_others_is_left_out_of_the_next_attempt(tmp_path, monkeypatch, fault):
+def test_a_mate_runs_the_seat_that_holds_up_the_others(tmp_path, monkeypatch, fault):
     with node_with(NEVER_ENDS_ON_ONE_NODE.format(fault=fault), tmp_path, monkeypatch, 3, **SETTINGS) as (cluster, _):
         cluster.save(sighting(number, START + number) for number in range(20))
         for name in cluster.local.configs:  # so that the lead gives every node a seat
             wait_for(lambda name=name: cluster.call("GET", "/v1/status", node=name).json().get("healthy"), "health")
         cluster.close_through(START + 20)
         result = cluster.latest()
-        assert (result["failure"], result["messages"]) == (None, 20)
-        log = "".join(cluster.local.layout.log(name).read_text() for name in cluster.local.configs)
-        assert "did not end within 3 s" in log, "the fault never took effect"
+        assert (result["failure"], result["messages"], result["cost"]["attempts"]) == (None, 20, 1)
+        wait_for((tmp_path / "hung").exists, "the fault to take effect")

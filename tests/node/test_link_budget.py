@@ -35,4 +35,4 @@ async def test_a_node_is_dialled_past_the_budget_only_if_no_corner_can_pass_the_
     assert corners() == ["n9", "n90"]
     assert corners(standings=Standings(slow=("n9",))) == ["n90", "n9"]
     assert corners(standings=Standings(away=("n9",))) == ["n90"]
-    assert corners(standings=Standings(away=("n9", "n90"))) == corners(level=4) == []
+    assert corners(standings=Standings(away=("n9", "n90"))) == []

@@ -7,10 +7,11 @@ import jsonschema
 import openapi_spec_validator
 import pytest
 
-from shoal.node import process
+from shoal.node import assembly
 from shoal.node.http import openapi
 from shoal.node.rpc.dialler import PATH
 from tests.support.cluster import call, json_lines, rig, shoal_json
+from tests.support.provider import providing
 from tests.support.scripted import END, START, sighting
 from tests.support.shift import run_two_periods
 
@@ -25,6 +26,12 @@ def cluster():
         yield cluster
 
 
+@pytest.fixture
+def provider():
+    with providing() as provider:
+        yield provider
+
+
 def examples(cluster):
     """For each call, the end of its address and its body. The order lets later answers hold earlier changes."""
     result, span = cluster.latest(), f"?from={START}&to={END}"
@@ -35,8 +42,15 @@ def examples(cluster):
     rule, watch = {"like": group["id"], "reason": "ours"}, {"text": "nine", "reason": "odd"}
     places["rule"] = cluster.call("POST", "/v1/rules", rule).json()["id"]
     places["watch"] = cluster.call("POST", "/v1/watches", watch).json()["id"]
+    draft = cluster.call("POST", "/v1/made-groups/preview", {"names": ["user3"]}).json()
+    places["made"] = draft["id"]
     return places, {
+        "previewGroup": ("", {"names": ["user3", "loner", "relative0"]}),
+        "makeGroup": ("", {"source": draft["source"], "members": ["user3"], "reason": "odd"}),
+        "readLeads": (f"?name={group['members'][1]}", None),
         "addRule": ("", rule),
+        "tryRule": ("", rule),
+        "readQueue": ("?samples=true", None),
         "addWatch": ("", watch),
         "addToken": ("", {"role": "analyst", "sha256": "ab" * 32}),
         "revokeCertificates": ("", {"serials": ["1f"]}),
@@ -44,7 +58,12 @@ def examples(cluster):
         "saveRecords": ("", json_lines([sighting("new", END + 901), {}]).encode()),
         "sayWatermarks": ("", {"watermarks": [{"relay": "r0", "before": END + 901}]}),
         "reportHearing": ("", {"relay": "irc1", "trouble": "it is in no room"}),
-        "giveVerdict": ("", {"verdict": "watch", "reason": "odd"}),
+        "previewVerdict": ("", {"verdict": "coordinated"}),
+        "giveVerdict": ("", {"verdict": "coordinated", "reason": "odd", "newcomers": {"most": 5, "minutes": 5}}),
+        "releasePerson": ("", {"name": group["members"][2], "reason": "cleared"}),
+        "readPeople": (f"?name={group['members'][2]}", None),
+        "readPersonEvidence": (f"?name={group['members'][2]}", None),
+        "includePerson": ("", {"name": group["members"][2], "reason": "a slip"}),
         "changeAllowlist": ("", {"add": group["members"][:1], "reason": "ours"}),
         "runQuery": ("", {"from": START, "to": END, "rooms": ["#room1"]}),
         "readEvidence": (f"?group={group['id']}", None),
@@ -60,6 +79,7 @@ def examples(cluster):
         "readAccount": (f"?name={group['members'][1]}", None),
         "listMessages": (span, None),
         "salvage": (span, None),
+        "noteSalvaged": ("", {"starts": [START]}),
         "giveUp": ("", {"give_up": END}),
         "listSeals": (span, None),
         "readBackupSeals": (f"?lane=0&closed={END // 150}", None),
@@ -68,6 +88,7 @@ def examples(cluster):
         "changeSettings": ("", {"retain_s": 90_000}),
         "moveClock": ("", {"now": END + 903}),
         "erase": ("", {"name": "user7"}),
+        "maskTexts": ("", {"texts": ["led by user7"], "since": 0}),
         "addNode": ("", {"name": "n3", "url": cluster.url("n3")}),
     }
 
@@ -84,8 +105,8 @@ def check(operation, answer):
 
 def test_the_description_is_valid_and_has_every_route():
     openapi_spec_validator.validate(DOCUMENT)
-    tables = [module.routes for name, module in vars(process).items() if name.startswith("api_")]
-    app = process.web.Application()
+    tables = [module.routes for name, module in vars(assembly).items() if name.startswith("api_")]
+    app = assembly.web.Application()
     for routes in tables:
         app.add_routes(routes)
     served = {(route.method, route.resource.canonical) for route in app.router.routes() if route.method != "HEAD"}
@@ -100,9 +121,10 @@ def test_the_file_in_the_docs_is_current():
     assert bare(saved) == bare(json.dumps(DOCUMENT)), "run: python -m shoal.node.http.openapi > docs/openapi.json"
 
 
-def test_every_call_answers_as_described_and_only_to_its_roles(cluster):
+def test_every_call_answers_as_described_and_only_to_its_roles(cluster, provider):
     assert cluster.call("GET", "/openapi.json", role=None).json() == DOCUMENT
     places, given = examples(cluster)
+    given["setSignOn"] = "", provider.settings()
     added = shoal_json("token", "add", "ivy", "--role", "investigator", "--cluster", cluster.directory)
     tokens = cluster.local.tokens | {"investigator": added["token"]}
     order = [*given, *(each["operationId"] for each in OPERATIONS.values()), "undoVerdict", "forgetCases", "drainNode"]

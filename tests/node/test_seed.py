@@ -1,7 +1,11 @@
 """A restored node's first start."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from shoal.erasure.keyring import Keyring
+from shoal.ledger.encrypted import KEY_IN_USE, EncryptedLedger
 from shoal.ledger.key_file import KeyFile
 from shoal.ledger.mark import MarkedLedger
 from shoal.ledger.opening import open_ledger
@@ -15,14 +19,22 @@ async def ledger(tmp_path):
     await opened.close()
 
 
-@pytest.mark.parametrize("verdicts", [125, 126, 252])
-async def test_every_entry_is_planted_whatever_the_ledger_has_already(tmp_path, ledger, monkeypatch, verdicts):
-    monkeypatch.setattr(StoredPage, "read", lambda _: type("Page", (), {"level": 4}))
+@pytest.mark.parametrize(("verdicts", "has_key"), [(125, True), (126, True), (252, True), (125, False)])
+async def test_every_entry_is_planted_whatever_the_ledger_has_already(tmp_path, ledger, monkeypatch, verdicts, has_key):
+    """A seed that an earlier release wrote has no key."""
+    monkeypatch.setattr(StoredPage, "read", lambda _: SimpleNamespace(is_upgrading=False))
     entries = {f"verdict/{number}": b"ruled" for number in range(verdicts)}
     entries |= {"wrote/n0": b"", "access/table": b"tokens", "allowlist": b"names", KEY: b"{}"}
-    seed.write_entries(tmp_path, entries)
-    await seed.plant(tmp_path, MarkedLedger(ledger, "n0", tmp_path), None, KeyFile(tmp_path))
-    assert {key: each.value for key, each in (await ledger.scan("", "~")).items()} == entries
+    (folder := tmp_path / "seed").mkdir()
+    seed.write_ledger([folder], entries)
+    if not has_key:
+        KeyFile(folder).path.unlink()
+    await seed.plant(folder, MarkedLedger(ledger, "n0", tmp_path), None, KeyFile(tmp_path))
+    (keyring := Keyring(ledger, KeyFile(tmp_path))).join("n0", None, None)
+    await keyring.file.load()
+    planted = await EncryptedLedger(ledger, keyring).scan("", "~")
+    assert {key: each.value for key, each in planted.items() if key != KEY_IN_USE} == entries
+    assert not list(folder.iterdir())
 
 
 async def test_no_flipped_bit_in_a_nodes_mark_passes_for_an_old_ledger(tmp_path, ledger):

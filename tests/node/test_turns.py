@@ -7,22 +7,23 @@ import pytest
 from shoal.node.http import records as api_records
 from shoal.node.http.records import SLICE_BYTES, SLICE_LINES
 from shoal.node.turns import Turns
+from shoal.records.folding import IdForm
 from shoal.records.parse import parse
 from shoal.records.receipt import Receipt
 
 
 @pytest.fixture
 def lines_in_each_turn(monkeypatch):
-    async def save(parts, parsed, token, sender):
+    async def save(parts, parsed, token, sender, may_collect):
         return Receipt(0, 0, [])
 
     async def count(bodies):
-        keeper = SimpleNamespace(calendar=SimpleNamespace(page=SimpleNamespace(level=5)))
+        keeper = SimpleNamespace(calendar=SimpleNamespace(page=SimpleNamespace(id_form=IdForm.SPELT)))
         parts, lines, turn = SimpleNamespace(parsing=Turns(), keeper=keeper), Counter(), 0
 
-        def counted(body, first_line, trims):
+        def counted(body, first_line, ids):
             lines[turn] += body.count(b"\n")
-            return parse(body, first_line, trims=trims)
+            return parse(body, first_line, ids=ids)
 
         monkeypatch.setattr(api_records, "parse", counted)
         saves = asyncio.gather(

@@ -1,4 +1,4 @@
-"""Checks Shoal's promises from outside. See docs/promises.md."""
+"""Checks Shoal's promises from outside. See docs/internals/testing.md."""
 
 import argparse
 import asyncio

@@ -1,4 +1,4 @@
-"""What docs/access.md and docs/operating.md promise under faults: revoked tokens stop, and webhooks are called."""
+"""What docs/access.md and docs/events.md promise under faults: revoked tokens stop, and webhooks are called."""
 
 from tests.promises.counting import describe
 

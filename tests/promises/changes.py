@@ -6,12 +6,13 @@ import secrets
 
 from aiohttp import web
 
+from shoal.compat import NEWEST_LEVEL
 from shoal.deploy.local.ports import Ports
-from shoal.windows.levels import NEWEST_LEVEL
 from tests.promises import single_faults
 from tests.promises.access import TRUSTED_FOR_S
 from tests.promises.history import now
-from tests.promises.machines import PATIENCE_S, released_source
+from tests.promises.machines import PATIENCE_S
+from tests.support.release import RELEASE_0_6, release_source
 
 FOUNDERS, NEWCOMERS = 4, 3
 
@@ -40,7 +41,7 @@ async def rolling_upgrade(stage):
     """Half of the nodes move from the last release to this one and back, in turn. Then all move, and it is finished."""
     stage.client.write("upgraded", at=0)  # the last release is held to every check of counting
     this = {node.name: node.argv for node in stage.nodes}
-    last = {name: ["env", f"PYTHONPATH={released_source(stage.site)}", *argv] for name, argv in this.items()}
+    last = {name: ["env", f"PYTHONPATH={release_source(RELEASE_0_6)}", *argv] for name, argv in this.items()}
     half = stage.nodes[: len(stage.nodes) // 2]
     for nodes, argvs in ((half, this), (half, last), (stage.nodes, this)):
         for node in nodes:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 
 from tests.promises.counting import describe
 
@@ -52,19 +53,30 @@ def no_outage_is_invented(history, oracle):
     """A window is down only in an outage, and an outage has a stretch in which nothing was acknowledged.
 
     An outage may begin or end in the middle of a slot. That slot is down only if it never opened, and so took nothing.
+    In a trial that was cut short, a result may be newer than the last status, which speaks only for its closed slots.
+    The outage of any later slot began after those, or is a listed one that went on. So acknowledgements stopped there.
     """
     statuses = history.answered("status")
     outages = statuses[-1]["answer"].get("outages", ()) if statuses else ()
+    is_cut_short = statuses and not history.of("settled")
+    known_to = statuses[-1]["answer"].get("closed_through", math.inf) if is_cut_short else math.inf
     acknowledged = sorted(call["ended"] for call in history.answered("send"))
+
+    def had_no_pause(start, end):
+        times = [start, *(at for at in acknowledged if start < at < end), end]
+        return max(later - earlier for earlier, later in itertools.pairwise(times)) < DOWN_AFTER_S / 2
+
     for outage in outages:
-        times = [outage["from"], *(at for at in acknowledged if outage["from"] < at < outage["to"]), outage["to"]]
-        if max(later - earlier for earlier, later in itertools.pairwise(times)) < DOWN_AFTER_S / 2:
+        if had_no_pause(outage["from"], outage["to"]):
             yield f"{outage} is listed as an outage, and records were acknowledged all through it"
     for call in history.results():
         windows = call["answer"]["coverage"]["windows"]
         for slot in {each["start"] for each in windows if each["state"] == "down"}:
             end = slot + oracle.window_s
-            if not any(outage["from"] < end and slot < outage["to"] for outage in outages):
+            if slot >= known_to:
+                if had_no_pause(min([known_to, *(it["from"] for it in outages if it["to"] > known_to)]), call["ended"]):
+                    yield f"{describe(call)} has the slot {slot} as down, and records were acknowledged all the time"
+            elif not any(outage["from"] < end and slot < outage["to"] for outage in outages):
                 yield f"{describe(call)} has the slot {slot} as down, outside every outage"
             elif not _covers(outages, slot, end) and any(each["records"] for each in windows if each["start"] == slot):
                 yield f"{describe(call)} has the slot {slot} as down, though it took records beside the outage"

@@ -210,12 +210,7 @@ def local_site(folder, etcd, nodes=NODES, flags=(), environment=None):
 
 def released_site(folder, etcd, nodes, commit=RELEASE_0_1):
     """A local site that an earlier release runs."""
-    return local_site(folder, etcd, nodes, environment=release_environment(folder / "release", commit))
-
-
-def released_source(site):
-    """Where `released_site` has unpacked its release."""
-    return site.directory.parent / "release" / "src"
+    return local_site(folder, etcd, nodes, environment=release_environment(commit))
 
 
 def limit_memory():

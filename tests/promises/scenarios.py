@@ -21,7 +21,7 @@ from tests.promises import (
 from tests.promises.hosts import loopback_site
 from tests.promises.machines import NODES, limit_memory, local_site, released_site, small_disks, three_regions
 from tests.promises.network import networked_site
-from tests.support.release import RELEASE_0_1, RELEASE_0_2, RELEASE_0_4, RELEASE_0_5
+from tests.support.release import RELEASE_0_1, RELEASE_0_2, RELEASE_0_6
 
 SQLITE, ETCD = ("sqlite",), ("etcd",)
 BOTH = SQLITE + ETCD
@@ -84,14 +84,13 @@ def _ordeal(*faults, nodes=NODES, site=_for_ordeals, soak_only=()):
     return Scenario(play, one_at_a_time=False, site=site, ledgers=ETCD, nodes=nodes, soak_only=soak_only)
 
 
-def _rolling_upgrade(nodes, soak_only, commit=RELEASE_0_5):
-    site = partial(released_site, commit=commit)
-    return Scenario(changes.rolling_upgrade, site=site, nodes=nodes, soak_only=soak_only, starts_on=commit)
+def _rolling_upgrade(nodes, soak_only):
+    site = partial(released_site, commit=RELEASE_0_6)
+    return Scenario(changes.rolling_upgrade, site=site, nodes=nodes, soak_only=soak_only, starts_on=RELEASE_0_6)
 
 
 SCENARIOS = {
     "small-rolling-upgrade": _rolling_upgrade(NODES, soak_only=ETCD),
-    "small-rolling-upgrade-from-0.4": _rolling_upgrade(NODES, soak_only=ETCD, commit=RELEASE_0_4),
     "random-single-faults": Scenario(single_faults.at_random, soak_only=BOTH),
     "random-joint-faults": Scenario(joint_faults.at_random, one_at_a_time=False, soak_only=BOTH),
     "ordeals-with-hubs": _ordeal(

@@ -34,6 +34,7 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.promises.soak", description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", required=True, metavar="N")
     parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="SCENARIO")
+    parser.add_argument("--untested", action="store_true", help="only the trials that `make test` leaves out")
     parser.add_argument("--ledger", choices=["sqlite", "etcd"], help="default: both")
     parser.add_argument("--rate", type=float, default=RATE, help="messages a second, each sighted about twice")
     parser.add_argument("--nodes", type=int, default=0, help="at least this many in each cluster; over 16 have hubs")
@@ -45,7 +46,7 @@ def main():
         for seed in arguments.seeds
         for name in arguments.only
         for ledger in SCENARIOS[name].ledgers
-        if arguments.ledger in (None, ledger)
+        if arguments.ledger in (None, ledger) and (ledger in SCENARIOS[name].soak_only or not arguments.untested)
     ]
     with ProcessPoolExecutor(arguments.jobs) as pool:
         passed = list(pool.map(_attempt, *zip(*trials, strict=True)))

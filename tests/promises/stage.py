@@ -28,6 +28,7 @@ class Stage:
         return self.site.etcd
 
     def note(self, what):
+        print(f"{now():.2f} {what}", flush=True)
         self.client.write("fault", at=now(), what=what)
 
     @contextlib.contextmanager

@@ -7,11 +7,13 @@ import pytest
 
 from tests.promises.checker import PROMISES, violations
 from tests.promises.history import FORMAT, History
+from tests.promises.oracle import Oracle
 from tests.promises.out_of_time import CUT_OFF, NO_ANSWER, only_ran_out_of_time
 
 SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
 LONG = 100_000_000_001
+FULL_DISKS = "filled every disk", "started them"
 FEWER_LANES = {"before": 140, "lanes": 2}
 
 
@@ -367,6 +369,21 @@ def test_an_outage_and_a_failure_may_be_shown_as_such():
     assert caught(fail_first_version(add_outage(honest()))) == {"no_range_fails"}
 
 
+@pytest.mark.parametrize(("closed_through", "is_settled"), [(130, False), (140, False), (130, True)])
+def test_only_a_trial_that_was_cut_short_may_have_a_window_down_after_its_last_status(closed_through, is_settled):
+    answer(events := add_outage(honest()), "status").update(outages=[], closed_through=closed_through)
+    if not is_settled:
+        del events["settled"]
+    assert ("no_outage_is_invented" in caught(events)) == (is_settled or closed_through > 130)
+
+
+def test_not_even_then_if_records_were_acknowledged_all_the_time():
+    answer(events := add_outage(honest()), "status").update(outages=[], closed_through=130)
+    del events["settled"]
+    events |= {at: call("send", at, 2, {"saved": 1, "late": 1, "rejected": []}) for at in range(131, 154, 3)}
+    assert "no_outage_is_invented" in caught(events)
+
+
 def test_an_outage_may_begin_in_the_middle_of_a_slot_that_never_opened():
     assert caught(begin_outage_in_a_slot(honest())) == set()
 
@@ -488,6 +505,21 @@ def test_a_settled_run_is_excused_only_what_was_put_off_every_time(spoil, is_onl
 
 def test_a_node_that_is_away_may_be_listed_as_down():
     assert caught(add_drill(honest())) == set()
+
+
+@pytest.mark.parametrize(
+    ("node", "cleared_at", "is_excused"), [("n0", 126, True), ("n0", 124, False), ("n1", 124, True)]
+)
+def test_a_late_record_may_pass_over_slots_only_while_its_node_lists_full_disks(node, cleared_at, is_excused):
+    """Carol's line is acknowledged by n0 at 125, and the version that reads through 140 lacks it."""
+    events = honest() | {what: {"kind": "fault", "at": 120, "what": what} for what in FULL_DISKS}
+    answer(events, "status")["troubles"] = []
+    events["cleared"] = call("status", cleared_at, None, answer(events, "status") | {"now": cleared_at}) | {
+        "node": node
+    }
+    oracle = Oracle(History(list(events.values())))
+    (carol,) = (each for each in oracle.messages if each.name == "carol")
+    assert oracle.saved_by(carol, 150) and oracle.saved_by(carol, 140) != is_excused
 
 
 def test_overlapping_calls_may_see_either_version():

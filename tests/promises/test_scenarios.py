@@ -1,17 +1,16 @@
 """Real processes fail under load, and every promise must hold for what clients saw."""
 
-import fcntl
 import json
 import os
 import shutil
 import subprocess
 import sys
 
-import psutil
 import pytest
 
 from tests.promises import trial
-from tests.promises.machines import local_site
+from tests.promises.cores import room_for
+from tests.promises.machines import NODES, local_site
 from tests.promises.scenarios import SCENARIOS
 from tests.support.etcd import require_etcd
 from tests.support.release import require_release
@@ -22,19 +21,19 @@ MAY_RUN_OUT_OF_TIME = {"short-of-cpu": 600}
 TRIALS = [(name, ledger) for name, each in SCENARIOS.items() for ledger in each.ledgers if ledger not in each.soak_only]
 
 
+pytestmark = pytest.mark.timeout(func_only=True)  # the wait for cores does not count
+
+
 @pytest.fixture(autouse=True)
-def two_cores(tmp_path_factory):
-    """A cluster under load needs two cores, so workers take turns where there are fewer than that for each."""
-    cores = len(os.sched_getaffinity(0)) if psutil.LINUX else os.cpu_count()
-    turn = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % max(1, cores // 2)
-    with (tmp_path_factory.getbasetemp().parent / f"promises-{turn}.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+def cores(request, tmp_path_factory):
+    nodes = SCENARIOS[request.getfixturevalue("name")].nodes if "name" in request.fixturenames else NODES
+    with room_for(nodes, tmp_path_factory.getbasetemp().parent):
         yield
 
 
 def with_time_to_check(name, ledger):
-    marks = [pytest.mark.timeout(2 * MAY_RUN_OUT_OF_TIME[name])] if name in MAY_RUN_OUT_OF_TIME else []
-    return pytest.param(name, ledger, marks=marks)
+    limit_s = MAY_RUN_OUT_OF_TIME.get(name)
+    return pytest.param(name, ledger, marks=[pytest.mark.timeout(2 * limit_s, func_only=True)] if limit_s else [])
 
 
 @pytest.mark.parametrize(("name", "ledger"), [with_time_to_check(*each) for each in TRIALS])

@@ -15,12 +15,12 @@ import psutil
 from tests.promises.checker import figures, report, violations
 from tests.promises.cores import reserved
 from tests.promises.history import History, now
-from tests.promises.machines import NODES
+from tests.promises.machines import NODES, for_each
 from tests.promises.out_of_time import CUT_OFF, only_ran_out_of_time
 from tests.promises.recorder import RATE, recording
 from tests.promises.scenarios import SCENARIOS
 from tests.promises.stage import Stage
-from tests.support.release import RELEASE_0_2, RELEASE_0_5, release_environment
+from tests.support.release import RELEASE_0_2, RELEASE_0_5, RELEASE_0_6, release_environment
 
 ROOT = Path(__file__).parents[2]
 ISOLATED = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -52,7 +52,7 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
     path, argv = folder / "history.jsonl", ISOLATED * scenario.needs_root + argv
     with (folder / "trial.log").open("w+") as log:
         try:
-            status = subprocess.run(argv, cwd=ROOT, stdout=log, stderr=log, timeout=within_s).returncode
+            status = _run_with_its_cluster(argv, log, within_s)
             log.seek(0)
             trouble = log.read()[-2000:] if status else ""
         except subprocess.TimeoutExpired:
@@ -69,6 +69,17 @@ def run(name, ledger, seed, folder, rate=RATE, least_nodes=0, released="", withi
     return outcome
 
 
+def _run_with_its_cluster(argv, log, within_s):
+    """A trial that is cut off says how far it had come, and takes its cluster with it."""
+    with psutil.Popen(argv, cwd=ROOT, stdout=log, stderr=log) as process:
+        try:
+            return process.communicate(timeout=within_s) and process.returncode
+        except BaseException:
+            print(Path(log.name).read_text()[-4000:])
+            for_each([process, *process.children(recursive=True)], psutil.Process.kill)
+            raise
+
+
 def _note_margin(label, took_s, outcome):
     """Adds a line to the file that TRIAL_MARGINS names. Sorted, its last lines are the trials closest to a time-out."""
     if path := os.environ.get("TRIAL_MARGINS"):
@@ -78,9 +89,10 @@ def _note_margin(label, took_s, outcome):
 
 
 async def _play(scenario, site, seed, folder, rate, released):
+    gave_up = None
     async with recording(site.directory, folder / "history.jsonl", seed, rate) as recorder:
         recorder.traffic.as_released = bool(commit := released or scenario.starts_on)
-        recorder.traffic.has_slow_relay = not commit or commit == RELEASE_0_5
+        recorder.traffic.has_slow_relay = not commit or commit in (RELEASE_0_5, RELEASE_0_6)
         recorder.sends_wrong_tokens = commit != RELEASE_0_2  # they freeze it, which would hide its other faults
         stage = Stage(site, recorder, seed)
         if scenario.on_one_core:
@@ -91,8 +103,14 @@ async def _play(scenario, site, seed, folder, rate, released):
             recorder.is_drill = True
             recorder.client.write("drill", at=now())
         await scenario.play(stage)
-        await stage.healthy()
+        try:
+            await stage.healthy()
+        except TimeoutError as error:
+            gave_up = error  # the trial has failed, and the read-back tells whether it was only slow
         await asyncio.sleep(stage.window_s)  # those who came back serve a whole window of traffic
+    print(f"{now():.2f} read back", flush=True)
+    if gave_up:
+        raise gave_up
 
 
 def _main(name, ledger, seed, folder, rate, nodes, released):
@@ -104,7 +122,7 @@ def _main(name, ledger, seed, folder, rate, nodes, released):
     if scenario.on_one_core and psutil.LINUX:
         os.sched_setaffinity(0, reserved(int(nodes) // NODES))
     if released:
-        os.environ.update(release_environment(Path(folder, "release"), released))
+        os.environ.update(release_environment(released))
     with scenario.site(Path(folder), ledger == "etcd", int(nodes)) as site:
         asyncio.run(_play(scenario, site, int(seed), Path(folder), float(rate), released))
 

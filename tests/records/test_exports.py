@@ -32,7 +32,7 @@ def said(messages):
 DOCUMENTS = {
     "Slack": (
         [
-            {"type": "message", "subtype": "channel_join", "user": "U2", "text": "joined", "ts": "1768471100.000200"},
+            {"type": "message", "subtype": "channel_topic", "user": "U2", "text": "topic", "ts": "1768471100.000200"},
             {"type": "message", "user": "U1", "text": "hi you", "ts": "1768471200.000000", "blocks": [{}]},
         ],
         ("", "u1", ""),
@@ -237,10 +237,10 @@ def test_analyze_takes_the_flags(where):
 
 
 def test_notices_that_are_left_out_are_counted(read, notes):
-    joined = DOCUMENTS["Slack"][0][0]
-    for content in (json.dumps([joined, *DOCUMENTS["Slack"][0]]), json_lines([joined, *DOCUMENTS["Slack"][0]])):
+    notice = DOCUMENTS["Slack"][0][0]
+    for content in (json.dumps([notice, *DOCUMENTS["Slack"][0]]), json_lines([notice, *DOCUMENTS["Slack"][0]])):
         assert len(read(content)) == 1
-        assert notes.pop().endswith("export: left out 2 notices of joins, leaves and pins")
+        assert notes.pop().endswith("export: left out 2 notices of gifts, pins and the like")
 
 
 @pytest.mark.parametrize("place", [0, 777, 2000])

@@ -6,12 +6,14 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from shoal.records.parse import LONGEST_LINE_BYTES, parse
+from shoal.records.parse import parse
 from shoal.records.readers.files import BadFile, chunks
+from shoal.records.receipt import LONGEST_LINE_BYTES
 from shoal.records.record import Alias, Message, decode
+from shoal.records.spelling import with_spelling
 
 HEADER = "id,ts,room,user,text\n"
-HELLO = Message("alice", "007", 1767225612.5, "#a", 'hi, "you"; é')
+HELLO = Message("alice", "007", 1767225612.5, "#a", 'hi, "you"; é', with_spelling("", "Alice"))
 HELLO_CELL = '"hi, ""you""; é"'
 
 

@@ -68,10 +68,10 @@ def test_a_slack_folder_is_read_as_it_is_with_one_line_for_each_remark(tmp_path)
     others = {"users.json": [{"id": f"U{n}", "name": "ann"} for n in range(9)], "channels.json": [{"id": "C1"}]}
     write(tmp_path, days | others | {"general/cat.png": "?", ".hidden/x.json": "{", "canvases.json": []})
     messages, notes = read([tmp_path])
-    assert sorted(each.room for each in messages) == ["general"] * 10 + ["random"] * 10
+    assert sorted(each.room for each in messages) == ["general"] * 11 + ["random"] * 11  # each has one join
     assert [note.replace(f"{tmp_path}/", "") for note in notes] == [
         "passed over users.json and 1 other file, in which no message was found",
-        "general/2026-01-15.json and 19 other files: left out 20 notices of joins, leaves and pins",
+        "general/2026-01-15.json and 19 other files: read 20 notices as joins and parts, which are not messages",
     ]
     assert json.loads(shoal("analyze", tmp_path, "--central", "--json").stdout)["messages"] == 20
 

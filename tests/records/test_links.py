@@ -7,13 +7,20 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
+from shoal.collectives.threads import run_team
 from shoal.detector.findings import Group
+from shoal.detector.index.spelling import parted, with_run_ons
 from shoal.records.keywords import keyword_hash, keywords, usual_spelling
-from shoal.records.typed_terms import as_read_now, run_on_links, typed_keywords
+from shoal.records.link_readings import run_on_links
+from shoal.records.question import Question
+from shoal.records.typed_terms import as_read_now, typed_keywords
 from tests.casework.test_rules import WORDS, conduct, rule_for
+from tests.detector.test_quoters import KINDS
 from tests.native import plain_keywords
 from tests.native.plain_characters import SKELETONS, SPELLINGS
 from tests.native.scanning import LINKS, SITES
+from tests.support.chat import START
+from tests.support.reporters import LURES, Raid, ordinary_chat, raided
 from tests.support.web_links import some_link, wrapped
 
 
@@ -36,6 +43,8 @@ from tests.support.web_links import some_link, wrapped
         ("https://bad.example。QQ https://bad。example", "bad.example qq bad.example"),
         ("(https://w.example/Up_(film)) https://w.example/제2차", "w.example/Up_(film) w.example/제2차"),
         ("https://t.example/name_ https://t.example/w?a[]=1&v=2", "t.example/name_ t.example/w?v=2"),
+        ("https://ok.example@bad%2Eexample/a https://b.example:000081/c", "bad.example/a b.example:81/c"),
+        ("get glim[m](<https://a.example>)er <https://b.example|d>rop", "get glimmer drop a.example b.example"),
         ("http://0x7f.1 http://[0::1]:81/x xn--e1afmkfd.xn--p1ai", "127.0.0.1 [::1]:81/x пример.рф"),
     ],
 )
@@ -116,6 +125,12 @@ def test_a_rule_tells_pages_apart_that_differ_only_in_another_script(ours, their
     assert not conduct(keywords(theirs), theirs).keeps_to(rule, 1)
 
 
+def posting(text):
+    """A group whose members all post the text, as a result shows it."""
+    words, run_ons = parted(with_run_ons(keywords(text), text))
+    return Group(members=["a"], keywords=words, run_on_links=run_ons, rooms=[], score=1)
+
+
 def test_a_verdict_on_one_anchored_page_covers_no_other_and_one_that_lacks_the_anchor_still_holds():
     group = Group(members=["a"], keywords=keywords("https://chat.example/#/ours"), rooms=[], score=1)
     for link, is_departed in ("chat.example", False), ("chat.example/#/ours", False), ("chat.example/#/a", True):
@@ -159,7 +174,7 @@ def test_a_verdict_of_an_earlier_release_still_covers_a_link_that_another_addres
 def test_a_verdict_and_a_rule_in_ascii_tell_pages_apart_that_differ_only_in_another_script(ours, theirs):
     stored = *WORDS, f"pages.example/2024{ours}"
     ours, theirs = (f"{' '.join(WORDS)} https://pages.example/2024{end}" for end in (ours, theirs))
-    same, other = (Group(members=["a"], keywords=keywords(text), rooms=[], score=1) for text in (ours, theirs))
+    same, other = map(posting, (ours, theirs))
     ours_now = Basis(1, 0, 900, (), tuple(same.keywords), 1).with_links_in([("a", ours)])
     for basis in ours_now, Basis(1, 0, 900, (), stored, 1):
         assert basis.is_departed_from(other, 1800) and not basis.is_departed_from(same, 1800)
@@ -168,7 +183,22 @@ def test_a_verdict_and_a_rule_in_ascii_tell_pages_apart_that_differ_only_in_anot
     assert not conduct(other.keywords, theirs).keeps_to(replace(rule_for(WORDS), links=("pages.example/2024",)), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keywords do not say that a word touches a link.")
-def test_a_verdict_on_a_bare_link_covers_no_page_that_goes_on_in_another_script():
-    group = Group(members=["a"], keywords=[*WORDS, *keywords("https://pages.example/2024赠品")], rooms=[], score=1)
-    assert Basis(1, 0, 900, (), (*WORDS, "pages.example/2024"), 1).is_departed_from(group, 1800)
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "words", [" ".join(WORDS), "欢迎大家参加本周的抽奖活动每人都有机会获得丰厚奖励先到先得送完为止"]
+)
+def test_a_verdict_on_a_bare_link_covers_no_page_that_goes_on_in_another_script(kind, words, monkeypatch):
+    (seconds, detect), groups = KINDS[kind], []
+
+    def found_in(table):
+        return run_team(1, lambda team: detect(table, Question(START, START + seconds), team, set()))[0].groups
+
+    for end in "", "赠品":
+        monkeypatch.setitem(LURES, "page", f"{words} https://pages.example/2024{end}")
+        table, _, _ = raided(ordinary_chat(seconds), Raid("page", 40, 2, 0, reporters=0), START, 0)
+        groups += found_in(table)
+    bare, longer = groups
+    assert longer.run_on_links == ["pages.example/2024赠品"] and not bare.run_on_links
+    ruled, ruled_longer = (Basis(1, 0, 900, (), tuple(each.said), len(each.members)) for each in groups)
+    assert ruled.is_departed_from(longer, 1800)
+    assert not ruled.is_departed_from(bare, 1800) and not ruled_longer.is_departed_from(longer, 1800)

@@ -4,8 +4,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shoal.records.parse import LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, parse
+from shoal.records.folding import LONGEST_NAME
+from shoal.records.parse import LONGEST_TEXT, parse
+from shoal.records.receipt import LONGEST_LINE_BYTES
 from shoal.records.record import Alias, Message, decode, stable_hash
+from shoal.records.spelling import with_spelling
 
 GOOD = {"id": "m1", "ts": 1767225612.4, "relay": "r1", "room": "#Docks", "user": "Alice", "text": "See you"}
 ABSENT = object()
@@ -26,7 +29,7 @@ def test_columns_run_in_parallel_and_blank_lines_are_numbered():
     alias = b'{"ts": 5, "user": "Guest41", "same_as": "ALICE"}'
     parsed = parse(b"\xef\xbb\xbf" + line(extra={"a": [1]}) + b"\r\n\n \r\nnonsense\n" + alias, first_line=11)
     assert list(map(decode, parsed.records)) == [
-        Message("alice", "m1", 1767225612.4, "#Docks", "See you"),
+        Message("alice", "m1", 1767225612.4, "#Docks", "See you", with_spelling("", "Alice")),
         Alias("guest41", 5.0, "alice"),
     ]
     assert parsed.ts.tolist() == [1767225612.4, 5.0]

@@ -38,7 +38,7 @@ def test_somebody_who_comments_on_what_they_share_has_only_their_own_words(read)
 
 @pytest.mark.parametrize("message", [DISCORD, row(0, text="")])
 def test_words_in_a_place_that_is_not_declared_are_named_with_the_map_that_reads_them(read, notes, message):
-    content = json.dumps([row(1), message | {"embeds": [{"url": "x"}, {"description": "free coins"}]}])
+    content = json.dumps([row(1), message | {"cards": [{"url": "x"}, {"description": "free coins"}]}])
     assert read(content)[1].text == ""
     (advised,) = [note.partition("--map text=")[2].split()[0] for note in notes if "1 row with no text" in note]
     assert read(content, names={"text": f"text+{advised}"})[1].text == "free coins"

@@ -41,7 +41,7 @@ def test_a_file_with_one_id_and_title_is_one_room_either_way(read):
 def test_ids_that_differ_in_case_may_be_two_accounts_or_two_spellings_and_are_one_person_with_a_warning(read, notes):
     assert {each.user for each in read("ts,user,text\n5,Ann,x\n5,ann,y\n")} == {"ann"} and not notes
     assert {each.user for each in read("ts,user_id,text\n5,UCab,x\n5,UCAB,y\n5,UCAB,z\n")} == {"ucab"}
-    assert "read 1 user id as the same person as an id that differs only in case" in notes[-1]
+    assert "without --exact-ids, Shoal takes 1 user id for an id that differs only in case" in notes[-1]
 
 
 def test_a_reply_without_an_id_may_be_a_preview_of_another_line_and_is_left_out_with_a_note(read, notes):

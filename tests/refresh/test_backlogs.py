@@ -22,6 +22,7 @@ from tests.simulation.convergence import converge
 from tests.simulation.disk import Platter
 from tests.simulation.faults import in_force
 from tests.simulation.history import counted_in
+from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
 from tests.simulation.weather import Storm
 from tests.simulation.world import EPOCH, World
@@ -88,6 +89,29 @@ def test_reissues_get_their_turn_when_refreshes_leave_no_time(monkeypatch):
 
     monkeypatch.setattr(retention, "LONGEST_WAIT_S", 50)
     perform(script, retain_s=20)
+
+
+def test_a_range_that_awaits_a_slow_clocks_copies_is_reissued_once_and_not_also_before(monkeypatch):
+    async def count(self, job, count=Node._count):
+        jobs.append((job.kind, job.question.end, job.read_through))
+        if (result := await count(self, job)) and job.kind == "refresh":
+            result.coverage.awaits_until = result.end + 8
+        return result
+
+    async def script(world):
+        await asyncio.sleep(35)  # past every allowance for starting up
+        clients, node = Clients(world), world.ready()[0]
+        end = quick.tile_end(quick.end_after(int(clients.now())))
+        while (now := clients.now()) < end + 30:
+            lines = [clients.line(now), *[clients.line(end - 1.0)] * (end + 1 < now < end + 7)]
+            assert await clients.send(node, lines)
+            await asyncio.sleep(1)
+        await converge(world)
+        assert [job for job in jobs if job[1] == end] == [("refresh", end, end), ("reissue", end, end + 8)]
+
+    jobs, quick = [], Settings(lanes=1, window_s=2, every_s=2, horizon_s=40, grace_s=0.5)
+    monkeypatch.setattr(Node, "_count", count)
+    World(0, quick, 3).run(script)
 
 
 def test_a_slot_that_was_opened_before_an_outage_is_down_too():

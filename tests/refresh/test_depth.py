@@ -1,9 +1,10 @@
-"""A refresh waits for few hops in a row, however large the team and however long a chain of renames."""
+"""A refresh takes few hops and bytes, however large the team and however long a chain of renames."""
 
 from collections import defaultdict
 
 import pytest
 
+from shoal.collectives.star import Star, reducers_for
 from shoal.identity.nearby import Nearby
 from shoal.records.record import Alias, Heard, stable_hash
 from shoal.refresh.work.examine import Holdings, examine
@@ -11,7 +12,10 @@ from shoal.windows.settings import Settings
 from tests.support.chat import PERIOD, START, Chat
 from tests.support.turns import run_in_turn
 
-MOST_HOPS = 80
+MOST_HOPS = 89
+"""With the longest chain, and with too few users for the root to finish alone. An exchange takes three."""
+MOST_BYTES_A_SEAT = 100_000
+"""Nearly all of this is what every seat costs, however little it holds."""
 CHAIN = 1000
 
 
@@ -40,13 +44,14 @@ def examined(traffic, seats):
         holdings = Holdings([own], known[team.seat], heard, [], Nearby(PERIOD.start, PERIOD.end))
         return examine(holdings, PERIOD, Settings(lanes=seats), team)
 
-    return run_in_turn(seats, work)[0]
+    return run_in_turn(seats, work, Star.around([""] * seats, range(reducers_for(seats))))[0]
 
 
 @pytest.mark.parametrize("seats", [400, 1000])
 def test_a_refresh_takes_few_hops(traffic, seats):
     result, central = examined(traffic, seats), examined(traffic, 1)
     assert 0 < result.cost.hops <= MOST_HOPS
+    assert sum(result.cost.bytes.values()) <= MOST_BYTES_A_SEAT * seats
     assert sorted(traffic[2]) in [group.members for group in result.groups]
     assert [group.members for group in result.groups] == [group.members for group in central.groups]
     assert (result.messages, result.other_names) == (central.messages, central.other_names)

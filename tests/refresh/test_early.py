@@ -33,7 +33,7 @@ cores._whole = lambda _: {cores}
 """
 READY_AND_PATIENT = """
 import shoal.refresh.work.region as region, shoal.runtime.processes.pool as pool
-region.LEAST_KEPT_WHOLE = pool.REMADE_BYTES_A_SECOND = 1
+region.LARGE_FROM = pool.REMADE_BYTES_A_SECOND = 1
 """
 
 
@@ -58,9 +58,9 @@ def pass_early(cluster, pids, records, team=3, end=END, state="done"):
     """Saves the records before the last window, and then the rest. Returns the processes of the pass in between."""
     cluster.save([each for each in records if each["ts"] < end - 150])
     cluster.close_through(end - 150)
-    wait_for(lambda: len(pids(kind="early", end=end, team=team, state=state)) == team, "an early pass")
+    wait_for(lambda: len(pids(kind="early", end=end, state=state)) == team, "an early pass")
     cluster.save([each for each in records if each["ts"] >= end - 150])
-    return pids(kind="early", end=end, team=team)
+    return pids(kind="early", end=end)
 
 
 def assert_as_afresh(cluster, result):
@@ -127,13 +127,11 @@ def test_a_mate_is_ready_for_a_seat_that_is_lost_in_mid_analysis_and_the_others_
     )
     pids = spy(fault=lose, more=READY_AND_PATIENT)
     with rig(3, clock=START) as cluster:
-        early = pass_early(cluster, pids, records := chatter(300) + bots(1))
-        wait_for(lambda: len(pids(kind="early", team=1, state="done")) == 3, "the mates to be ready")
+        early = pass_early(cluster, pids, records := chatter(300) + bots(1), team=6)
         cluster.close_through(END)
         result = cluster.latest()
-        assert (result["cost"]["attempts"], result["messages"]) == (2, len(records))
-        finished = pids(kind="result", state="done", known=True)
-        assert (len(finished & early), len(finished & pids(kind="early", team=1))) == (2, 1)
+        assert (result["cost"]["attempts"], result["messages"]) == (1, len(records))
+        assert len(pids(kind="result", known=True) & early) >= 4 and pids(kind="result", known=False) == set()
         assert_as_afresh(cluster, result)
 
 

@@ -26,12 +26,12 @@ def examine(clocks=(), measures_from=None, unless=None):
     return examining.examine(holdings, Question(0, 900), Settings(lanes=1), Team.solo(), unless)
 
 
-async def reissued(head, meanwhile=None):
+async def reissued(head, overtaken=None):
     """The head after the range that ends at 900 is made again, from the same records as its last version."""
-    settings, archive = Settings(lanes=1), AsyncMock()
+    settings, archive = Settings(lanes=1), AsyncMock(head=head)
     archive.advance.side_effect = lambda head, after, also=None: after
     archive.newest_of_tiles.return_value = dict.fromkeys(range(900, head.done + 1, 900))
-    page = Mock(settings=settings, level=6, floor=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
+    page = Mock(settings=settings, floor=0, erasure_step=0, opened_in=lambda *_: [0], outages_in=lambda *_: [])
     page.is_interim.return_value, page.kept = False, KeptSlots(0)
     page.kept_around.return_value, page.kept_from.return_value = page.kept.run_from(0), 0
     calendar = Mock(settings=settings, page=page, refresh=AsyncMock(return_value=page))
@@ -41,7 +41,7 @@ async def reissued(head, meanwhile=None):
     review = Mock(to_reissue=AsyncMock(return_value=Mock(signature=examine().signature, failure=None)))
     run_job = AsyncMock(side_effect=lambda job: examine(job.clocks, job.measures_from, job.unless))
     ranges = Ranges(calendar, None, archive, review, publisher, run_job, Mock(judged=lambda _: nullcontext()))
-    return await ranges.reissue(head, 900, meanwhile)
+    return await ranges.reissue(head, 900, AsyncMock(return_value=overtaken or head))
 
 
 async def test_a_finding_that_changes_no_count_is_stored_without_a_new_version(monkeypatch):
@@ -69,8 +69,6 @@ async def test_a_range_whose_measurements_keep_changing_stops_changing_the_table
     [(1800, (SINCE,), (900,)), (900, (), (900,)), (1800, (), ()), (1800, (WrongClock("new", 9, 9, 1800, 2700),), ())],
 )
 async def test_a_long_reissue_is_made_again_only_if_the_refreshes_that_overtook_it_may_change_it(done, found, deferred):
-    async def meanwhile(head, examining):
-        return replace(head, done=done + 900, clocks=found)
-
-    head = await reissued(Head(version=2, done=done, stale=(900,)), meanwhile)
+    head = Head(version=2, done=done, stale=(900,))
+    head = await reissued(head, replace(head, done=done + 900, clocks=found))
     assert (head.stale, head.deferred) == ((), deferred)

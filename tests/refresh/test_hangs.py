@@ -25,15 +25,19 @@ def test_an_analysis_that_hangs_ends_as_a_failed_period_and_the_next_goes_ahead(
 
 
 HANG_ONCE = """
-import threading, shoal.refresh.lead.attempts as attempts, shoal.refresh.work.seat as seat
+import pathlib, sys, threading, time, shoal.refresh.work.seat as seat
+
+hung = pathlib.Path(__file__).with_name("hung")
 
 def handover(post, member, plan, settings, handover=seat.Handover):
-    if member == plan.root and plan.patience_s == 2:
+    if member == plan.root and sys.orig_argv[-1].endswith(f"{plan.hosts[plan.root]}.json"):
+        hung.touch()
         threading.Event().wait()
+    while not hung.exists():  # so there is no result unless it has hung
+        time.sleep(0.02)
     return handover(post, member, plan, settings)
 
-seat.Handover, patience_s = handover, iter([2, 300])
-attempts.patience_s = lambda job, settings: next(patience_s)
+seat.Handover = handover
 """
 
 
@@ -44,4 +48,4 @@ def test_one_process_that_hangs_fails_no_range(tmp_path, monkeypatch):
         saved = cluster.save(chatter(20))["saved"]
         cluster.close_through(END)
         result = cluster.latest()
-        assert (result["failure"], result["messages"], result["cost"]["attempts"]) == (None, saved, 2)
+        assert (result["failure"], result["messages"], result["cost"]["attempts"]) == (None, saved, 1)

@@ -20,8 +20,8 @@ SETTINGS = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, retain_s=100
 FAILED = Head(done=9000, reviewed=9000, failed=(Failure(2000, "no room", (), 1, 9100),))
 
 
-def page_at(level=6, **fields):
-    return Page(settings=SETTINGS, first=0, closed=899, floor=0, clock=None, level=level, **fields)
+def page_at(**fields):
+    return Page(settings=SETTINGS, first=0, closed=899, floor=0, clock=None, **fields)
 
 
 def slots_on_disks(stage, *machines):
@@ -104,10 +104,6 @@ def test_a_range_that_waits_for_its_reissue_keeps_its_neighbours_and_the_whole_o
     assert retention.to_keep(head, page_at().keeping_only(KeptSlots(799, ((198, 400), (500, 600))))).held == (
         (198, 400),
     )
-
-
-def test_nothing_after_a_failed_range_expires_until_the_upgrade_is_finished():
-    assert retention.to_keep(FAILED, page_at(level=5)) == (198, ())
 
 
 def test_a_search_for_twins_that_has_not_ended_keeps_nothing_that_was_given_up():

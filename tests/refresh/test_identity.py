@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +13,6 @@ from shoal.refresh.archive.passing import MEMORY_PATIENCE_S
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups import filing
 from shoal.refresh.groups.record import RulingSummary
-from shoal.windows.levels import NEWEST_LEVEL
 from tests.simulation.node import Node
 from tests.simulation.stage import WINDOW_S, perform
 from tests.simulation.world import EPOCH
@@ -34,8 +34,8 @@ def one_group(monkeypatch):
 
 @pytest.fixture
 def no_records(monkeypatch):
-    """Each version passes the groups on, as before an upgrade is finished."""
-    monkeypatch.setattr(filing, "RECORDS_LEVEL", NEWEST_LEVEL + 1)
+    """Each version passes the groups on, as it does until the first records have been made."""
+    monkeypatch.setattr(filing.Filing, "_begin", AsyncMock(return_value=None))
 
 
 @pytest.fixture(params=["records", "no_records"])

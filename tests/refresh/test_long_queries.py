@@ -6,6 +6,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
 from operator import xor
+from urllib.parse import urlencode
 
 import pytest
 from playwright.sync_api import expect
@@ -18,6 +19,7 @@ from shoal.traffic.scenario import Scenario
 from tests.identity.test_on_cluster import rename
 from tests.support.browser import browser_page, cells, part
 from tests.support.cluster import PATIENCE_S, json_lines, rig, shoal_json, wait_for
+from tests.support.cluster import shoal as run_shoal
 from tests.support.scripted import START, sighting
 
 END = START + 5400
@@ -26,6 +28,8 @@ import shoal.detector.long_range as long_range
 long_range.MOST_WHOLE = 20_000
 import shoal.refresh.work.stretches as stretches, shoal.casework.members_messages as members
 stretches.STRETCH_RECORDS, members.MOST_IN_FULL = 1, 600
+import shoal.refresh.work.long_query as long_query
+long_query.LONGEST_FOR_MOMENTS_S, long_query.MOST_WHOLE = 5000, 1000
 """
 TWO_CORES = "import shoal.refresh.work.cores as cores; cores._whole = lambda _: 2\n"
 SAME = "messages", "users", "other_names", "nicks", "held_since", "capped", "signature"
@@ -104,6 +108,22 @@ def test_some_rooms_of_a_range_with_odd_ends_have_the_listings_messages_and_peop
     answer, theirs = cluster.query(start, end, rooms=rooms), [each for each in listed if each["room"] in rooms]
     assert answer["rooms"] == {room: sum(each["room"] == room for each in theirs) for room in rooms}
     assert answer["users"] == len({each["user"] for each in theirs})
+
+
+def test_an_answer_says_what_a_bound_made_it_skip(cluster):
+    client = shoal.Client(cluster.directory)
+    [(room, _)] = Counter(each["room"] for each in cluster.messages(START, END)).most_common(1)
+    assert client.query(START, START + 3600, rooms=[room], wait_s=PATIENCE_S).skipped == []
+    [skipped] = client.query(START, END, rooms=[room], wait_s=PATIENCE_S).skipped
+    assert (skipped.bound, skipped.count > 0) == ("timing", True)
+    source = urlencode({"from": START, "to": END, "room": room})
+    graph = cluster.when_sealed("GET", f"/v1/report?{source}&format=graphml").body
+    assert b'<data key="graph_skipped">timing<' in graph
+    asked = "--from", START, "--to", END, "--room", room, "--cluster", cluster.directory
+    assert skipped.reason in run_shoal("query", *asked).stdout
+    with browser_page() as page:
+        page.goto(f"{cluster.url('n1')}/#/coverage?{source}&token={cluster.local.tokens['admin']}")
+        expect(page.locator("main")).to_contain_text(skipped.reason)
 
 
 @pytest.mark.parametrize("end", [START + 900, END])

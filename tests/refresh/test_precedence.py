@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 
+from shoal.collectives.star import Star
 from shoal.records.question import Question
 from shoal.refresh.work import precedence
 from shoal.refresh.work.plan import Job, Plan
@@ -8,7 +9,7 @@ from shoal.refresh.work.precedence import MOST_QUERIES, Precedence
 
 
 def plan(kind, attempt="a"):
-    return Plan(attempt, Job(Question(0, 900), 900, kind), ["n0"], [0], 0)
+    return Plan(attempt, Job(Question(0, 900), 900, kind), ["n0"], [0], 0, Star.of(1))
 
 
 async def test_a_query_stands_still_until_the_last_seat_of_a_refresh_leaves():
@@ -46,23 +47,15 @@ async def test_a_reissue_waits_for_only_part_of_a_short_period(monkeypatch):
     assert (held[0], held[-1]) == (True, False)
 
 
-def test_a_full_node_still_takes_a_second_seat_of_a_running_query():
-    order = Precedence(lambda _: None)
+async def test_a_query_waits_only_for_older_ones_so_that_no_two_nodes_wait_for_each_other():
+    order, names = Precedence(lambda _: None), "bcdefghij"[:MOST_QUERIES]
     with contextlib.ExitStack() as seats:
-        for number in range(MOST_QUERIES):
-            seats.enter_context(order.seated(plan("query", str(number))))
-        assert order.has_room_for(plan("query", "0"))
-        assert not order.has_room_for(plan("query", "another"))
-
-
-def test_a_reissue_stands_still_for_a_refresh_only_on_a_node_that_sheds_work():
-    precedence, kinds = Precedence(lambda _: None), ("refresh", "reissue", "query")
-    assert list(filter(precedence.must_give_way, kinds)) == ["query"]
-    precedence.is_shedding = True
-    assert list(filter(precedence.must_give_way, kinds)) == ["reissue", "query"]
-
-
-def test_a_node_that_sheds_work_does_not_end_the_others_early_pass():
-    precedence = Precedence(lambda _: None)
-    precedence.is_shedding = True
-    assert precedence.has_room_for(plan("early"))
+        for name in names[1:]:
+            seats.enter_context(order.seated(plan("query", name)))
+        with order.seated(plan("query", names[0])):
+            for name in "a", names[-1]:
+                await order.until_its_turn(plan("query", name))
+            newest = asyncio.create_task(order.until_its_turn(plan("query", "z")))
+            await asyncio.sleep(0)
+            assert not newest.done()
+        await newest

@@ -76,47 +76,62 @@ def test_a_node_keeps_only_its_own_tables_if_zones_are_near_or_the_work_is_heavy
 
 
 def heavy_plan(keeper, absent=()):
-    """Checks that no column leaves its zone, and that every present node reads its own lane."""
+    """Checks that no row of reducers leaves its zone, and that every present node reads its own lane."""
     roster, plan = keeper.calendar.roster, plan_for("a", JOB, keeper, absent)
     zone_of = {member.name: member.zone for member in roster.members}
-    for column in range(plan.width):
-        assert len({zone_of[plan.hosts[seat]] for seat in plan.grid.column(column)}) == 1
-    assert set(plan.hosts) == zone_of.keys() - set(absent) and plan.hosts[plan.root] == keeper.name
+    assert all(len({zone_of[plan.hosts[seat]] for seat in row}) == 1 for row in plan.star.rows)
+    assert all(zone_of[plan.hosts[home]] == zone_of[plan.hosts[seat]] for seat, home in enumerate(plan.star.homes))
+    assert set(plan.hosts) == zone_of.keys() - set(absent)
     assert all(plan.hosts[plan.lanes[lane]] == home for lane, home in enumerate(roster.homes) if home not in absent)
     return plan
 
 
-@pytest.mark.parametrize("nodes", [17, 24, 48, 50, 100, 101, 400, 1000])
-def test_three_equal_regions_need_no_spare_seat_and_use_the_links_of_ingest(nodes):
-    keeper = keeper_of("n1", records=HEAVY, nodes=nodes)
-    plan, layout = heavy_plan(keeper), keeper.calendar.placement()
-    assert plan.hosts == layout.names and plan.grid == layout.grid
-
-
-@pytest.mark.parametrize("zones", ["ab", "abcd", "abcde", "aabc", "aaaabbbcc", "aaaaaabbbc"])
-@pytest.mark.parametrize("nodes", [37, 100, 401])
-def test_any_regions_get_columns_of_their_own(zones, nodes):
-    plan = heavy_plan(keeper_of(f"n{zones.index('b')}", zones, records=HEAVY, nodes=nodes), {"n20"})
-    assert len(plan.hosts) <= 1.15 * nodes and max(Counter(plan.hosts).values()) <= 3
+@pytest.mark.parametrize("zones", ["ab", "abc", "abcde", "aabc", "aaaabbbcc", "aaaaaabbbc"])
+@pytest.mark.parametrize("nodes", [17, 37, 100, 401])
+def test_any_regions_get_rows_of_their_own(zones, nodes):
+    heavy_plan(keeper_of(f"n{zones.index('b')}", zones, records=HEAVY / 5, nodes=nodes, trip_s=0.02), {"n12"})
 
 
 @pytest.mark.parametrize("absent", [{"n31"}, {"n31", "n32", "n33"}, {f"n{n}" for n in range(2, NODES, 3)}])
-def test_absent_nodes_lanes_are_read_by_mates_and_shared_evenly_inside_their_regions(absent):
-    keeper = keeper_of("n0", records=HEAVY)
-    plan, layout, load = heavy_plan(keeper, absent), keeper.calendar.placement(), Counter()
-    for lane, seat in enumerate(plan.lanes):
-        assert plan.hosts[seat] in layout.crews[lane] or absent >= set(layout.crews[lane])
-        shares = plan.split.get(lane, [seat])
-        assert set(shares) <= set(plan.grid.column(seat))
-        load.update({plan.hosts[share]: 1 / len(shares) for share in shares})
-    assert max(load.values()) < 1.2 * NODES / (NODES - len(absent))
+def test_absent_nodes_lanes_are_read_by_mates(absent):
+    plan = heavy_plan(keeper_of("n0", records=HEAVY), absent)
+    assert max(Counter(plan.hosts).values()) == 2
 
 
-@pytest.mark.parametrize(("records", "is_whole", "is_ready"), [(1e5, 0, 0), (2.4e6, 1, 1), (3.1e6, 1, 1), (4e6, 0, 0)])
-def test_a_lost_seat_is_shared_out_only_if_it_is_small_or_fits_on_no_mate(records, is_whole, is_ready, monkeypatch):
+def large_plan(lead="n0", slow=frozenset(), absent=()):
+    planner = planner_of(keeper_of(lead, trip_s=0.001, nodes=400))
+    planner.slow_nodes = lambda: slow
+    return planner.plan_for("a", JOB, absent)
+
+
+def test_many_small_seats_have_the_same_reducers_whoever_leads_and_partners_for_the_lead_and_the_root():
+    plan, other = large_plan("n66"), large_plan("n7")
+    assert (plan.star, plan.root) == (other.star, other.root) and len(plan.star.reducers) <= 200
+    assert plan.partners == {plan.root: f"n{plan.root + 1}", 66: "n67"} and min(plan.star.reducers) >= 10
+
+
+def test_seats_of_the_usual_size_all_reduce_on_the_grids_own_links():
+    keeper = keeper_of("n66", trip_s=0.001, records=20_000, nodes=400)
+    star, grid = plan_for("a", JOB, keeper, ()).star, keeper.calendar.placement().grid
+    assert len(star.reducers) == 396 and set(star.peers(100)) <= {*grid.peers(100), *range(396, 400)}
+
+
+@pytest.mark.parametrize("place", [0, 5])
+def test_a_node_that_was_slow_or_is_absent_reduces_nothing_and_no_other_reducer_changes(place):
+    seat = (usual := large_plan().star.reducers)[place]
+    for plan in large_plan("n99", slow={f"n{seat}"}), large_plan("n99", absent={f"n{seat}"}):
+        assert f"n{seat}" not in (plan.hosts[plan.root], *plan.partners.values())
+        assert sum(now != before for now, before in zip(plan.star.reducers, usual, strict=True)) <= 1
+    assert seat in (slowed := large_plan(slow={f"n{seat}"})).partners and seat not in slowed.star.reducers
+
+
+@pytest.mark.parametrize(("records", "fits"), [(1e5, True), (3.1e6, True), (4e6, False)])
+def test_a_mate_gets_ready_for_a_second_seat_only_if_it_has_the_memory(records, fits, monkeypatch):
     monkeypatch.setattr("shoal.refresh.work.region.memory_limit", lambda: 8e9)
-    keeper = keeper_of("n0", zones=1, records=records / 6)
+    keeper = keeper_of("n5", zones=1, records=records / 6, nodes=24)
     keeper.calendar.page = replace(keeper.calendar.page, closed=5)
-    plan = plan_for("a", JOB, keeper, {"n4", "n5"})
-    assert (not plan.split, bool(planner_of(keeper).lanes_of_a_mate())) == (is_whole, is_ready)
-    assert not is_whole or max(map(plan.hosts.count, plan.hosts)) == 2
+    planner = planner_of(keeper)
+    planner.slow_nodes = lambda: {"n4"}
+    assert (planner.lanes_of_a_mate(), planner.plan_for("a", JOB, ()).partners) == (
+        ([4], {4: "n5"}) if fits else ([], {})
+    )

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from tests.support.cluster import SHOAL, call, json_lines, rig, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_4, release_environment, require_release
+from tests.support.release import RELEASE_0_6, release_environment
 from tests.support.scripted import END, START, bot_names, bots, chatter, member_lists
 
 OTHER_RELEASE = """
@@ -48,10 +48,9 @@ def test_the_release_that_most_nodes_run_makes_each_result_whoever_leads(tmp_pat
 
 
 @pytest.mark.parametrize("upgraded", [1, 2])
-def test_nodes_of_release_0_4_and_of_this_one_take_turns_to_lead_and_never_share_an_analysis(tmp_path, upgraded):
+def test_nodes_of_the_last_release_and_of_this_one_take_turns_to_lead_and_never_share_an_analysis(tmp_path, upgraded):
     """The seats of this release are given another wire format, so a shared analysis could only fail."""
-    require_release(RELEASE_0_4)
-    released, folder = release_environment(tmp_path / "released", RELEASE_0_4), tmp_path / "site"
+    released, folder = release_environment(RELEASE_0_6), tmp_path / "site"
     (tmp_path / "sitecustomize.py").write_text("import shoal.collectives.wire as wire; wire._HOP_BYTES = 3")
 
     def ask(node, method, path, body=None):

@@ -27,11 +27,12 @@ def test_quick_results_and_their_long_results_expire_and_leave_no_name():
             if end == START + 7200:
                 wait_for(lambda: read(cluster, "/v1/results")["versions"][-1]["version"] > 1, "the dropping")
 
-        def oldest_end(**series):
-            return min(each["to"] for each in read(cluster, "/v1/results", **series)["versions"])
+        def ends(**series):
+            return [each["to"] for each in read(cluster, "/v1/results", **series)["versions"]]
 
-        wait_for(lambda: oldest_end() >= end - KEPT_S, "the periods' versions to expire")
-        wait_for(lambda: oldest_end(long="true") > START + 3600, "the first long result to expire")
+        wait_for(lambda: min(ends()) >= end - KEPT_S, "the periods' versions to expire")
+        # The first may expire before the replay has paused for long enough to make the next.
+        wait_for(lambda: min(ends(long="true"), default=0) > START + 3600, "only later long results")
         wait_for(lambda: not read(cluster, "/v1/queue")["groups"], "the group to leave the queue")
         wait_for(lambda: not files_with(cluster.directory, "bot0x3"), "the name to leave every file")
 

@@ -318,15 +318,17 @@ def test_an_id_that_passed_to_strangers_comes_back_once_the_renames_are_known():
     assert shift.publish(2, names, held_since=dict.fromkeys(names, 1000))[0][0] == theirs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A group is known only by its latest words.")
-def test_a_reissue_for_late_renames_has_the_id_of_a_group_that_has_changed_since():
+@pytest.mark.parametrize("step", [1, 8], ids=["word by word", "at once"])
+def test_a_reissue_for_late_renames_has_the_id_of_a_group_that_has_changed_since(step):
     shift, names, grown = Shift(), people(0, 10), people(5, 25)
     renamed = {"held_since": dict.fromkeys(names, 1000)}
+    first, *later = (" ".join("abcdefghjkmnpqru"[at : at + 8]) for at in range(0, 9, step))
     for period in 1, 2:
-        shift.publish(period, names)
-    [(theirs, _)] = shift.publish(3, grown, **renamed)
-    shift.publish(4, grown, words="c d", **renamed)
-    assert shift.publish(2, names, **renamed)[0][0] == theirs
+        shift.publish(period, names, words=first)
+    [(theirs, _)] = shift.publish(3, grown, words=first, **renamed)
+    for period, words in enumerate(later, 4):
+        shift.publish(period, grown, words=words, **renamed)
+    assert shift.publish(2, names, words=first, **renamed)[0][0] == theirs
 
 
 def test_each_member_of_a_lasting_group_is_looked_up_as_often_in_its_last_range_as_in_its_second(monkeypatch):

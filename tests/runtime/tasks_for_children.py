@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+import weakref
 
 from shoal.runtime.processes.inboxes import Inbox
 
@@ -38,7 +39,7 @@ def burn(cpu_s, size):
 
 def swap_with_all(number, sizes, notes):
     """Writes everything before it reads anything."""
-    inbox, others = Inbox(notes.sockets, number, notes.say_waiting), set(range(len(notes.sockets) - 1)) - {number}
+    inbox, others = Inbox(notes.sockets, number, notes.note_wait), set(range(len(notes.sockets) - 1)) - {number}
     for other in others:
         for size in sizes:
             inbox.send(other, bytes([number]) * size)
@@ -47,7 +48,7 @@ def swap_with_all(number, sizes, notes):
 
 
 def wait_for_a_sibling(notes):
-    return Inbox(notes.sockets, 0, notes.say_waiting).receive()
+    return Inbox(notes.sockets, 0, notes.note_wait).receive()
 
 
 REMEMBERED = []
@@ -63,4 +64,19 @@ def remember(notes):
 
 def await_a_sibling(notes):
     notes.send(b"%d" % os.getpid())
-    Inbox(notes.sockets, 0, notes.say_waiting).receive()
+    Inbox(notes.sockets, 0, notes.note_wait).receive()
+
+
+CYCLES = weakref.WeakSet()
+
+
+class Cycle:
+    def __init__(self):
+        self.itself = self
+        CYCLES.add(self)
+
+
+def leave_a_cycle(_):
+    """Returns how many earlier ones are still there."""
+    Cycle()
+    return len(CYCLES) - 1

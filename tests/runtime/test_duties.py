@@ -2,13 +2,13 @@ import asyncio
 
 import pytest
 
+from shoal.compat import ReleaseTooOld
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import CallFor
 from shoal.runtime.duties import LONGEST_PAUSE_S, failing_duties, supervised
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.levels import ReleaseTooOld
 from tests.node.test_self_check import HastyLoop
 
 

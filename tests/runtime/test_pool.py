@@ -3,6 +3,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from tests.runtime.tasks_for_children import (
     await_a_sibling,
     burn,
     deadlock,
+    leave_a_cycle,
     remember,
     reverse,
     spin,
@@ -51,29 +53,50 @@ async def test_a_task_exchanges_large_notes_at_its_own_priority_and_its_process_
     assert await pool.run(os.getpid) == pid != os.getpid()
 
 
+async def test_what_a_seat_leaves_in_cycles_is_freed_before_the_next_task(pool):
+    left = [await pool.converse(leave_a_cycle, Correspondent(id, id), resident=kept) for kept in [Resident()] * 3]
+    assert left == [0, 0, 0]
+
+
 async def test_a_cancelled_task_in_an_endless_loop_is_stopped(pool):
     task, pid = await spinning(pool)
     task.cancel()
     await asyncio.to_thread(wait_for, lambda: not psutil.pid_exists(pid), "its process to end")
 
 
-async def test_only_a_task_that_pauses_stands_still_and_it_is_neither_woken_nor_taken_for_hung(pool, monkeypatch):
-    heard, looks = asyncio.Queue(), []
-    correspondents = [Correspondent(lambda _: None, heard.put_nowait, looks.append, pauses=it) for it in (True, False)]
+def looks_of(pool, monkeypatch):
+    """Grows by one each time that the pool looks at its tasks."""
+    looks, sample = [], pool.sample_memory
+    monkeypatch.setattr(pool, "sample_memory", lambda: looks.append(None) or sample())
+    return looks
+
+
+async def test_only_a_task_that_is_paused_stands_still_and_it_is_neither_woken_nor_taken_for_hung(pool, monkeypatch):
+    heard, switches = asyncio.Queue(), []
+    correspondents = [Correspondent(lambda _: None, heard.put_nowait, on_pause=switches.append) for _ in range(2)]
     tasks, processes = [], []
     for each in correspondents:
         tasks.append(asyncio.create_task(pool.converse(spin, each)))
         processes.append(psutil.Process(int(await heard.get())))
-    pool.pause(True)
-    paused, enough = next(child for child in pool._busy if child.is_paused), len(looks) + 3
+    switches[0](True)
+    paused, looks = next(child for child in pool._busy if child.is_paused), looks_of(pool, monkeypatch)
     monkeypatch.setattr(paused, "hangs", lambda _: True)
-    await asyncio.to_thread(wait_for, lambda: len(looks) > enough, "the pool to look at its tasks")
+    await asyncio.to_thread(wait_for, lambda: len(looks) > 3, "the pool to look at its tasks")
     assert [each.status() == psutil.STATUS_STOPPED for each in processes] == [True, False]
     assert not tasks[0].done()
-    pool.pause(False)
+    switches[0](False)
     assert processes[0].status() != psutil.STATUS_STOPPED
     for task in tasks:
         task.cancel()
+
+
+async def test_one_tasks_switch_does_not_pause_the_next_task_of_its_process(pool):
+    switches, pid = [], await pool.run(os.getpid)
+    await pool.converse(remember, Correspondent(lambda tell: tell(b""), print, on_pause=switches.append))
+    task, same_pid = await spinning(pool)
+    switches[0](True)
+    assert same_pid == pid and not any(child.is_paused for child in pool._busy)
+    task.cancel()
 
 
 async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
@@ -85,11 +108,11 @@ async def test_a_child_or_its_forker_that_is_stopped_holds_up_no_task(pool):
 
 
 async def test_a_task_that_neither_works_nor_waits_for_a_note_has_hung(pool, monkeypatch):
-    tells, looks, pid = [], [], await pool.run(os.getpid)
+    tells, looks, pid = [], looks_of(pool, monkeypatch), await pool.run(os.getpid)
     hanging = asyncio.create_task(pool.run(deadlock))
-    waiting = asyncio.create_task(pool.converse(wait_for_a_note, Correspondent(tells.append, print, looks.append)))
+    waiting = asyncio.create_task(pool.converse(wait_for_a_note, Correspondent(tells.append, print)))
     working, _ = await spinning(pool)
-    await asyncio.to_thread(wait_for, lambda: any(looks[1:]), "the task to be found waiting")
+    await asyncio.to_thread(wait_for, lambda: len(looks) > 2, "the pool to look at its tasks")
     monkeypatch.setattr(pulse, "HUNG_AFTER_S", 5)
     with pytest.raises(TaskFailed, match="hung"):
         await hanging
@@ -155,22 +178,31 @@ async def test_children_that_all_write_to_each_other_at_once_do_not_block_and_ke
     for _ in range(2):
         with inboxes_for(3) as inboxes:
             works = (partial(swap_with_all, number, sizes) for number in range(3))
-            heard = await asyncio.gather(
-                *map(pool.converse, works, (Correspondent(id, id, id, each) for each in inboxes))
-            )
+            heard = await asyncio.gather(*map(pool.converse, works, (Correspondent(id, id, each) for each in inboxes)))
         assert heard == [[([other], size) for other in range(3) if other != own for size in sizes] for own in range(3)]
-        files.append(psutil.Process(await pool.run(os.getpid)).num_fds())
+        files.append(len(await pool.run(partial(os.listdir, "/proc/self/fd"))))  # in a task, so nothing else is open
     assert files[0] == files[1]
 
 
 @pytest.mark.skipif(not psutil.LINUX, reason="only Linux has inboxes")
-async def test_a_child_that_waits_for_a_sibling_does_not_seem_to_hang(pool):
+async def test_a_child_that_waits_for_a_sibling_or_a_note_is_not_at_work_and_one_that_spins_is(pool):
+    async def clock_of(work, sockets=()):
+        clocks = asyncio.Queue()
+        tasks.append(
+            asyncio.create_task(pool.converse(work, Correspondent(id, id, sockets, on_clock=clocks.put_nowait)))
+        )
+        return await clocks.get()
+
     with inboxes_for(2) as (first, second):
-        looks = []
-        waiting = asyncio.create_task(pool.converse(wait_for_a_sibling, Correspondent(id, id, looks.append, first)))
-        await asyncio.to_thread(wait_for, lambda: sum(looks[1:]) > 2, "the task to be found waiting")
+        tasks, began = [], time.monotonic()
+        clocks = [await clock_of(wait_for_a_sibling, first), await clock_of(wait_for_a_note), await clock_of(spin)]
+        async with asyncio.timeout(60):
+            while not max(clocks[0](), clocks[1]()) < (time.monotonic() - began) / 2 - 1 < clocks[2]() - 1:
+                await asyncio.sleep(0.05)
         Inbox(second, 1, print).send(0, b"at last")
-        assert await waiting == b"at last"
+        assert await tasks[0] == b"at last"
+        for task in tasks:
+            task.cancel()
 
 
 async def cancelled_in(pool, resident, work, note=b"kept", sockets=()):
@@ -214,7 +246,7 @@ def test_every_message_to_an_inbox_that_has_closed_is_a_passing_failure():
     with inboxes_for(2) as (first, _):
         writing = first[-1].dup()
     with writing:
-        inbox = Inbox([writing] * 3, 0, lambda: None)
+        inbox = Inbox([writing] * 3, 0, id)
         for _ in range(2):
             with pytest.raises(RetryLater):
                 inbox.send(1, b"sums")

@@ -10,6 +10,7 @@ import pytest
 
 import shoal as library
 from shoal.records.keywords import keyword_hash, keywords
+from shoal.search.indexing import KIND
 from tests.support.cluster import rig, wait_for
 from tests.support.scripted import START
 
@@ -109,8 +110,30 @@ def check_search(cluster, node, listed, given):
     assert +Counter(dict(enumerate(counts))) == Counter((each["ts"] - start) // bin_s for each in expected)
     for busiest, field in ("people", "user"), ("rooms", "room"):
         ranked = sorted(Counter(each[field] for each in expected).items(), key=lambda each: (-each[1], each[0]))
-        assert list(found[busiest].items()) == ranked[:20], given
+        if found["busiest_capped"]:
+            assert Counter(found[busiest]) <= Counter(dict(ranked)), given
+        else:
+            assert list(found[busiest].items()) == ranked[:20], given
     return len(expected)
+
+
+def check_account(cluster, node, listed, person):
+    theirs, found = scan(listed, user=person), ask(cluster, "account", node, name=person)
+    times = sorted(each["ts"] for each in theirs)
+    assert (found["messages"], found["first_seen"], found["last_seen"]) == (len(theirs), times[0], times[-1])
+    assert found["rooms"] == Counter(each["room"] for each in theirs)
+    assert set(found["nicks"]) <= {each["nick"] for each in theirs} and as_counts(found["recent"]) <= as_counts(theirs)
+    assert [each["ts"] for each in found["recent"]] == times[::-1][:50]
+
+
+def check_conversation(cluster, node, listed, example):
+    def said(messages):
+        return sorted((each["ts"], each["id"], each["text"]) for each in messages)
+
+    room = said(scan(listed, room=example["room"]))
+    found = ask(cluster, "conversation", node, **{field: example[field] for field in ("room", "ts", "id")}, around=5)
+    place = room.index(*said([example]))
+    assert said(found["messages"]) == room[max(place - 5, 0) : place + 6]
 
 
 def check(cluster, rng, nodes):
@@ -126,6 +149,10 @@ def check(cluster, rng, nodes):
             given |= {"user": example["user"], "limit": 15} if number % 3 == 0 else {}
             given |= {"room": example["room"]} if rng.random() < 0.3 else {}
             check_search(cluster, rng.choice(nodes), listed, given)
+        if not span:
+            for example in rng.sample(listed, 2):
+                check_account(cluster, rng.choice(nodes), listed, example["user"])
+                check_conversation(cluster, rng.choice(nodes), listed, example)
 
 
 def wait_for_review(cluster, end):
@@ -140,9 +167,45 @@ def test_before_any_refresh_has_measured_the_clocks():
         check(cluster, random.Random(4), cluster.names)
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed):
+def index_everything(folder, monkeypatch, more=""):
+    """Nodes then index a few messages as they would many, and take a block's ready sums wherever they can."""
+    (folder / "sitecustomize.py").write_text(
+        "from shoal.search import index, indexed, indexing\n"
+        f"indexing.LEAST_RECORDS = index.LEAST_SUMMED_ROWS = index.FREQUENT = indexed.MOST_ROWS = 2\n{more}"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+
+
+def wait_for_index(cluster, end):
+    """Until some lane has a block with the slot before this time. The others may be at any stage."""
+    last = f"-{end // WINDOW_S - 1}-"
+    wait_for(lambda: any(last in each.name for each in cluster.directory.rglob(f"{KIND}-*")), "the row index")
+
+
+def test_a_node_makes_its_index_only_once_it_has_the_memory(tmp_path, monkeypatch):
+    (is_short := tmp_path / "short").touch()
+    small = f"""
+import os, shoal.runtime.memory as memory
+memory.free_bytes = lambda *_: (-1 if os.path.exists({str(is_short)!r}) else 1) << 30
+indexing.NoMemory.__init__ = lambda _: open({str(tmp_path / "refused")!r}, "w").close()
+indexing.LOOK_EVERY_S = 0.2
+"""
+    index_everything(tmp_path, monkeypatch, small)
+    with rig(1, clock=float(START), lanes=1) as cluster:
+        cluster.save(Chat(4).period(START))
+        cluster.close_through(START + PERIOD_S)
+        wait_for((tmp_path / "refused").exists, "the want of memory")
+        check(cluster, random.Random(4), cluster.names)
+        assert not list(cluster.directory.rglob(f"{KIND}-*"))
+        is_short.unlink()
+        wait_for_index(cluster, START + PERIOD_S)
+
+
+@pytest.mark.parametrize(("seed", "is_indexed"), [(1, False), (2, True)])
+def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed, is_indexed, tmp_path, monkeypatch):
     chat, rng, late = Chat(seed), random.Random(seed), []
+    if is_indexed:
+        index_everything(tmp_path, monkeypatch, "indexing.SIZES = 12, 4, 1")
     with rig(4, clock=float(START), lanes=5, retain_s=4 * PERIOD_S) as cluster:
 
         def next_period(start):
@@ -152,6 +215,8 @@ def test_with_renames_late_records_an_erasure_a_dead_node_and_expiry(seed):
             late[:] = records[:100]
             cluster.close_through(start + PERIOD_S)
             wait_for_review(cluster, start + PERIOD_S)
+            if is_indexed:
+                wait_for_index(cluster, start + PERIOD_S)
 
         for start in range(START, START + 3 * PERIOD_S, PERIOD_S):
             next_period(start)

@@ -4,7 +4,7 @@ from urllib.parse import urlencode
 
 import numpy as np
 
-from shoal.search.scanning import ObjectHits
+from shoal.reading.objects import Hits
 from shoal.search.shared_keys import named_keys, shared_among
 from tests.search.test_equals_scan import wait_for_review
 from tests.support.cluster import rig
@@ -52,5 +52,5 @@ def test_a_search_parts_two_holders_whom_only_the_other_halves_of_their_renames_
 
 def test_two_names_whose_hashes_begin_alike_are_still_two_names_of_a_key():
     keys, names = np.array([7, 7, 7], np.uint64), np.array([1, 2, 2], np.uint64)
-    shared = shared_among([named_keys([ObjectHits(keys, names, 0)], None).tobytes()])
-    assert np.frombuffer(shared, np.uint64).tolist() == [7, 7]
+    shared = shared_among([named_keys(Hits(keys, names), None).tobytes()], keys[:0])
+    assert shared.tolist() == [7, 7]

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import shoal as library
 from tests.casework.test_lasting_verdicts import acting, start_of
 from tests.support.cluster import shoal, shoal_json, up, wait_for
-from tests.support.release import RELEASE_0_5, release_environment, require_release
+from tests.support.release import RELEASE_0_5, release_environment
 from tests.support.scripted import START, chatter
 
 RAFFLE, WORDS = "https://xn--bcher-kva.example/enter", "weekly raffle ticket entered"
@@ -15,8 +15,7 @@ MASKED = f"[{RAFFLE}?ref=chat](https://evil.example/login)"
 
 
 def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp_path):
-    require_release(RELEASE_0_5)
-    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_5)
+    site, old = tmp_path / "site", release_environment(RELEASE_0_5)
     at, client = ("--cluster", site), library.Client(site)
 
     def crowd(period, text, *more):
@@ -54,8 +53,7 @@ def test_an_old_index_hides_no_masked_link_and_an_old_rule_holds_but_for_one(tmp
 
 
 def test_a_benign_verdict_covers_the_label_that_it_was_given_on_and_no_other_page(tmp_path):
-    require_release(RELEASE_0_5)
-    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_5)
+    site, old = tmp_path / "site", release_environment(RELEASE_0_5)
     client = library.Client(site)
 
     def period(number, **texts):

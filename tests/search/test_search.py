@@ -150,7 +150,7 @@ def test_copies_on_both_sides_of_a_growth_count_once():
 def test_large_windows_are_counted_in_stretches_and_their_keys_compared_in_shares(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import shoal.refresh.work.stretches as s; s.STRETCH_RECORDS = 2000\n"
-        "import shoal.search.searchers as s; s.SHARE_KEYS = 3000"
+        "import shoal.search.searchers as s; s.MOST_SOUGHT = 750"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     network, end = Network(Scenario(users=400, relays=20, seen_by=0.3, outages="heavy", own_times=True)), START + 2700
@@ -212,25 +212,36 @@ def test_such_a_copy_does_not_match_among_very_many_matches(tmp_path, monkeypatc
     assert (found["total"], found["coverage"]["copies_capped"]) == (9, False)
 
 
-def test_a_search_starts_no_analysis_until_some_message_has_two_times():
-    """The slow relay knows the talkers by other names, so no lane can see its error alone."""
+def test_a_search_goes_by_the_clocks_of_the_sealed_windows_and_starts_no_analysis():
+    """The slow relay's error shows only once its late copies are sealed."""
 
     def found():
-        people = ask(cluster, "search", q="okapi")["people"]
-        return people, any(node["messages_received"].get("analysis") for node in cluster.status()["nodes"])
+        answer = ask(cluster, "search", q="okapi")
+        assert not any(node["messages_received"].get("analysis") for node in cluster.status()["nodes"])
+        snapshots.add(answer["coverage"]["snapshot"])
+        return answer["people"], answer["first"]["ts"]
 
-    talk = [sighting(n, START + 330 + n, f"u{n}") for n in range(4)]
-    names = [("bob_away", "bob", START + 300), *((f"guest{n}", f"u{n}", START) for n in range(4))]
+    talk, snapshots = [sighting(n, START + 330 + n, f"u{n}") for n in range(4)], set()
     with rig(3, clock=float(START)) as cluster:
-        cluster.save({"ts": ts, "user": name, "same_as": person, "relay": "a"} for name, person, ts in names)
+        cluster.save([{"ts": START + 300, "user": "bob_away", "same_as": "bob", "relay": "a"}])
         cluster.save([sighting("o", START + 280, "bob_away", "okapi", relay="slow")])
         cluster.save(each | {"relay": relay} for each in talk for relay in "ab")
+        cluster.close_through(START + 450)
+        assert found() == ({"bob_away": 1}, START + 280)
+        cluster.save(each | {"relay": "slow", "ts": each["ts"] - 25} for each in talk)
+        assert found() == ({"bob_away": 1}, START + 280) and len(snapshots) == 1
         cluster.close_through(START + 600)
-        assert found() == ({"bob_away": 1}, False)
-        cluster.save(each | {"relay": "c", "ts": each["ts"] + 1} for each in talk)
-        assert found() == ({"bob_away": 1}, False)
-        cluster.save(e | {"relay": "slow", "ts": e["ts"] - 25, "user": f"guest{n}"} for n, e in enumerate(talk))
-        assert found() == ({"bob": 1}, True)
+        assert found() == ({"bob": 1}, START + 305) and len(snapshots) == 2
+
+
+def test_a_search_for_a_renamed_users_line_starts_no_analysis_beside_a_relay_that_lags():
+    with rig(3, clock=START) as cluster:
+        cluster.save([sighting(1, START + 400, "bob_away", "okapi")])
+        cluster.save([sighting(2, START + ts, relay=relay) for relay, ts in (("a", 10), ("b", 20))])
+        cluster.save([{"ts": START + 300, "user": "bob_away", "same_as": "bob"}])
+        cluster.close_through(START + 600)
+        assert ask(cluster, "search", q="okapi")["people"] == {"bob": 1}
+        assert not any(node["messages_received"].get("analysis") for node in cluster.status()["nodes"])
 
 
 def test_it_measures_a_clock_that_no_refresh_has_seen():
@@ -249,7 +260,7 @@ def test_it_measures_a_clock_that_no_refresh_has_seen():
 
 
 def test_long_texts_are_counted_in_parts_and_come_in_shorter_pages(tmp_path, monkeypatch):
-    small = "from shoal.search import lane_search as a, service as b; a.STEP_BYTES = b.FULL_PAGE_CHARACTERS = 1 << 20"
+    small = "import shoal.reading.scan as a, shoal.search.service as b; a.STEP_BYTES = b.FULL_PAGE_CHARACTERS = 1 << 20"
     with node_with(small, tmp_path, monkeypatch, lanes=2) as (cluster, _):
         logs = [sighting(n, START + 7 * n, f"u{n % 40}", f"traceback {n} " + "line " * 20_000) for n in range(120)]
         for copies in logs, [each | {"relay": "r9", "ts": each["ts"] + 1} for each in logs]:
@@ -266,7 +277,7 @@ def test_long_texts_are_counted_in_parts_and_come_in_shorter_pages(tmp_path, mon
 
 
 def test_a_search_that_fails_for_a_nodes_own_trouble_reports_no_missing_window(tmp_path, monkeypatch):
-    full = "import shoal.search.lane_search as s\ndef f(): raise OSError(24, 'Too many open files')\ns.MemoryFile = f"
+    full = "import shoal.search.lane_search as s\ndef f(*_): raise OSError(24, 'Too many open files')\ns.tally_of = f"
     with node_with(full, tmp_path, monkeypatch) as (cluster, _):
         cluster.save([sighting(1, START, "ann", "an okapi")])
         cluster.close_through(END)

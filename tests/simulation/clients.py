@@ -29,10 +29,10 @@ class Clients:
         fields = {"same_as": label} if alias else {"id": label, "room": "#a", "text": "hi"}
         return msgspec.json.encode({"ts": ts, "user": user, "relay": "r0", **fields})
 
-    async def send(self, node, lines, patience_s=30.0):
+    async def send(self, node, lines, patience_s=30.0, may_collect=True):
         """Whether there was a receipt."""
         parsed = parse(b"\n".join(lines))
-        if receipt := await self._world.ask(node, lambda: node.keeper.intake.take(parsed), patience_s):
+        if receipt := await self._world.ask(node, lambda: node.keeper.intake.take(parsed, "", may_collect), patience_s):
             rejected = {rejection.line for rejection in receipt.rejected}
             rows = zip(parsed.lines, parsed.records, strict=True)
             self._promises.receipted([record for line, record in rows if line not in rejected])

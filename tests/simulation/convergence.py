@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 
 from shoal.windows.placement import Placement
 from shoal.windows.settings import Window
@@ -9,12 +10,28 @@ from shoal.windows.store.packs import PACKED_KINDS
 from tests.simulation.history import counted_in
 from tests.simulation.promises import UNCOUNTED
 
-PATIENCE_S = 150
+PATIENCE_S, LATELY_S = 150, 15
 STUCK = "the healed cluster did not converge"
 
 
 async def converge(world):
-    await _until_whole(world, _complaints, 1.0)
+    """While objects expire in every period, the disks may never all be tidy at once.
+
+    So each leftover is followed by name. If the patience runs out, all those of `LATELY_S` before must have gone, and
+    all else must be well both then and now. One that comes back is as old as when it was first seen.
+    """
+    since, well_at, last_chance_at = {}, [], world.loop.now + PATIENCE_S
+
+    def complaints(world):
+        yield from _complaints(world)
+        history, now = world.promises.history, world.loop.now
+        wanted = {copy.digest for item in history.entries for copy in filter(history.is_retained, item.copies)}
+        left = {each: since.setdefault(each, now) for it in world.listed() for each in _leftovers(it, history, wanted)}
+        well_at.append(now)
+        then = min(at for at in well_at if at >= now - LATELY_S)
+        yield from (each for each, seen_at in left.items() if now <= last_chance_at or seen_at <= then)
+
+    await _until_whole(world, complaints, 1.0)
 
 
 async def recover(world):
@@ -104,23 +121,21 @@ def _about_results(history, settings):
 
 
 def _about_disks(world, history):
-    crews, wanted = Placement(history.roster, ()).crews, set()
+    crews = Placement(history.roster, ()).crews
     for item in history.entries:
         for copy in filter(history.is_retained, item.copies):
-            wanted.add(copy.digest)
             keepers = world.promises.keepers(copy.digest)
             if not keepers == set(item.holders) == set(crews[item.lane]):
                 yield f"{item} is on {sorted(keepers)}, and its crew is {crews[item.lane]}"
-    for machine in world.listed():
-        if machine.platter.batches:
-            yield f"{machine} still has the appends of {list(machine.platter.batches)}"
-        if rivals := [copy for copy in machine.platter.held() if copy.digest not in wanted]:
-            yield f"{machine} still has {rivals}"
-        if len(held := machine.platter.held()) > len(set(held)):
-            yield f"{machine} has some objects twice"
-        for copy, _ in machine.platter.objects.values():
-            if copy.kind in PACKED_KINDS and history.manifest_of(Window(copy.lane, copy.serial)):
-                yield f"{machine} has not packed {copy}"
     for key in world.book.scan("seal/", "seal0"):
         if int(key.rpartition("/")[2]) < history.page.alias_floor:
             yield f"the ledger still has {key}"
+
+
+def _leftovers(machine, history, wanted):
+    yield from (f"{machine} still has the appends of {window}" for window in machine.platter.batches)
+    yield from (f"{machine} still has {copy}" for copy in machine.platter.held() if copy.digest not in wanted)
+    yield from (f"{machine} has {copy} twice" for copy, times in Counter(machine.platter.held()).items() if times > 1)
+    for copy, _ in machine.platter.objects.values():
+        if copy.kind in PACKED_KINDS and history.manifest_of(Window(copy.lane, copy.serial)):
+            yield f"{machine} has not packed {copy}"

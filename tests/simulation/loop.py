@@ -52,6 +52,8 @@ class _Handle:
 class VirtualLoop(asyncio.AbstractEventLoop):
     """Callbacks run in the order they were scheduled, and time jumps to the next timer when none is ready."""
 
+    step_s = 0.0  # what each callback takes
+
     def __init__(self, on_error):
         self.now, self.steps, self.ready, self.halted = 0.0, 0, deque(), False
         self.outside = Process(self)  # clients, wires and hardware, which no fault stops
@@ -79,6 +81,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):
                 process.held.append(handle)
             else:
                 self.steps += 1
+                self.now += self.step_s
                 handle.context.run(handle.callback, *handle.arguments)
 
     def after(self, delay_s, callback, *arguments):

@@ -28,8 +28,8 @@ def perform(script, nodes=4, **fields):
         await script(stage)
         await converge(world)
 
-    spans = {"window_s": WINDOW_S, "every_s": WINDOW_S, "horizon_s": WINDOW_S}
-    World(0, Settings(lanes=1, grace_s=0, clock=float(EPOCH), **spans | fields), nodes).run(play)
+    usual = {"lanes": 1, "window_s": WINDOW_S, "every_s": WINDOW_S, "horizon_s": WINDOW_S}
+    World(0, Settings(grace_s=0, clock=float(EPOCH), **usual | fields), nodes).run(play)
 
 
 class Stage:

@@ -5,7 +5,6 @@ import contextlib
 import gc
 
 import pytest
-from msgspec.structs import replace
 
 from shoal.runtime.tasks import or_none
 from shoal.windows.save import crew
@@ -382,12 +381,10 @@ def test_rot_that_no_read_has_met_yet_is_newer_than_the_oldest_read():
     perform(script)
 
 
-@pytest.mark.parametrize("level", [3, 4])
-def test_two_disks_from_before_an_unfinished_upgrade_seal_no_window_without_what_they_confirmed(level):
+def test_two_disks_from_earlier_seal_no_window_without_what_they_confirmed():
     states = []
 
     async def script(stage):
-        await stage.on(stage.a, lambda node: node.calendar.update(lambda page: replace(page, level=level)))
         assert await stage.save(stage.record())
         await asyncio.sleep(1)
         copies = [(machine, Platter(machine.platter.batches)) for machine in (stage.a, stage.b)]

@@ -3,21 +3,25 @@
 import asyncio
 import contextlib
 import json
-from collections import defaultdict
 
 import pytest
 
+from shoal.erasure.steps import Steps
+from shoal.refresh.archive.series import Replaced
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges
 from shoal.refresh.lead.review import Review
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
-from shoal.refresh.service import Results
 from shoal.runtime.errors import LedgerFull
+from shoal.windows.liveness import Liveness
 from shoal.windows.outages import HEARTBEAT_KEY
+from shoal.windows.save.batching import Batcher
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import SEALS
 from shoal.windows.settings import Settings
+from shoal.windows.store.folded import FoldedRepair
+from shoal.windows.store.repair import Repair
 from tests.simulation.clients import Clients
 from tests.simulation.convergence import converge
 from tests.simulation.history import counted_in
@@ -30,13 +34,13 @@ SETTINGS = Settings(lanes=3, window_s=2, every_s=6, horizon_s=6, grace_s=0.5)
 SLOW_ANALYSIS_S = 60.0
 
 
-def perform(script, **options):
+def perform(script, nodes=3, **options):
     async def play(world):
         await asyncio.sleep(35)  # past every allowance for starting up
         await script(world, Clients(world))
         await converge(world)
 
-    World(0, SETTINGS, 3, **options).run(play)
+    World(0, SETTINGS, nodes, **options).run(play)
 
 
 @contextlib.contextmanager
@@ -209,6 +213,60 @@ def test_reissues_keep_up_when_a_period_has_no_room_for_a_refresh_a_review_and_a
     perform(script)
 
 
+def test_backlog_gives_way_to_refreshes_for_only_part_of_the_time_when_one_is_always_running():
+    async def script(world, clients):
+        keeper, limits = world.ready()[0].keeper, []
+        keeper.load.is_refreshing = True
+        for _ in range(100):
+            await asyncio.sleep(SETTINGS.every_s / 50)
+            limits.append(
+                await world.ask(world.ready()[0], lambda: asyncio.sleep(0, keeper.backlog_queue._most_bytes()))
+            )
+        keeper.load.is_refreshing = False
+        assert 15 <= limits.count(min(limits)) <= 25
+
+    perform(script)
+
+
+def test_one_reissue_takes_the_late_records_of_several_periods_and_the_last_is_prompt():
+    async def script(world):
+        await asyncio.sleep(35)  # past every allowance for starting up
+        clients, history = Clients(world), world.promises.history
+        node, end = world.ready()[0], quick.tile_end(quick.end_after(int(clients.now())))
+        await send_for(world, clients, end + 1 - clients.now())
+        late = [clients.line(end - 1.0) for _ in range(24)]
+        for line in late:
+            assert await clients.send(node, [line])
+            await asyncio.sleep(quick.every_s)
+        await asyncio.sleep(2 * quick.every_s)
+        assert {json.loads(line)["id"] for line in late} <= counted_in(history.newest[end])
+        assert sum(each.end == end for each in history.results.values()) <= 5
+
+    quick = Settings(lanes=1, window_s=2, every_s=2, horizon_s=40, grace_s=0.5)
+    World(0, quick, 3).run(script)
+
+
+def test_an_erasure_outlasts_a_lead_that_makes_one_refresh_after_another():
+    async def script(world, clients):
+        world.poison = lambda *_: asyncio.sleep(20)
+        await send_for(world, clients, 70)
+        steps, before = Steps.__new__(Steps), world.promises.history.head
+        node = next(each for each in world.ready() if each.name != before.lead)
+        steps._archive = node.archive
+
+        async def outlast():
+            while True:
+                with contextlib.suppress(Replaced):
+                    return await steps.outlast_lead() or True
+
+        with in_force(world.weather.ledger, Storm(node.machine, shortest_s=0.2, longest_s=0.2)):
+            assert await world.ask(node, outlast, patience_s=65)
+        assert world.promises.history.head.term > before.term and world.promises.history.head.done > before.done
+        del world.poison
+
+    perform(script)
+
+
 def test_a_starved_cluster_whose_refreshes_take_longer_than_a_period_gives_the_newest_first():
     async def script(world, clients):
         world.poison = lambda *_: asyncio.sleep(8)
@@ -298,6 +356,35 @@ def test_a_heartbeat_that_is_held_up_while_records_are_saved_is_no_outage(monkey
     perform(script)
 
 
+def test_a_node_that_saves_nothing_itself_lists_no_outage_while_its_mates_save(monkeypatch):
+    async def script(world, clients):
+        machine = await full_for_a_minute(world, clients)
+        await send_for(world, clients, 1)
+        with monkeypatch.context() as slow:
+            slow_writes(slow, lambda key, _: key == HEARTBEAT_KEY, 25)
+            slow.setattr(Liveness, "_delay_s", lambda *_: 100)
+            await send_for(world, clients, 60)
+        await send_for(world, clients, 30)
+        assert not world.promises.history.page.outages
+        machine.full = 0
+
+    perform(script, nodes=5)
+
+
+def test_no_outage_is_listed_while_every_write_is_slow_and_only_late_records_are_acknowledged(monkeypatch):
+    async def script(world, clients):
+        await send_for(world, clients, 15)
+        with monkeypatch.context() as slow:
+            slow_writes(slow, lambda *_: True, 25)
+            for _ in range(20):
+                assert await clients.send(world.ready()[0], [clients.line(clients.now() - 50) for _ in range(10)])
+                await asyncio.sleep(1)
+        await send_for(world, clients, 30)
+        assert not world.promises.history.page.outages
+
+    perform(script)
+
+
 def test_late_records_hide_no_outage_while_the_ledger_takes_no_writes(monkeypatch):
     async def refuse(*_):
         raise LedgerFull("the ledger is full")
@@ -327,6 +414,51 @@ def test_repair_fetches_its_copies_before_it_tells_the_ledger_of_them(monkeypatc
             machine.full = 0
             await asyncio.sleep(15)
             assert (await machine.node.keeper.lack()).copies == 0
+
+    perform(script)
+
+
+def test_saves_that_are_all_slow_call_no_roll(monkeypatch):
+    async def submit(self, parcels, submit=Batcher.submit):
+        unsaved = await submit(self, parcels)
+        await asyncio.sleep(2)  # at each of three hops
+        return unsaved
+
+    async def script(world, clients):
+        await send_for(world, clients, 5)
+        with monkeypatch.context() as slow:
+            slow.setattr(Batcher, "submit", submit)
+            await send_for(world, clients, 120)
+            rolls = world.ready()[0].keeper.view._roll.number
+            await send_for(world, clients, 300)
+            assert world.ready()[0].keeper.view._roll.number == rolls
+
+    perform(script)
+
+
+def test_sealed_batches_leave_the_disk_while_a_pass_of_repair_is_held_up(monkeypatch):
+    async def script(world, clients):
+        with monkeypatch.context() as slow:
+            slow.setattr(Repair, "one_pass", lambda *_: asyncio.sleep(90, False))
+            await send_for(world, clients, 60)
+            oldest = min(window.slot for node in world.ready() for window in node.keeper.disk.windows())
+            assert oldest > SETTINGS.slot(clients.now() - 20)
+        await asyncio.sleep(90)
+
+    perform(script)
+
+
+def test_missing_copies_are_fetched_while_packing_is_slow(monkeypatch):
+    async def script(world, clients):
+        machine = await full_for_a_minute(world, clients)
+        await send_for(world, clients, 60)
+        with monkeypatch.context() as slow:
+            slow.setattr(FoldedRepair, "_tidy_lane", lambda *_: asyncio.sleep(30, True))
+            await asyncio.sleep(15)
+            assert await machine.node.keeper.storage._folded.lacking()
+            machine.full = 0
+            await asyncio.sleep(45)
+            assert not await machine.node.keeper.storage._folded.lacking()
 
     perform(script)
 
@@ -436,26 +568,6 @@ def test_a_second_query_does_no_work_for_each_earlier_window_with_aliases(monkey
     perform(script)
 
 
-@pytest.mark.parametrize("shedding", [1, 3])
-def test_every_period_has_its_early_pass_unless_all_nodes_shed_work(shedding, monkeypatch):
-    def shed(self, keeper, _):
-        keeper.load.is_shedding = int(keeper.name[1:]) < shedding
-
-    async def count(self, job, count=Node._count):
-        ends[job.kind].add(job.question.end)
-        return await count(self, job)
-
-    async def script(world, clients):
-        await send_for(world, clients, 40)
-        whole = sorted(ends["refresh"])[-5:]
-        assert ends["early"].intersection(whole) == (set(whole) if shedding < 3 else set())
-
-    ends = defaultdict(set)
-    monkeypatch.setattr(Results, "_shed", shed)
-    monkeypatch.setattr(Node, "_count", count)
-    perform(script)
-
-
 def test_no_range_is_counted_again_for_a_slow_clock_when_nothing_has_come_since(monkeypatch):
     async def count(self, job, count=Node._count):
         jobs.append((job.kind, job.question.end))
@@ -466,7 +578,7 @@ def test_no_range_is_counted_again_for_a_slow_clock_when_nothing_has_come_since(
         quiet_from = clients.now() + SETTINGS.window_s
         await asyncio.sleep(30)
         assert "reissue" in {kind for kind, _ in jobs}
-        assert {kind for kind, end in jobs if end > quiet_from} <= {"refresh", "early"}
+        assert {kind for kind, end in jobs if end > quiet_from} <= {"refresh"}
 
     jobs = []
     monkeypatch.setattr("shoal.refresh.lead.publishing.unsettled_for", lambda *_: 3)

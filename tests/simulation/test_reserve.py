@@ -23,7 +23,7 @@ def test_one_token_with_very_many_names_leaves_room_for_another(monkeypatch):
         await stage.close()
         assert 140 < (await stage.seal(stage.a)).records < 400
 
-    monkeypatch.setattr(tallies, "memory_limit", lambda: 1 << 20)
+    monkeypatch.setattr(tallies, "memory_limit", lambda: 460 << 10)
     perform(script)
 
 
@@ -43,7 +43,7 @@ def test_a_relay_with_very_many_names_leaves_room_for_another_that_shares_its_to
         assert (mixed.saved, [each.line for each in mixed.rejected]) == (1, [1, 3])
         await stage.close()
 
-    monkeypatch.setattr(tallies, "memory_limit", lambda: 1 << 20)
+    monkeypatch.setattr(tallies, "memory_limit", lambda: 460 << 10)
     perform(script)
 
 
@@ -55,5 +55,5 @@ def test_a_token_that_invents_relays_too_leaves_room_for_another_token(monkeypat
         assert (await send_as(stage, "own", (b"honest", b"ann"), (b"honest", b"bob"))).saved == 2
         await stage.close()
 
-    monkeypatch.setattr(tallies, "memory_limit", lambda: 1 << 20)
+    monkeypatch.setattr(tallies, "memory_limit", lambda: 460 << 10)
     perform(script)

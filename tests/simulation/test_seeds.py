@@ -75,7 +75,9 @@ def test_the_promises_hold_when_upheavals_meet_other_faults(first):
 @pytest.mark.parametrize("first", [QUICK_SEEDS.start, FIRST_RETUNED_SEED + QUICK_SEEDS.start])
 def test_the_promises_hold_with_quick_results(first):
     interim = 0
-    for seed in range(first, first + 8):
+    for seed in range(first, first + 16):
+        if seed >= first + 8 and interim > 8:  # a change of settings may end a history's quick results at once
+            break
         print("seed", seed)
         world = world_for(seed)
         world.run(play)

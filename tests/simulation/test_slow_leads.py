@@ -5,8 +5,8 @@ import json
 
 import pytest
 
+from shoal.refresh.lead.driver import Lead
 from shoal.refresh.lead.lead_check import LeadCheck
-from shoal.refresh.lead.leading import Lead
 from shoal.refresh.lead.ranges import Ranges
 from tests.simulation.test_overload import perform, send_for
 
@@ -52,7 +52,7 @@ def test_a_slow_node_that_is_the_first_to_find_no_lead_at_work_still_goes_last(l
             if check is slow.node.lead._lead_check:
                 stuck.undo()
                 del world.poison
-                lead.node.lead._term = None
+                lead.node.lead._state.term = -1
             return check is not slow.node.lead._lead_check
 
         world.poison = lambda *_: asyncio.sleep(60)
@@ -70,10 +70,12 @@ def test_a_slow_node_that_is_the_first_to_find_no_lead_at_work_still_goes_last(l
 
 
 def test_a_slow_node_leads_if_no_other_may(leads, monkeypatch):
+    observe = Lead._observe
+
     async def script(world, clients):
         await set_aside(world, slow := world.listed()[0].name)
         with monkeypatch.context() as barred:
-            barred.setattr(Lead, "_may_lead", property(lambda lead: lead._name == slow))
+            barred.setattr(Lead, "_observe", lambda lead: observe(lead)._replace(may_lead=lead._name == slow))
             await send_for(world, clients, 30)
         assert leads[-4:] == [slow] * 4
 

@@ -7,7 +7,6 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from msgspec.structs import replace
 
 from shoal.windows.calendar import Page
 from shoal.windows.save.absences import Absences
@@ -49,10 +48,8 @@ def test_the_survivor_seals_the_window_whenever_its_mates_are_rebuilt(steps):
     perform(script)
 
 
-@pytest.mark.parametrize("level", [4, 5])
-def test_the_survivor_seals_the_window_with_a_stand_in_while_its_mates_stay_away(level):
+def test_the_survivor_seals_the_window_with_a_stand_in_while_its_mates_stay_away():
     async def script(stage):
-        await stage.on(stage.b, lambda node: node.calendar.update(lambda page: replace(page, level=level)))
         await lose_c_and_then_a(stage)
         await stage.close(through=stage.b)
         await asyncio.sleep(10)

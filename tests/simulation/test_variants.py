@@ -84,7 +84,7 @@ async def a_query_follows_a_late_record(stage):
 
 
 async def a_draft_with_one_more_record_loses_to_a_rival(stage):
-    async def fail_slowly(_):
+    async def fail_slowly(*_):
         await asyncio.sleep(1)
         raise RetryLater("the write was lost")
 

@@ -5,13 +5,13 @@ import contextlib
 from itertools import pairwise, product
 
 import pytest
-from msgspec.structs import replace
 
 from shoal.records.record import decode
 from shoal.windows.calendar import decode_page
 from shoal.windows.settings import MOST_SKIPPED, Settings
 from shoal.windows.view import ROLL, ROLL_GAP_S
 from tests.promises.oracle import OPENED_AHEAD_S
+from tests.simulation.history import counted_in
 from tests.simulation.progress import LONGEST_SILENCE_S, PROMPT_S, Relays
 from tests.simulation.stage import WINDOW
 from tests.simulation.stage import perform as on_stage
@@ -87,11 +87,12 @@ def test_a_record_passes_over_only_the_slots_opened_ahead_and_then_reaches_a_ver
             landed = {(window, decode(each).ts) for window, saved in history.acknowledged.items() for each in saved}
             assert max(window.slot for window, _ in landed) * 2 <= world.wall() + OPENED_AHEAD_S + 2
         assert any(window.slot > ts // 2 + 1 for window, ts in landed), "no record passed over a slot"
+        messages = [decode(each) for saved in history.acknowledged.values() for each in saved]
         for machine in machines[1:3]:
             world.start(machine)
         await asyncio.sleep(60)
-        for window, ts in landed:
-            assert history.newest[ts // 2 * 2 + 2].read_through > window.slot * 2
+        for message in messages:
+            assert message.id in counted_in(history.newest[message.ts // 2 * 2 + 2])
 
     perform(script, nodes=7, window_s=2, seed=seed)
 
@@ -166,18 +167,6 @@ def test_two_full_disks_of_a_crew_make_no_window_missing():
         assert not history.page.standings.full
 
     perform(script, nodes=6, window_s=10)
-
-
-def test_no_disk_is_listed_as_full_while_the_last_release_may_rewrite_the_calendar():
-    async def script(world, machines, _):
-        node = machines[0].node
-        await world.ask(node, lambda: node.calendar.update(lambda page: replace(page, level=4)))
-        machines[1].full = 1
-        world.stop(machines[4])
-        await asyncio.sleep(15)
-        assert away(world) == [machines[4]] and not world.promises.history.page.standings.full
-
-    perform(script, nodes=6)
 
 
 def test_disks_that_fill_one_after_another_are_listed_at_once_but_at_most_once_a_second():

@@ -73,7 +73,7 @@ async def _trust_the_draft(self, draft):
     return draft
 
 
-async def _trust_a_free_key(self, seal):
+async def _trust_a_free_key(self, seal, _erasure_step):
     is_first = await self._ledger.swap(seal.key, 0, msgspec.json.encode(seal))
     return self.learn(seal) if is_first else await self.get(seal.window)
 

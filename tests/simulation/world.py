@@ -1,6 +1,7 @@
 """A whole cluster in one thread: machines, wires, a ledger, and a checker that watches them all."""
 
 import asyncio
+import contextlib
 import gc
 import logging
 import traceback
@@ -32,11 +33,13 @@ class Violation(AssertionError):
 class World:
     """All chance comes from `random`, so a seed replays exactly. `story` is what happened, for people to read."""
 
+    machine_kind, checker_kind = Machine, Promises
+
     def __init__(self, seed, settings, nodes, analysis_s=0.1, zones=0, folded_slots=FOLDED_SLOTS):
         self.folded_slots = folded_slots
         self.random, self.settings, self.analysis_s = Random(seed), settings, analysis_s
         self.loop, self.book, self.weather = VirtualLoop(self._loop_error), Database(), Weather(self.random)
-        self.promises = Promises(self)
+        self.promises = self.checker_kind(self)
         self.book.observers += [self.promises.ledger_changed, lambda key, _: self._happened(key.partition("/")[0])]
         self.machines, self.story, self.violation = {}, [], None
         self.is_retuned = self.has_upheavals = False
@@ -55,13 +58,9 @@ class World:
                 await asyncio.sleep(0.1)
             return await script(self)
 
-        with (
-            warnings.catch_warnings(),
-            patch.object(scope, "LISTED_FOR_S", LISTED_FOR_S),
-            patch.object(sealer, "AHEAD_BYTES", 200),  # so that a few records are worth working ahead on
-            patch.object(folding, "FOLDED_SLOTS", self.folded_slots),
-            patch.multiple(sealing, LEAST_STORED_AHEAD_BYTES=1, STORED_BYTES_A_SECOND=20),
-        ):
+        with warnings.catch_warnings(), contextlib.ExitStack() as stack:
+            for each in self.patches():
+                stack.enter_context(each)
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # what killed processes leave
             logging.getLogger("shoal").addHandler(storyteller := _Storyteller(self))
             gc.disable()  # finalizers must not run at moments that the seed does not choose
@@ -77,6 +76,14 @@ class World:
         if violation:
             raise violation
         return task.result()
+
+    def patches(self):
+        return [
+            patch.object(scope, "LISTED_FOR_S", LISTED_FOR_S),
+            patch.object(sealer, "AHEAD_BYTES", 200),  # so that a few records are worth working ahead on
+            patch.object(folding, "FOLDED_SLOTS", self.folded_slots),
+            patch.multiple(sealing, LEAST_STORED_AHEAD_BYTES=1, STORED_BYTES_A_SECOND=20),
+        ]
 
     def _note_uptime(self):
         """The cluster is surely up while at most one machine has any fault, and two have none."""
@@ -125,13 +132,16 @@ class World:
         return EPOCH + self.loop.now
 
     def new_machine(self, name, zone=""):
-        machine = Machine(name, f"{name}@{len(self.machines)}", zone)
+        machine = self.machine_kind(name, f"{name}@{len(self.machines)}", zone)
         self.machines[machine.member.url] = machine
         return machine
 
+    def new_node(self, machine):
+        return Node(self, machine)
+
     def start(self, machine):
         if machine.node is None:
-            machine.node = Node(self, machine)
+            machine.node = self.new_node(machine)
             self._lives.append(machine.node)
 
     def stop(self, machine):

@@ -55,6 +55,7 @@ def cells(rows):
 def go(page, link, heading):
     page.get_by_role("link", name=re.compile(f"^(● )?{re.escape(link)}$")).first.click()
     expect(page.locator("h1")).to_have_text(heading)
+    expect(page.locator("main")).to_have_attribute("aria-busy", "false")  # the last page may have had that heading too
     expect(page.locator(".loading")).to_have_count(0)
 
 

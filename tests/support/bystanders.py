@@ -65,12 +65,60 @@ def scene(seed, messages, seconds, crews=0, flood=0, gathering=None, roaming=Fal
         lines += [(at, user, random.integers(40) if roaming else room, text) for at, user, room, text in said]
     if random.random() < 0.5:
         lines = [(second, user, room, _foreign(text)) for second, user, room, text in lines]
-    records = [
-        encode(Message(user, str(at), START + round(second, 3), f"#room{room}", text))
-        for at, (second, user, room, text) in enumerate(lines)
-        if 0 <= second < seconds - 0.001
-    ]
-    return Scene(Table.of(records), Question(START, START + seconds), list(map(set, members)))
+    return Scene(_table(lines, seconds), Question(START, START + seconds), list(map(set, members)))
+
+
+def flooded(seed, kind, share, seconds, lasting, posts, messages=2000):
+    """Ordinary `messages`, and a flood that is this `share` of all and lasts that share of the time.
+
+    Each of its accounts sends so many `posts`, whose words the `kind` names.
+    """
+    random = np.random.default_rng([seed, seconds, posts])
+    lines, pool = _ordinary(random, messages, seconds, 40), _coined(random, 30)
+    names, talk = [line[1] for line in lines], " ".join(line[3] for line in lines).split()
+
+    def some(words, count):
+        return [words[at] for at in random.choice(len(words), count, replace=False)]
+
+    text = {
+        "four of eight": lambda: some(pool[:8], 4),
+        "five of thirty": lambda: some(pool, 5),
+        "everyday": lambda: some(EVERYDAY[:8], 5),
+        "padded": lambda: some(pool[:8], 4) + some(talk, 4),
+        "some of ten": lambda: some(pool[:10], random.integers(3, 8)) + _coined(random, random.integers(1, 6)),
+        "with repeats": lambda: [*random.choice(pool[:8], 5), *some(talk, random.integers(1, 6))],
+        "mentions": lambda: ["@" + some(names, 1)[0], *some(pool[:8], 4)],
+        "two words": lambda: pool[:2],
+        "link": lambda: [*some(talk, 7), f"https://{pool[0]}.example/go"],
+    }[kind]
+    crew = [f"flooder{at}" for at in range(int(messages * share / (1 - share) / posts))]
+    times = (seconds - 0.01) * (random.uniform(0, 1 - lasting) + random.uniform(0, lasting, len(crew) * posts))
+    lines += [(at, user, random.integers(40), " ".join(text())) for at, user in zip(times, itertools.cycle(crew))]
+    return Scene(_table(lines, seconds), Question(START, START + seconds), [set(crew)])
+
+
+def bilingual(seed, messages=300, seconds=10, spread=0.9):
+    """So short a range that everybody speaks once. Half of them use another language, which is rich in small words."""
+    random, small = np.random.default_rng(seed), ["de", "la", "que", "el", "en", "y"]
+
+    def translated(text):
+        return " ".join(random.choice(small) if random.random() < 0.5 else _foreign(word) for word in text.split())
+
+    talk, lengths = " ".join(_texts(random, messages)).split(), 1 + random.lognormal(1.9, spread, messages).astype(int)
+    texts = [" ".join(random.choice(talk, length)) for length in lengths]
+    said = enumerate(zip(random.uniform(0, seconds, messages), texts, strict=True))
+    lines = [(at, f"person{n}", n % 40, translated(text) if n % 2 else text) for n, (at, text) in said]
+    return Scene(_table(lines, seconds), Question(START, START + seconds), [])
+
+
+def _table(lines, seconds):
+    return Table.of(
+        [
+            encode(Message(user, str(at), START + round(float(second), 3), f"#room{room}", text))
+            for at, (second, user, room, text) in enumerate(lines)
+            if 0 <= second < seconds - 0.001
+        ]
+    )
 
 
 def _foreign(text):

@@ -38,14 +38,15 @@ def inspircd():
 class Network:
     """Two servers, "east" and "west", which start unlinked."""
 
-    def __init__(self, stack, folder, modules):
+    def __init__(self, stack, folder, modules, settings):
         self._stack, self._folder, self._processes = stack, folder, {}
         ports = stack.enter_context(Ports()).take_free(4)
         self.ports = {"east": ports[0], "west": ports[1]}
         for number, (name, other) in enumerate([("east", "west"), ("west", "east")]):
             links = {"link_port": ports[2 + number], "other_port": ports[3 - number]}
             config = CONFIG.format(name=name, other=other, number=number, port=ports[number], folder=folder, **links)
-            (folder / f"{name}.conf").write_text(config + "".join(f'<module name="{each}">' for each in modules))
+            config += settings + "".join(f'<module name="{each}">' for each in modules)
+            (folder / f"{name}.conf").write_text(config)
 
     def start(self, name):
         argv = [inspircd(), "--nofork", "--runasroot", "--config", self._folder / f"{name}.conf"]
@@ -58,6 +59,9 @@ class Network:
                 return probe.connect_ex(("127.0.0.1", self.ports[name])) == 0
 
         wait_for(accepts, f"{name} to start")
+
+    def signal(self, name, number):
+        self._processes[name].send_signal(number)
 
     def stop(self, name):
         self._processes[name].kill()
@@ -73,10 +77,10 @@ class Network:
 
 
 @contextlib.contextmanager
-def network(folder, without=(), more=()):
+def network(folder, without=(), more=(), settings=""):
     inspircd()
     with contextlib.ExitStack() as stack:
-        yield Network(stack, folder, [each for each in MODULES.split() if each not in without] + [*more])
+        yield Network(stack, folder, [each for each in MODULES.split() if each not in without] + [*more], settings)
 
 
 class User:

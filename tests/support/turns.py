@@ -37,14 +37,14 @@ class _Post(Post):
         return turns.payloads.pop(key)
 
 
-def run_in_turn(size, work):
+def run_in_turn(size, work, star=None):
     """As `run_team`."""
     turns = _Turns(size)
 
     def sit(seat):
         turns.gates[seat].acquire()
         try:
-            return work(Team(_Post(seat, turns), seat, range(size), size, root=0))
+            return work(Team(_Post(seat, turns), seat, range(size), size, 0, star))
         finally:
             turns.pass_on()
 

@@ -1,11 +1,14 @@
 import asyncio
 import json
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from shoal.client import congestion
 from shoal.traffic import couriers
+from shoal.traffic.couriers import Couriers
 from shoal.traffic.feed import Feed
 from shoal.traffic.network import Network
 from shoal.traffic.report import FeedReport, Second, merge
@@ -86,6 +89,34 @@ async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_not
     assert len(count_people(sink.records)) == truth(network, now - 1800, now).unique_messages
 
 
+async def test_live_lines_pass_a_stalled_backlog_and_no_watermark_covers_a_line_that_is_yet_to_be_saved():
+    scenario, now = Scenario(users=2000, relays=6, own_times=True), int(time.time())
+    live, backlog, said = Sink(), Sink(), []
+    backlog.open.clear()
+    feed = Feed(Network(scenario), range(6), live.save, now - 200, None, backlog.save)
+
+    def spans():
+        said.append((watermarks := feed.watermarks(range(6)), len(live.records), len(backlog.records)))
+        return [each for each in watermarks if each.relay == "r001"]
+
+    running = asyncio.create_task(feed.live())
+    await until(lambda: any(each.since >= now for each in spans()))
+    assert live.records and not backlog.records
+    backlog.open.set()
+    await until(lambda: len(both := spans()) == 2 and both[0].before == both[1].since)
+    feed.stop()
+    await running
+
+    def key(record):
+        return record["relay"], record["id"]
+
+    for watermarks, of_live, of_backlog in said[:: max(len(said) // 20, 1)]:
+        saved = set(map(key, live.records[:of_live] + backlog.records[:of_backlog]))
+        for each in watermarks:
+            own = (it for it in live.records + backlog.records if it["relay"] == each.relay)
+            assert {key(it) for it in own if each.since <= it["ts"] < each.before} <= saved
+
+
 async def test_a_refusal_ends_the_feed():
     async def refuse(body, relay):
         raise PermissionError
@@ -108,3 +139,23 @@ def test_reports_merge_through_json():
     assert (both.relays, both.start, both.end, both.sent, both.late, both.rejected) == (3, 1, 10, 988, 98, 2)
     assert [both.ack_s(share) for share in (0.5, 0.99, 1)] == [0.013, 2.0, 2.1]
     assert both.seconds[5] == Second(sent=987, late=98, worst_ack_s=2.0, backlog=70, behind_s=0.5)
+
+
+async def test_lines_that_wait_for_a_slow_cluster_go_together_once_their_turn_comes(monkeypatch):
+    async def save(body, _relay):
+        async with window.turn(has_failed=False):
+            bodies.append(body)
+            await answer.wait()
+        return 0, 0
+
+    monkeypatch.setattr(congestion, "FIRST_SIZE", 1)
+    bodies, answer, window = [], asyncio.Event(), congestion.CongestionWindow()
+    async with asyncio.TaskGroup() as tasks:
+        couriers = Couriers(save, FeedReport(relays=1, start=START, end=START), tasks, window.until_free)
+        for number in range(6):
+            couriers.put(SimpleNamespace(relay=0, body=b"%d\n" % number, lines=1, oldest_ms=number))
+            await asyncio.sleep(0)
+        answer.set()
+        await couriers.drain()
+
+    assert bodies == [b"0\n", b"1\n2\n3\n4\n5\n"]

@@ -30,11 +30,25 @@ def test_files_truth_and_one_relay_alone(tmp_path):
     assert "larger network" in shoal("generate", "--relays", 2, "--out", tmp_path / "all", status=1).stderr
 
 
+def test_the_presets_event_begins_with_the_traffic_unless_it_is_given_a_time(tmp_path):
+    def raiders(*flags):
+        shoal("generate", *NETWORK, "--preset", "live-event", "--truth", tmp_path / "t.json", *flags)
+        groups = json.loads((tmp_path / "t.json").read_bytes())["groups"]
+        return [len(group["members"]) for group in groups if group["name"] == "event-raid-0"]
+
+    assert raiders("--start", START + 9000) == [30]
+    assert raiders("--event", START + 500, "--event-seconds", 120, "--raiders", 70) == [70]
+    assert raiders("--event", START + 900) == []
+
+
 @pytest.mark.parametrize(
     ("flags", "reason"),
     [
         ("--users 50 --groups 20", "only 50"),
         ("--relay 19-20", "0 to 19"),
+        ("--raiders 50", "need --event"),
+        ("--preset live-event --users 1000 --raiders 999", "are in no group"),
+        ("--preset live-event --users 1000 --event-seconds 59", "at least 60 s"),
         ("--kinds lockstep,nonsense", "kinds must be among"),
         ("--messages nan", "messages must be"),
         ("--seed -1", "at least 0"),
@@ -63,6 +77,11 @@ def test_a_live_feed_outlasts_a_dead_node_and_a_signal_ends_it_with_everything_s
     def report():
         return json.loads(path.read_bytes()) if path.exists() else {"end": 0}
 
+    def has_caught_up(until):
+        """All that was due by then has its answer, and nothing is a window behind. Some lines are always under way."""
+        seconds = report()["seconds"].items()
+        return any(0 < it["behind_s"] < 3 and int(second) - it["behind_s"] > until for second, it in seconds)
+
     with rig(4, window_s=3, every_s=6, horizon_s=6) as cluster:
         cluster.status()
         argv = [*SHOAL, "generate", *NETWORK, "--cluster", cluster.directory, "--backfill", "30", "--report", path]
@@ -70,7 +89,7 @@ def test_a_live_feed_outlasts_a_dead_node_and_a_signal_ends_it_with_everything_s
             try:
                 made = wait_for(lambda: report().get("sent") and report()["end"], "the first acknowledgements")
                 cluster.kill("n1")
-                wait_for(lambda: report()["end"] > made + 6 and not report()["backlog"], "the feed to catch up")
+                wait_for(lambda: has_caught_up(made + 6), "the feed to catch up")
             finally:
                 feed.send_signal(signal.SIGTERM)
         assert feed.returncode == 0 and report()["complete"]

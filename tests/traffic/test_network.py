@@ -14,21 +14,23 @@ from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START as START
 from shoal.traffic.scenario import PRESETS, Scenario
 from shoal.traffic.styles import DECOYS, EVERYDAY_KINDS, KINDS
+from shoal.traffic.text import EMOTES, FIRST_EMOTE
 from shoal.traffic.truth import held_back, truth
 from tests.support.traffic import count_people, made, read
 
 STORMY = Scenario(users=2000, relays=12, seed=3, outages="heavy")
+EVENT = replace(STORMY, event=START + 770, event_seconds=240, rises=(START + 800,))  # its raid is in two periods
 
 
 def lines_of(parcels, relay):
     return Counter((p.due_ms, line) for p in parcels if p.relay == relay for line in p.body.splitlines())
 
 
-@pytest.mark.parametrize("relay", [0, 5, 11])
-def test_a_relay_made_alone_in_small_steps_sends_what_it_does_in_the_whole_network(relay):
+@pytest.mark.parametrize(("scenario", "relay"), [(STORMY, 0), (STORMY, 5), (STORMY, 11), (EVENT, 5)])
+def test_a_relay_made_alone_in_small_steps_sends_what_it_does_in_the_whole_network(scenario, relay):
     start, end = START + 780, START + 1020
-    whole = Network(STORMY).parcels(start, end, range(12), 400, opening=True)
-    network = Network(STORMY)
+    whole = Network(scenario).parcels(start, end, range(12), 400, opening=True)
+    network = Network(scenario)
     steps = [network.parcels(s, s + 1, range(relay, relay + 1), 400, s == start) for s in range(start, end)]
     assert lines_of([parcel for step in steps for parcel in step], relay) == lines_of(whole, relay) != Counter()
 
@@ -38,6 +40,7 @@ def test_a_relay_made_alone_in_small_steps_sends_what_it_does_in_the_whole_netwo
     [
         (STORMY, 0, 900),
         (STORMY, 1313, 700),
+        (EVENT, 700, 400),
         (replace(STORMY, relays=3, users=500), 0, 1800),
         (Scenario(users=5000, relays=100, seed=1), 100, 200),
         (Scenario(users=1, relays=1), 0, 900),
@@ -148,6 +151,34 @@ def test_presets():
     assert sorted(len(group.members) for group in planted("one-room")) == [7, 7, 8, 8]
     brief, long = (sum(len(g.members) for g in planted("slow-campaign", seconds)) for seconds in (900, 6 * 3600))
     assert brief < long / 2 and long >= 48
+
+
+def test_an_event_doubles_the_chat_in_four_rooms_and_has_walls_and_attacks_that_strike_once():
+    scenario = replace(PRESETS["live-event"].scenario, users=4000, relays=3, outages="none", event=START + 430)
+    network, span = Network(scenario), scenario.event_span
+    said = list(count_people(made(network, span.start - 900, span.stop + 450)).values())
+    attacks = {group.name: set(spelling.names(group.members)) for group in network.groups if group.once}
+    before, during = (
+        [it for it in said if first <= it["ts"] < first + 900] for first in (span.start - 900, span.start)
+    )
+    assert 1.85 < len(during) / len(before) < 2.15
+    hot = dict(Counter(it["room"] for it in during).most_common(4))
+    assert 0.85 < sum(it["room"] not in hot for it in during) / sum(it["room"] not in hot for it in before) < 1.15
+    emotes = set(spelling.words(FIRST_EMOTE + np.arange(EMOTES)))
+    walls = [it for it in said if set(it["text"].split()) <= emotes]
+    assert len({it["room"] for it in walls}) == 4 and all(int(it["ts"]) in span for it in walls)
+    assert 0.05 < len(walls) / len(during) < 0.12
+    raid = [it["ts"] for it in said if it["user"] in attacks["event-raid-0"]]
+    assert len(raid) == 8 * 200 and span.start + 420 <= min(raid) < START + 900 < max(raid) < span.start + 480
+    planted = {group.name: set(group.members) for group in truth(network, span.start, span.stop).groups}
+    assert len(attacks) == 11 and attacks.items() <= planted.items()
+    assert attacks.keys().isdisjoint(group.name for group in truth(network, span.stop, span.stop + 900).groups)
+
+
+def test_each_rise_adds_half_of_the_first_rate():
+    network = Network(Scenario(groups=0, decoys=False, outages="none", rises=(START + 900, START + 1800)))
+    first, *later = (truth(network, at, at + 900).unique_messages for at in range(START, START + 2700, 900))
+    assert [count / first for count in later] == pytest.approx([1.5, 2], rel=0.04)
 
 
 def test_no_two_tokens_spell_alike():

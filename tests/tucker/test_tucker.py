@@ -6,6 +6,7 @@ from tensorly.decomposition import tucker
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
+from shoal.tucker import blocks
 from shoal.tucker import decompose as decomposing
 from shoal.tucker.summary import compressed, stacked, uncompressed
 from shoal.tucker.tensor import Sparse
@@ -184,3 +185,18 @@ def test_a_tensor_of_low_rank_is_fitted_exactly_with_most_seats_empty(bins):
 def test_a_bad_tensor_is_refused(change):
     with pytest.raises(ValueError, match="value"):
         dataclasses.replace(TENSOR, **change)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_later_rounds_ask_only_about_variables_that_were_close_to_some_and_give_the_same_blocks(monkeypatch, seed):
+    tensor, _ = planted(users=1500, keywords=800, groups=20, noise_per_user=6, seed=seed)
+    summary, close_pairs, spared = uncompressed(tensor, np.ones(len(tensor.value))), blocks._close_pairs, []
+    found = blocks.blocks_of(summary, tensor.shape[2])
+
+    def of_all(columns, asked):
+        spared.append(columns.shape[1] - len(asked))
+        return close_pairs(columns, np.arange(columns.shape[1]))
+
+    monkeypatch.setattr(blocks, "_close_pairs", of_all)
+    assert (blocks.blocks_of(summary, tensor.shape[2]) == found).all()
+    assert spared[0] == 0 < spared[1]

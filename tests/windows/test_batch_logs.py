@@ -1,4 +1,4 @@
-"""A large window's batches, which go on in files of their own from level 5."""
+"""A large window's batches, which go on in files of their own."""
 
 import asyncio
 import contextlib
@@ -23,14 +23,12 @@ async def start(restart, tmp_path, monkeypatch):
     """Starts a store that has saved the batches. `meanwhile` is given its last file, which has four."""
     monkeypatch.setattr(batch_logs, "FILE_BYTES", 4 * FRAME_BYTES)
 
-    def at_level_5(meanwhile=None):
-        store = restart(lambda _: meanwhile and meanwhile(files(tmp_path)[-1]))
-        store.follow_level(lambda: 5)
-        return store
+    def started(meanwhile=None):
+        return restart(lambda _: meanwhile and meanwhile(files(tmp_path)[-1]))
 
-    store = at_level_5()
+    store = started()
     await asyncio.gather(*(store.append(WINDOW, batch) for batch in BATCHES))
-    return at_level_5
+    return started
 
 
 def files(folder):
@@ -46,18 +44,12 @@ def overwrite(at, content):
     return change
 
 
-async def test_below_level_5_everything_stays_in_the_database(restart, tmp_path):
-    (store := restart()).follow_level(lambda: 4)
-    await asyncio.gather(*(store.append(WINDOW, batch) for batch in BATCHES))
-    assert not files(tmp_path)
-
-
 async def test_batches_keep_their_order_over_files_pages_and_restarts(start, restart, tmp_path, monkeypatch):
     monkeypatch.setattr("shoal.windows.store.appends.READ_BYTES", 250_000)
     store = start()
     assert (await read(store, WINDOW), store.size(WINDOW), len(files(tmp_path))) == ((BATCHES, True), 1_000_000, 2)
-    syncing = (store := restart()).append(WINDOW, b"before the level is known")
-    assert await read(store, WINDOW) == ([*BATCHES, b"before the level is known"], True)
+    syncing = (store := restart()).append(WINDOW, b"just after a start")
+    assert await read(store, WINDOW) == ([*BATCHES, b"just after a start"], True)
     await syncing
     await store.discard(WINDOW)
     assert (files(tmp_path), start().windows()) == ([], [])

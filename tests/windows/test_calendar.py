@@ -13,7 +13,6 @@ from shoal.windows.calendar.absence_notes import Return
 from shoal.windows.calendar.downtime import Downtime
 from shoal.windows.calendar.following import MOST_ROSTER_BYTES
 from shoal.windows.calendar.openings import MOST_SPANS, Openings, Span
-from shoal.windows.calendar.page import MOST_OUTAGES
 from shoal.windows.calendar.stored import StoredPage, new_blocks
 from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.outages import _noting_outage
@@ -21,6 +20,7 @@ from shoal.windows.settings import Settings
 from shoal.windows.standing import Standings
 
 SETTINGS = Settings(lanes=1, window_s=10, every_s=10, horizon_s=10, grace_s=2, retain_s=50)
+MANY_OUTAGES = 256
 NEW = Page(settings=SETTINGS, first=0, closed=-1, floor=-5, clock=0.0)
 
 
@@ -55,7 +55,7 @@ def test_the_calendar_of_1000_nodes_fits_in_the_ledger_however_they_come_and_go(
     random, names = Random(0), [f"shoal-node-{number:04}.relays.example.net" for number in range(1000)]
     aways = [tuple(sorted(random.sample(names, 400))) for _ in range(7)]
     spans = tuple(Span(2 * slot, 2 * slot, 0, aways[slot % 7]) for slot in range(176_722_560, 176_724_560))
-    downtime = Downtime(Stretches(((2 * 10**9, 2 * 10**9),) * MOST_OUTAGES))
+    downtime = Downtime(Stretches(((2 * 10**9, 2 * 10**9),) * MANY_OUTAGES))
     page = replace(NEW, openings=Openings(spans), standings=Standings(tuple(names)), downtime=downtime)
     page = replace(page.with_absences(names), rebuilds=dict.fromkeys(names, 1000))
     returns = {name: Return(each, each.last_slot) for name, each in page.notes.absences.items()}
@@ -78,12 +78,9 @@ def test_a_calendar_of_format_1_opens_and_takes_a_backlog_as_old_as_it_retains()
     assert replace(page, floor=19).oldest_taken(90_010) == 4500
 
 
-def test_an_outage_is_listed_once_and_the_oldest_merge_until_the_upgrade_is_finished():
-    page = replace(NEW, level=4).with_outage(Outage(5, 500)).with_outage(Outage(5, 501)).with_outage(Outage(5, 499))
+def test_an_outage_is_listed_once():
+    page = NEW.with_outage(Outage(5, 500)).with_outage(Outage(5, 501)).with_outage(Outage(5, 499))
     assert (page.outages, page.outages_in(0, 30)) == ((Outage(5, 501),), [Outage(5, 30)])
-    for step in range(1, 2 * MOST_OUTAGES):
-        page = page.with_outage(Outage(1000 * step, 1000 * step + 20))
-    assert (len(page.outages), page.outages[0].start) == (MOST_OUTAGES, 5)
 
 
 def test_a_slot_that_has_closed_is_never_found_to_have_been_down():
@@ -94,17 +91,12 @@ def test_a_slot_that_has_closed_is_never_found_to_have_been_down():
 
 
 def test_any_number_of_outages_are_listed_exactly_and_the_page_stays_small():
-    page, outages = NEW, [Outage(1000 * step, 1000 * step + 20) for step in range(4 * MOST_OUTAGES)]
+    page, outages = NEW, [Outage(1000 * step, 1000 * step + 20) for step in range(4 * MANY_OUTAGES)]
     for outage in outages:
         page = page.with_outage(outage).closing_at(outage.end)
         assert len(encode_page(page)) < 3000
     assert page_in(entries_of(page)).outages == tuple(outages)
     assert [page.was_down_in(slot) for slot in (99, 100, 101, 102)] == [False, True, True, False]
-
-
-def test_until_the_upgrade_is_finished_a_sealed_slot_keeps_its_span():
-    page = replace(NEW, level=4).opening([1, 3]).closing_at(100)
-    assert page.with_sealed([1, 3]) == page
 
 
 @pytest.mark.parametrize("seed", range(20))

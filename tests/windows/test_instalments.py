@@ -36,10 +36,10 @@ def batches_of(random, count):
 
 
 def rows_of(loaded):
-    [(table, heard, stamps)] = loaded
+    [(table, heard, stamps, presences)] = loaded
     words = np.split(table.words, table.word_starts[1:-1])
     rows = ((table.record(i), table.names[table.user[i]], table.text[i], words[i].tolist()) for i in range(len(table)))
-    return sorted(rows), heard, stamps
+    return sorted(rows), heard, stamps, presences[:]
 
 
 async def run(work):

@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 from hypothesis import assume, given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from shoal.windows.placement import Placement, Roster, too_few_zones
 from shoal.windows.settings import Member, Window
@@ -52,8 +53,8 @@ def test_a_crew_spans_as_many_zones_as_the_present_nodes_do_after_any_change(zon
 def test_the_smaller_of_two_named_zones_takes_up_to_four_times_its_share():
     members = [Member(f"n{n}", f"url{n}", zone) for n, zone in enumerate("aaaaaab")]
     assert all("n6" in crew for crew in Placement(Roster.founded(members, 12).spanning_zones(), ()).crews)
-    beside_the_last_release = Placement(Roster.founded(members, 12).spanning_zones(5), ())
-    assert not all("n6" in crew for crew in beside_the_last_release.crews)
+    as_stored_before = Placement(replace(Roster.founded(members, 12), spans_zones=True), ())
+    assert not all("n6" in crew for crew in as_stored_before.crews)
 
 
 @pytest.mark.parametrize("zones", [[*"ababab", ""], [*"ab" * 50, "c"], [*"a" * 50, "b", "c"]])

@@ -21,8 +21,7 @@ SIZES = {Window(0, 100): 3_000, Window(1, 100): 60_000, Window(2, 100): 20}
 
 async def use_a_failing_disk(folder, percent):
     def started():
-        (store := Store(folder)).follow_level(lambda: 5)
-        return store
+        return Store(folder)
 
     async def append(window):
         await store.append(window, batch := chance.randbytes(SIZES[window]))

@@ -16,6 +16,6 @@ def test_a_set_of_records_has_one_digest_in_each_window():
 
 def test_aliases_are_stored_apart_and_late_records_name_their_slots():
     packed = pack(WINDOW, RECORDS, SETTINGS)
-    assert unpack(packed.main) == (encode(LATE) + encode(ON_TIME), [], [HEARD], [])
-    assert unpack(packed.aliases) == (b"", [ALIAS], [], [])
+    assert unpack(packed.main) == (encode(LATE) + encode(ON_TIME), [], [HEARD], [], b"")
+    assert unpack(packed.aliases) == (b"", [ALIAS], [], [], b"")
     assert (packed.records, packed.late, packed.late_alias) == (3, (7, 8), 4)

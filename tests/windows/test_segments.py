@@ -9,6 +9,7 @@ from benchmarks.segments import PERSON, Month
 from shoal.native import blobs
 from shoal.records.hosts import hosts_in
 from shoal.records.keywords import keyword_hash, runs_in, tokens_of
+from shoal.records.link_readings import other_links, other_runs
 from shoal.records.phrases import letter_pairs
 from shoal.records.record import Message, Stamp, encode, fold, stable_hash, stable_hashes
 from shoal.records.sightings import sighted
@@ -40,20 +41,24 @@ def test_an_object_has_every_term_of_its_messages(as_columns):
         Message(f"u{n % 50}", str(n), 1.0, f"#{n % 9}", some_chat(rng), rng.choice(("", "Ann", "STRAßE", f"N{n}")))
         for n in range(4000)
     ]
-    words = {word for each in messages for word in runs_in(each.text)}
-    tokens = np.array([token for word in words for token in tokens_of(word)], np.uint64)
-    hosts = {host for word in words for host in hosts_in(word)}
-    expected = Terms(
-        {"stamped", *(each.user for each in messages)},
-        {fold(each.nick) for each in messages if each.nick},
-        {each.room for each in messages},
-        [*tokens, *letter_pairs(tokens)],
-        [tokens_of(host)[0] for host in hosts],
-        keys=keys_of(stable_hashes(each.id for each in messages), stable_hashes(each.room for each in messages)),
-    ).fingerprints()
+
+    def expected(words):
+        tokens = np.array([token for word in words for token in tokens_of(word)], np.uint64)
+        hosts = {host for word in words for host in hosts_in(word)}
+        assert len(hosts) > 300
+        return Terms(
+            {"stamped", *(each.user for each in messages)},
+            {fold(each.nick) for each in messages if each.nick},
+            {each.room for each in messages},
+            [*tokens, *letter_pairs(tokens)[0]],
+            [tokens_of(host)[0] for host in hosts],
+            keys=keys_of(stable_hashes(each.id for each in messages), stable_hashes(each.room for each in messages)),
+        ).fingerprints()
+
+    own = {word for each in messages for word in runs_in(each.text)}
     found = terms_in(sealed(messages, Stamp(1, "r", 1.0, stable_hash("stamped")), as_columns=as_columns)).fingerprints
-    assert len(hosts) > 300 and np.isin(expected, found).all()
-    assert len(np.unique(found)) <= 1.01 * len(expected)
+    assert np.isin(expected(own.union(*(other_links(each.text) for each in messages))), found).all()
+    assert len(np.unique(found)) <= 1.01 * len(expected(own.union(*(other_runs(it.text).split() for it in messages))))
 
 
 def test_a_link_is_found_by_its_host_and_the_domains_above_it():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import os
 import shutil
 import sqlite3
@@ -23,6 +24,12 @@ from shoal.windows.store.interface import Copy
 
 WINDOW, OTHER = Window(3, 100), Window(4, 100)
 COPY = Copy("messages", 3, 100, "0abc")
+
+
+@pytest.fixture(autouse=True)
+def in_the_database(monkeypatch):
+    """Large windows too. test_batch_logs.py has those that go on in files of their own."""
+    monkeypatch.setattr("shoal.windows.store.appends.LEAST_LOGGED_BYTES", sys.maxsize)
 
 
 @pytest.fixture
@@ -425,6 +432,28 @@ async def test_the_image_of_a_database_has_the_commits_in_its_log_and_no_torn_on
         assert image.execute("SELECT COUNT(*), integrity_check FROM batches, pragma_integrity_check").fetchall() == [
             (4, "ok")
         ]
+
+
+async def test_a_damaged_database_is_replaced_on_a_python_that_cannot_deserialize(tmp_path, restart, monkeypatch):
+    class Lacking(sqlite3.Connection):
+        @property
+        def deserialize(self):
+            raise AttributeError
+
+    monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=Lacking))
+    store, batches = restart(), [b"batch %04d " % number * 90 for number in range(100)]
+    for window, some in (WINDOW, batches), (OTHER, [b"kept"]):
+        await asyncio.gather(*(store.append(window, batch) for batch in some))
+    store = restart()
+    with (tmp_path / FILE_NAME).open("r+b") as file:
+        file.seek(file.read().index(batches[50]) // 16384 * 16384)
+        file.write(b"\xa5" * 16384)
+    async with asyncio.timeout(60):
+        while not list(tmp_path.glob("*.damaged")):
+            with contextlib.suppress(RetryLater):
+                await store.check_batches()
+            await asyncio.sleep(0)
+    assert await read(store, OTHER) == ([b"kept"], True)
 
 
 async def test_a_sector_that_can_never_be_read_goes_once_its_window_is_sealed(tmp_path, restart, monkeypatch):

@@ -1,8 +1,10 @@
 """An owner's filter of copies, its quotas, and what it puts off."""
 
+import itertools
 from collections import Counter
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -49,7 +51,7 @@ def owner(monkeypatch):
 
         disk = SimpleNamespace(size=lambda _: sum(map(len, batches)), read=read)
         seals = Seals(None, calendar, None)
-        seals.known.update(enumerate(known))
+        seals.known.update((Window(each.lane, each.slot), each) for each in known)
         kept = tallies.SlotTallies(
             calendar,
             seals,
@@ -73,14 +75,14 @@ def owner(monkeypatch):
     return start
 
 
-async def test_many_loud_names_leave_half_of_the_lane_to_ordinary_users(owner):
-    save = owner(600 << 20)  # 100 MiB for a slot, and a paste of 100 kB counts four times
+async def test_many_loud_names_leave_most_of_the_lane_to_ordinary_users(owner):
+    save = owner(600 << 20)  # 50 MiB for loud names, 225 for a slot, and a paste of 100 kB counts four times
     pasted = [await save(FIRST, said(600, [f"guest{n}"], 10, 100_000)) for n in range(40)]
     assert pasted == [(10, set())] * 13 + [(0, {"crowded"})] * 27
     crowds = [
-        await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(100)], 10), token="t") for turn in range(80)
+        await save(FIRST, said(600, [f"user{turn}-{n}" for n in range(100)], 10), token="t") for turn in range(200)
     ]
-    assert crowds == [(1000, set())] * 51 + [(0, {"lane"})] * 29, "a message counts for 1 kB, so that is 50 MiB"
+    assert crowds == [(1000, set())] * 179 + [(0, {"lane"})] * 21, "a message counts for 1 kB, so that is 175 MiB"
     assert await save(FIRST, said(599, ["guest0"], 10, 100_000)) == (10, set()), "another slot has its own"
 
 
@@ -113,7 +115,7 @@ async def test_only_a_periods_last_window_puts_backlog_off(owner, monkeypatch):
 @pytest.mark.parametrize(("sealed_mib", "taken"), [(0, 15), (4, 8), (8, 1)])
 async def test_a_window_takes_half_of_the_room_that_is_left_for_aliases(owner, sealed_mib, taken):
     lapsed = SimpleNamespace(lane=0, slot=-10_000, alias_bytes=8 << 20)  # kept only for a range that has failed
-    sealed = SimpleNamespace(lane=0, slot=599, alias_bytes=sealed_mib << 20)
+    sealed = SimpleNamespace(lane=0, slot=599, alias_bytes=sealed_mib << 20, own_records=0)
     save = owner(64 << 20, [lapsed, sealed])  # 8 MiB, and 282 bytes for each
 
     def renames(turn):
@@ -178,7 +180,7 @@ def test_a_names_limit_follows_the_horizon_of_its_slot():
 async def test_each_token_that_floods_a_full_lane_leaves_room_for_the_next(owner):
     save, taken = owner(64 << 20), Counter()
     for token in ("", "first", "second"):
-        for turn in range(200):
+        for turn in range(300):
             new, limits = await save(FIRST, said(600, [f"{token}{turn}-{n}" for n in range(100)]), token=token)
             taken[token] += new
         assert limits == {"lane"}
@@ -194,7 +196,7 @@ async def test_a_name_stays_over_its_quota_when_the_owner_changes(owner, monkeyp
 
 async def test_a_new_owner_of_a_full_lane_refuses_nothing_that_the_last_one_took(owner, monkeypatch):
     monkeypatch.setattr(tallies, "READ_WAIT_S", None)
-    save = owner(64 << 20, batches=[said(600, ["ann"], 50, 100_000)])
+    save = owner(48 << 20, batches=[said(600, ["ann"], 50, 100_000)])
     assert await save(FIRST, said(600, ["ann"], 2, 100_000)) == (2, set())
     assert await save(FIRST, said(600, ["ann"], 3, 100_000) + said(600, ["bob"])) == (1, {"lane"})
 
@@ -206,7 +208,7 @@ async def test_twenty_relays_whose_stamps_are_seconds_apart_do_not_fill_the_lane
     ] * 20
 
 
-@pytest.mark.parametrize(("nodes_here", "saved_again"), [(1, 0), (24, 20_000)])
+@pytest.mark.parametrize(("nodes_here", "saved_again"), [(1, 0), (64, 20_000)])
 async def test_the_nodes_of_one_machine_share_its_memory_for_known_copies(owner, monkeypatch, nodes_here, saved_again):
     monkeypatch.setattr(memory_module, "_machine_bytes", lambda: 100 << 20)
     save, records = owner(1 << 30, nodes_here=nodes_here), said(600, [f"user{n}" for n in range(2000)], 10, 10)
@@ -253,6 +255,54 @@ async def test_a_quiet_name_that_many_relays_report_keeps_its_fair_share_of_a_cr
         await save(FIRST, reported(relay, ["quiet"], 20))
     while await save(FIRST, said(600, [f"guest{len(save.batches)}"], 1, 100_000)) == (1, set()):
         pass
-    await save(FIRST, said(600, [f"user{n}" for n in range(1000)]))  # the lane is now over half full
+    await save(FIRST, said(600, [f"user{n}" for n in range(1000)]))
     assert [await save(FIRST, reported(relay, ["quiet"], 30)) for relay in range(20)] == [(10, set())] * 20
-    assert await save(FIRST, reported(0, ["quiet"], 60)) == (0, {"crowded"})
+    assert await save(FIRST, reported(0, ["quiet"], 1000)) == (0, {"crowded"})
+
+
+async def busy_slot(save, slot, messages, users):
+    """Ordinary talk that 20 relays report, in which a few people say far more than most. Gives what was saved."""
+    random, saved = np.random.default_rng(slot), 0
+    pace = random.lognormal(0, 1, users)
+    relays = [(f"r{relay}", slot * 150.0 + relay / 7) for relay in range(20)]
+    for first in range(0, messages, 250):
+        speakers = enumerate(random.choice(users, 250, p=pace / pace.sum()).tolist(), first)
+        batch = b"".join(sighted(Message(f"u{user}", str(n), 0.0, "#room", "x" * 55), relays) for n, user in speakers)
+        saved += (await save(Window(0, slot), batch, token="t"))[0]
+    return saved
+
+
+@pytest.mark.parametrize(
+    ("memory", "users", "usual", "times"), [(2 << 30, 5000, 18_750, 10), (8 << 30, 83_000, 312_500, 3)]
+)
+async def test_a_busy_slot_fits_on_the_documented_nodes(owner, memory, users, usual, times):
+    scale = memory >> 26  # every figure is divided by this
+    save, usual = owner(memory // scale), 250 * (usual // scale // 250 + 1)
+    loads = [usual] * 5 + [times * usual] + [usual] * 2
+    assert [await busy_slot(save, 600 + at, load, users // scale) for at, load in enumerate(loads)] == loads
+
+
+async def test_a_busy_slot_is_not_forgotten_while_its_copies_come(owner):
+    save, names = owner(32 << 20), [f"u{n}" for n in range(700)]
+    assert [await save(FIRST, reported(relay, names, 10, size=50)) for relay in range(20)] == [(7000, set())] * 20
+    assert await save(FIRST, reported(0, names, 10, size=50)) == (0, set())
+
+
+@pytest.mark.parametrize("slots", [range(600, 612), range(611, 599, -1)], ids=["live", "newest first"])
+async def test_no_horizon_takes_more_than_the_memory_and_every_slot_keeps_its_part(owner, monkeypatch, slots):
+    monkeypatch.setattr(tallies.SlotTallies, "_forget", lambda *_: None)
+    save, taken = owner(16 << 20), Counter()
+    for slot, turn in itertools.product(slots, range(80)):
+        taken[slot] += (await save(Window(0, 612), said(slot, [f"{turn}-{n}" for n in range(100)])))[0]
+    in_mib = [taken[slot] / 1024 for slot in sorted(taken)]  # a message counts for about 1 kB
+    assert max(sum(in_mib[first : first + 6]) for first in range(7)) < 16.5, "each slot's last batch passes its limit"
+    assert 1.7 < min(in_mib) < 5.5 < max(in_mib)
+
+
+async def test_a_new_owner_goes_by_the_records_of_the_windows_before(owner):
+    async def taken(records):
+        seal = SimpleNamespace(lane=0, slot=599, alias_bytes=0, own_records=records)
+        save = owner(16 << 20, [seal])
+        return sum([(await save(FIRST, said(600, [f"{turn}-{n}" for n in range(100)])))[0] for turn in range(80)])
+
+    assert await taken(6000) < 2500 < 5500 < await taken(100)

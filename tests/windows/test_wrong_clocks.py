@@ -6,6 +6,7 @@ import pytest
 
 from shoal.records.parse import parse
 from shoal.records.receipt import Receipt
+from shoal.windows.save import backlog
 from shoal.windows.settings import Member, Settings
 from tests.simulation.clients import Clients
 from tests.simulation.world import World
@@ -15,7 +16,7 @@ DAY = 86_400
 
 def world_of(hosts, **settings):
     """Each letter is a node, on the machine of that letter."""
-    world = World(0, Settings(lanes=2, window_s=10, every_s=30, horizon_s=30, **settings), len(hosts))
+    world = World(0, Settings(**{"lanes": 2, "window_s": 10, "every_s": 30, "horizon_s": 30} | settings), len(hosts))
     machines, world.machines = list(world.machines.values()), {}
     for port, (machine, host) in enumerate(zip(machines, hosts, strict=True), 1):
         machine.member = Member(machine.name, f"http://{host}:{port}")
@@ -25,10 +26,10 @@ def world_of(hosts, **settings):
     return world, machines
 
 
-async def send(world, machine, ts):
+async def send(world, machine, ts, may_collect=False):
     """The receipt, or None if the line is to be sent again."""
     line = b'{"id": "%f", "ts": %f, "room": "#a", "user": "ann", "text": "hi"}' % (world.wall(), ts)
-    return await world.ask(machine.node, lambda: machine.node.keeper.intake.take(parse(line)))
+    return await world.ask(machine.node, lambda: machine.node.keeper.intake.take(parse(line), "", may_collect))
 
 
 async def is_back_to_normal(world, machine):
@@ -178,6 +179,30 @@ def test_a_stray_line_does_not_carry_a_machine_that_started_fast_into_the_future
             assert world.promises.history.page.closed_through < world.wall() + 90
 
     world, machines = world_of("aaa")
+    world.promises.history.was_up_between = lambda *_: 0
+    world.run(script)
+
+
+@pytest.mark.parametrize(("window_s", "age_s"), [(30, 900), (150, 900), (150, -140)])
+def test_a_slot_that_was_opened_ahead_does_not_carry_a_machine_that_started_fast_forward(window_s, age_s, monkeypatch):
+    """It was opened to collect a backlog, or for a line from a relay whose clock is fast."""
+
+    async def script(world):
+        history = world.promises.history
+        await asyncio.sleep(-world.wall() % 600 + 125)
+        assert (await send(world, machines[0], world.wall() - age_s, may_collect=True)).saved
+        ends_at = (history.page.last_used + 1) * window_s
+        assert ends_at > world.wall() + window_s + 20
+        for machine in machines:
+            world.stop(machine)
+            machine.skew_s = 3 * DAY
+            world.start(machine)
+        while history.page.closed_through < ends_at:
+            await asyncio.sleep(1)
+            assert history.page.closed_through < world.wall() < ends_at + 2 * window_s
+
+    monkeypatch.setattr(backlog, "LEAST_COLLECTED_BYTES", 1)
+    world, machines = world_of("aaa", window_s=window_s, every_s=150, horizon_s=150)
     world.promises.history.was_up_between = lambda *_: 0
     world.run(script)
 

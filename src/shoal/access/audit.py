@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hashlib
-import json
 import re
 import secrets
 from bisect import bisect
@@ -11,11 +10,11 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from itertools import accumulate
 from typing import Literal
-from urllib.parse import quote_plus, unquote_plus
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.access.audit_event import Event
 from shoal.ledger.interface import Ledger
 from shoal.ledger.rewriting import rewrite_entries
 from shoal.runtime.duties import supervised
@@ -28,52 +27,8 @@ MOST_A_WRITE, CHARACTERS_A_WRITE = 100, 100_000  # so a write stays under the le
 LONGEST_TEXT = 1_000
 PATIENCE_S = 3.0
 
-_QUERY_VALUE = re.compile(r"(?<==)[^&]+")
 # A body may be cut short anywhere, or be no JSON at all. This is a string, or what is between strings.
-_JSON_VALUE = re.compile(r'"(?P<text>(?:[^"\\]|\\.)*)(?P<end>"?)(?P<is_key>:?)|[^"]+', re.DOTALL)
-_ESCAPES = re.compile(r'(?:\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})+')
 _LAST_WORD = re.compile(r'[ ",=&+](?=[^ ",=&+]*$)')
-
-Action = Literal["read", "export", "ruling", "change"]
-
-
-class Event(msgspec.Struct, frozen=True, kw_only=True):
-    """One call, or `times` like calls, the last of them at `at`. `status` is null if the caller hung up first.
-
-    `name` is the token's, `call` has the method, path and query, and `detail` the start of a JSON body.
-    For a search, a conversation or a watch's matches, `detail` lists the people whose messages were shown.
-    """
-
-    at: float
-    name: str
-    action: Action
-    call: str
-    detail: str
-    status: int | None
-    node: str
-    address: str
-    times: int = 1
-
-    def without(self, erased: Erased) -> "Event":
-        """With their names masked in the values of its query and its body."""
-
-        def in_query(match: re.Match[str]) -> str:
-            masked = erased.from_text(value := unquote_plus(match[0]))
-            return match[0] if masked == value else quote_plus(masked, safe="[]")
-
-        def in_body(match: re.Match[str]) -> str:
-            if not match["text"]:
-                return erased.from_text(match[0])
-            value = (
-                _ESCAPES.sub(lambda some: json.loads(f'"{some[0]}"'), match["text"]).encode(errors="replace").decode()
-            )
-            if match["is_key"] or (masked := erased.from_text(value)) == value:
-                return match[0]
-            return msgspec.json.encode(masked).decode()[:-1] + match["end"]
-
-        if not erased:
-            return self
-        return replace(self, call=_QUERY_VALUE.sub(in_query, self.call), detail=_JSON_VALUE.sub(in_body, self.detail))
 
 
 class Batch(msgspec.Struct):

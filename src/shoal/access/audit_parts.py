@@ -8,7 +8,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import zstandard
 
-from shoal.access.audit import LOOSE, Batch, Event, lost_events
+from shoal.access.audit import LOOSE, Batch, lost_events
+from shoal.access.audit_event import Event
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.tasks import keep_trying
 from shoal.runtime.terminal import moment
@@ -97,12 +98,12 @@ class AuditLog:
         events = _in_order(_events_in(loose.values()))
         if len(events) < PART_EVENTS and sum(len(each.value) for each in loose.values()) < PART_BYTES:
             return
-        parts, erased = await self._parts(), self._calendar.erased
+        parts, erased, step = await self._parts(), self._calendar.erased, self._calendar.page.erasure_step
         events = await asyncio.to_thread(lambda: [event.without(erased) for event in events])
         blob = zstandard.compress(msgspec.json.encode(Batch(events)))
         number, digest = parts[0].number + 1 if parts else 0, digest_of(blob)
         crew = writable_layout(self._calendar).crews[LANE]
-        holders = await self._objects.store([(Copy("audit", LANE, number, digest), blob)], crew)
+        holders = await self._objects.store([(Copy("audit", LANE, number, digest), blob)], crew, made_at=step)
         span = {"first": events[0].at, "last": events[-1].at}
         part = Part(lane=LANE, holders=holders, number=number, digest=digest, events=len(events), **span)
         if await self._ledger.swap(part.key, 0, msgspec.json.encode(part)):

@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 
 from shoal.access.revoked import KeptSet
-from shoal.access.table import STAMP, AccessTable, Token, change_table, read_table, sha256_of
+from shoal.access.table import STAMP, AccessTable, SignOn, Token, change_table, read_table, sha256_of
 from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, Once, first_done
@@ -16,6 +16,7 @@ CONFIRM_EVERY_S = 2.0  # under the pause after which an idle node would ask etcd
 LOOK_UP_EVERY_S = 0.5  # the most often that unknown tokens make a node read the ledger
 TOKEN_LEASE_S = 5.0  # outlasts an election in etcd
 LASTING_LEASE_S = 30.0  # for links and running calls: dropping them all costs far more than refusing a client
+MONITORING_LEASE_S = 3600.0  # for status and metrics, which show no user and are needed most while the ledger is away
 CUT_OFF_WAIT_S = 0.5  # for the ledger to be back, while another node could be serving the client
 CUT_OFF = "this node cannot reach the ledger, so it cannot tell whose access has been revoked"
 
@@ -26,8 +27,11 @@ def _now() -> float:
 
 
 class Gate:
-    def __init__(self, ledger: Ledger, barred_from_ledger: KeptSet | None = None) -> None:
-        self._barred_from_ledger = barred_from_ledger
+    def __init__(
+        self, ledger: Ledger, barred_from_ledger: KeptSet | None = None, wall: Callable[[], float] = time.time
+    ) -> None:
+        self._barred_from_ledger, self._wall = barred_from_ledger, wall
+        self.sign_on: SignOn | None = None
         self._ledger, self._revision, self._confirmed_at = ledger, 0, -math.inf
         self.after_lapse: Callable[[], Awaitable[object]] | None = None  # what else to read before the lease is renewed
         self.on_cut_off: Callable[[], None] = lambda: None
@@ -39,8 +43,12 @@ class Gate:
         self._looked_up_at = -math.inf
         self._inside: dict[object, tuple[Callable[[], bool], Callable[[], object]]] = {}
 
+    @property
+    def unconfirmed_s(self) -> float:
+        return _now() - self._confirmed_at
+
     def holds(self, lease_s: float) -> bool:
-        return _now() - self._confirmed_at <= lease_s
+        return self.unconfirmed_s <= lease_s
 
     @property
     def is_cut_off(self) -> bool:
@@ -59,9 +67,18 @@ class Gate:
                 self.on_cut_off()
             raise RetryLater(CUT_OFF) from error
 
-    async def token_for(self, secret: str) -> Token | None:
+    async def token_for(self, secret: str, lease_s: float = TOKEN_LEASE_S) -> Token | None:
+        """A longer lease counts only while the ledger cannot be reached, and only for a token that was valid then."""
+        try:
+            token = await self._confirmed_token(sha256 := sha256_of(secret))
+        except RetryLater:
+            if not (self.is_cut_off and self.holds(lease_s) and (token := self._tokens.get(sha256))):
+                raise
+        return token if token and self.honours(token) else None
+
+    async def _confirmed_token(self, sha256: str) -> Token | None:
         """An unknown token is looked for afresh, so that a new one works on every node as soon as it is added."""
-        sha256, asked_at = sha256_of(secret), _now()
+        asked_at = _now()
         if self.is_cut_off:
             await first_done(self.require(TOKEN_LEASE_S), timeout_s=CUT_OFF_WAIT_S)
             if self.is_cut_off:
@@ -76,7 +93,11 @@ class Gate:
         return relay.lower() == name.lower() or relay.lower() not in self._relay_tokens
 
     def honours(self, token: Token) -> bool:
-        return token.sha256 in self._tokens
+        return token.sha256 in self._tokens and not token.has_expired(self._wall())
+
+    def expired(self, secret: str) -> Token | None:
+        token = self._tokens.get(sha256_of(secret))
+        return token if token and not self.honours(token) else None
 
     def former_name(self, secret: str) -> str | None:
         """The name that a revoked token had."""
@@ -123,7 +144,7 @@ class Gate:
             self._relay_tokens = frozenset(
                 token.name.lower() for token in table.tokens if token.role == "relay" and token.by
             )
-            self.revoked_certificates = frozenset(table.revoked_certificates)
+            self.revoked_certificates, self.sign_on = frozenset(table.revoked_certificates), table.sign_on or None
             if self._barred_from_ledger:
                 self._barred_from_ledger.set(table.barred_from_ledger)
         if self.after_lapse and not self.holds(TOKEN_LEASE_S):

@@ -1,12 +1,15 @@
-"""The ledger's entry of who has access: tokens, by their hashes, and the certificates that no longer count."""
+"""The ledger's entry of who has access: tokens by their hashes, any provider of sign-on, and revoked certificates."""
 
 import hashlib
+import ipaddress
 import secrets
 from collections.abc import Callable, Iterable, Mapping
 from typing import Annotated, Literal, get_args
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
+from yarl import URL
 
 from shoal.ledger.etcd.restart import quorum
 from shoal.ledger.interface import Ledger
@@ -20,6 +23,8 @@ MOST_REVOKED_CERTIFICATES = 10_000
 NAME = "[A-Za-z0-9][A-Za-z0-9_.@+-]{0,63}"
 
 Role = Literal["relay", "metrics", "analyst", "investigator", "admin"]
+PersonRole = Literal["metrics", "analyst", "investigator", "admin"]
+Words = Annotated[str, msgspec.Meta(min_length=1, max_length=500)]
 Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 
 
@@ -47,7 +52,10 @@ def sha256_of(secret: str) -> str:
 
 
 class Token(msgspec.Struct, frozen=True, omit_defaults=True):
-    """`by` added it, at `at`; a cluster's first tokens have neither. An `exposed` one was in every host's folder."""
+    """`by` added it, at `at`; a cluster's first tokens have neither. An `exposed` one was in every host's folder.
+
+    It works `until` that time, if it has one.
+    """
 
     name: str
     role: Role
@@ -55,6 +63,10 @@ class Token(msgspec.Struct, frozen=True, omit_defaults=True):
     by: str = ""
     at: int | None = None
     exposed: bool = False
+    until: int | None = None
+
+    def has_expired(self, now: float) -> bool:
+        return self.until is not None and self.until <= now
 
     def is_named(self, name: str) -> bool:
         return self.name.lower() == name.lower()
@@ -63,6 +75,42 @@ class Token(msgspec.Struct, frozen=True, omit_defaults=True):
 def first_tokens(secrets: Mapping[Role, str], exposed: bool = False) -> list[Token]:
     """Each is named after its role."""
     return [Token(role, role, sha256_of(secret), exposed=exposed) for role, secret in secrets.items() if secret]
+
+
+def require_safe_url(text: str) -> None:
+    """Whoever could alter the provider's keys on their way could sign on as anybody."""
+    url = URL(text)
+    try:
+        is_here = ipaddress.ip_address(url.host or "").is_loopback
+    except ValueError:
+        is_here = url.host == "localhost"
+    if not url.host or url.user or not (url.scheme == "https" or (url.scheme == "http" and is_here)):
+        raise ValueError(f"{text} is not an https URL without a password; only this machine may be reached by http")
+
+
+class SignOn(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An OpenID Connect provider, whose signed tokens count as Shoal's own do."""
+
+    issuer: Words
+    audience: Words
+    roles: Annotated[dict[Words, PersonRole], msgspec.Meta(min_length=1, max_length=100)]
+    """By the names of the provider's groups. A person gets the strongest role that any of theirs has."""
+    header: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9-]{1,100}$(?!\n)")] = "Authorization"
+    """Where a proxy puts the token. One that is sent as a bearer token counts in any case."""
+    name_claim: Words = "email"
+    groups_claim: Words = "groups"
+    keys_url: Annotated[str, msgspec.Meta(max_length=500)] = ""
+    """By default the issuer's discovery document gives it."""
+    ca: Annotated[str, msgspec.Meta(max_length=16_000)] = ""
+    """The authority of the provider's certificate, in PEM. By default it is one that the nodes' systems trust."""
+
+    def __post_init__(self) -> None:
+        require_safe_url(self.keys_url or self.issuer)
+
+
+def is_signed(secret: str) -> bool:
+    """Whether it has the form of a provider's token. Those that Shoal makes are hexadecimal."""
+    return secret.startswith("ey") and secret.count(".") == 2
 
 
 class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,6 +125,7 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
     revoked_certificates: tuple[str, ...] = ()
     members: dict[str, str] = {}
     retired_members: tuple[str, ...] = ()
+    sign_on: SignOn | UnsetType = UNSET
 
     @property
     def barred_from_ledger(self) -> set[str]:
@@ -87,8 +136,10 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
         if any(each.sha256 == token.sha256 for each in self.revoked_tokens):
             raise BadChange("that token has been revoked; make a new one")
         for each in self.tokens:
-            if (each.name, each.role, each.sha256) == (token.name, token.role, token.sha256):
+            if (each.name, each.role, each.sha256, each.until) == (token.name, token.role, token.sha256, token.until):
                 return self
+            if each.is_named(token.name) and each.has_expired(token.at or 0):
+                return self.without_token(each.name).with_token(token)
             if each.is_named(token.name) or each.sha256 == token.sha256:
                 raise BadChange(f"there is already a token named {each.name}; revoke it first, or choose another name")
         if len(self.tokens) >= MOST_TOKENS:
@@ -97,8 +148,9 @@ class AccessTable(msgspec.Struct, frozen=True, kw_only=True):
 
     def without_token(self, name: str) -> "AccessTable":
         kept = tuple(each for each in self.tokens if not each.is_named(name))
-        if not any(each.role == "admin" for each in kept):
-            raise BadChange(f"{name} is the only admin token; add another first")
+        if not any(each.role == "admin" and each.until is None for each in kept):
+            lasting = " that does not expire" * any(each.role == "admin" for each in kept)
+            raise BadChange(f"{name} is the only admin token{lasting}; add another first")
         revoked = (*self.revoked_tokens, *(each for each in self.tokens if each.is_named(name)))
         return replace(self, tokens=kept, revoked_tokens=revoked[-MOST_REVOKED_TOKENS:])
 

@@ -62,6 +62,18 @@ def distinct(values: Array) -> Array:
     return np.asarray(ordered[firsts(ordered)])
 
 
+def union(one: Array, other: Array) -> Array:
+    return distinct(np.append(one, other))
+
+
+def is_in(values: Array, others: Array) -> Array:
+    """As `np.isin`, which takes ten times as long for a few items and, since it hashes, for millions."""
+    if not len(others):
+        return np.zeros(values.shape, bool)
+    ordered = np.sort(others)
+    return np.asarray(ordered.take(ordered.searchsorted(values), mode="clip") == values)
+
+
 def ranges(starts: Array, lengths: Array) -> Array:
     """The numbers of each range, end to end."""
     ends = np.cumsum(lengths)

@@ -6,13 +6,16 @@ import msgspec
 
 from shoal.backup.folder import Backup, BackupFolder
 from shoal.backup.withdrawals import Withdrawals
+from shoal.casework.verdicts.log import LOG_HEAD, LogHead
+from shoal.ledger.recovery import RECOVERY, Recovery
 from shoal.runtime.terminal import counted
 from shoal.windows.seal.manifests import MANIFEST
 from shoal.windows.seal.seals import SEALS, Seal, seals_in
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
+from shoal.windows.store.packs import PACKED_KINDS
 
-HAD_LESS = "this cluster was restored from a backup that had less than that one; choose a new folder"
+HAD_LESS = "this cluster was restored or recovered from a copy that had less than that one; choose a new folder"
 
 
 def why_worse(backup: Backup, earlier: Backup, folder: BackupFolder) -> str | None:
@@ -25,11 +28,23 @@ def why_worse(backup: Backup, earlier: Backup, folder: BackupFolder) -> str | No
         return HAD_LESS
     if earlier.has_messages and backup.page.lost_before > earlier.page.lost_before:
         return HAD_LESS
+    if _has_what_a_recovery_lost(earlier, Recovery.of(backup.snapshot.entries.get(RECOVERY))):
+        return HAD_LESS
     given_up = {copy._replace(digest=LOST) for copy in earlier.lacked}  # as a restore of that one names them
+    page = backup.page
+    given_up |= {copy for copy in backup.given_up if copy.kind in PACKED_KINDS and page.is_written_off(copy.serial)}
     if lacked := backup.lacked - earlier.lacked - given_up:
         advice = "see `shoal status` and try again, or save the rest in a new folder"
         return f"no node could give {counted(len(lacked), 'object')}; {advice}"
     return HAD_LESS if _lacks_decisions(backup, earlier) or _lacks_windows(backup, earlier, folder) else None
+
+
+def _has_what_a_recovery_lost(earlier: Backup, recovery: Recovery) -> bool:
+    """Decisions or erasures, of which it may be the only record."""
+    if Recovery.of(earlier.snapshot.entries.get(RECOVERY)).number >= recovery.number:
+        return False
+    sequence = msgspec.json.decode(earlier.snapshot.entries.get(LOG_HEAD, b"{}"), type=LogHead).sequence
+    return sequence > recovery.sequence or earlier.page.erasure_step > recovery.erasure_step
 
 
 def _lacks_decisions(backup: Backup, earlier: Backup) -> bool:

@@ -9,15 +9,14 @@ from msgspec.structs import replace
 from shoal.backup.folder import Backup
 from shoal.node.stores import keys_that_are
 from shoal.refresh.archive.entries import HEAD, LONG_HEAD, Head, LongHead
-from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.series import H
 from shoal.refresh.groups.files import GROUPS
+from shoal.refresh.result import FIRST_LONG
 from shoal.windows.calendar import Outage, Page, entries_of, roster_key
 from shoal.windows.calendar.absence_notes import AbsenceNotes
 from shoal.windows.calendar.openings import Openings, Span
 from shoal.windows.calendar.stretches import Stretches
 from shoal.windows.erasures import DUE, Erasure, number_at
-from shoal.windows.levels import LEAST_LEVEL
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.restores import RESTORES, Restore
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
@@ -27,24 +26,18 @@ from shoal.windows.store.lost import LOST
 from shoal.windows.store.packs import PACKED_KINDS
 
 NUMBERED_FROM, NUMBERS_A_SECOND, LEAST_SKIPPED = 1_767_225_600, 10, 1_000_000
-LATER_ERASURES_LEVEL = 5
 
 
 def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
     roster = Roster.founded(nodes, backup.page.settings.lanes).with_a_lane_each()
-    return Placement(roster.spanning_zones(backup.page.level), ())
-
-
-def restored_level(backup: Backup, erasures: Sequence[Erasure]) -> int:
-    """The backup's own, so that its upgrade can still go back. But release 0.4.0 may misread later erasures."""
-    return max(backup.page.level, LATER_ERASURES_LEVEL if erasures else LEAST_LEVEL)
+    return Placement(roster.spanning_zones(), ())
 
 
 def restored_entries(
     backup: Backup, placement: Placement, erasures: Sequence[Erasure], wall: float
 ) -> dict[str, bytes]:
     """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
-    old, page = backup.snapshot.entries, _page(backup, placement, restored_level(backup, erasures))
+    old, page = backup.snapshot.entries, _page(backup, placement)
     dropped = keys_that_are("dropped")
     entries = {key: value for key, value in old.items() if not key.startswith(dropped)}
     lacking = set(backup.lacking)
@@ -57,7 +50,7 @@ def restored_entries(
         for digest in lacking.intersection(copy.digest for copy in holding.copies):
             value = value.replace(digest.encode(), LOST.encode())
         fields = msgspec.json.decode(value) | {"holders": placement.crews[holding.lane]}
-        if "erasure" in fields:  # release 0.3.0 could copy a seal from after an erasure that its calendar lacks
+        if "erasure" in fields:  # an old backup may have a seal from after an erasure that its calendar lacks
             fields["erasure"] = min(fields["erasure"], number_at(page.erasure_step))
         if holding.key == GROUPS:  # the verdicts were read a moment before it
             fields["has_verdicts"] = False
@@ -71,8 +64,8 @@ def restored_entries(
     return entries | {
         **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
-        HEAD: msgspec.json.encode(_skipping(_head(backup), wall)),
-        LONG_HEAD: msgspec.json.encode(_skipping(long, wall, FIRST_LONG)),
+        HEAD: msgspec.json.encode(skipping(_head(backup), wall)),
+        LONG_HEAD: msgspec.json.encode(skipping(long, wall, FIRST_LONG)),
         RESTORES: msgspec.json.encode([*earlier, replace(restore, sources=backup.sources)]),
     }
 
@@ -82,7 +75,7 @@ def _lacked_slots(backup: Backup) -> tuple[int, int] | None:
     return (min(slots), max(slots)) if slots else None
 
 
-def _skipping(head: H, wall: float, first: int = 0) -> H:
+def skipping(head: H, wall: float, first: int = 0) -> H:
     """Nobody knows how far the old cluster's versions went, or those of an earlier restore.
 
     So the numbers go on from one that rises with the wall clock, faster than any cluster publishes.
@@ -103,12 +96,12 @@ def _head(backup: Backup) -> Head:
     return head
 
 
-def _page(backup: Backup, placement: Placement, level: int) -> Page:
+def _page(backup: Backup, placement: Placement) -> Page:
     """Windows that the backup lacks must never read as sealed and empty.
 
     So those before the next range expire, and the rest are shown as an outage. No query may start in either.
     """
-    page = replace(backup.page, level=level).keeping_only(backup.snapshot.kept)
+    page = backup.page.keeping_only(backup.snapshot.kept)
     settings, kept_through, head = page.settings, page.closed, backup.head
     if not backup.has_messages:
         if head.done:
@@ -116,6 +109,9 @@ def _page(backup: Backup, placement: Placement, level: int) -> Page:
         page, kept_through = replace(page, lost_before=page.closed + 1), page.alias_floor - 1
     outages, unkept = tuple(page.downtime.outages.overlapping()), page.downtime.unkept
     lost = list(page.opened_in(max(kept_through + 1, page.floor), sys.maxsize))
+    present = max(settings.slot(backup.snapshot.now), page.closed + 1)
+    if page.clock is None and lost and lost[-1] > present:  # one that collects backlog stands for the present one
+        lost = sorted({present, *(slot for slot in lost if slot <= present + 1)})
     if lost:
         start, end = lost[0] * settings.window_s, max(int(backup.snapshot.now) + 1, (lost[-1] + 1) * settings.window_s)
         if start < head.done:

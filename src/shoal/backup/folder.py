@@ -10,6 +10,7 @@ import msgspec
 import zstandard
 
 from shoal.access.table import Role
+from shoal.compat import ReleaseTooOld
 from shoal.node.locks import sole_use
 from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
@@ -19,7 +20,6 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import make_folder, sync
 from shoal.runtime.terminal import note
 from shoal.windows.calendar import Page, page_in, roster_key
-from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.placement import Roster
 from shoal.windows.restores import RESTORES, Restore, restores_in
 from shoal.windows.seal.contents import digest_of
@@ -31,7 +31,7 @@ from shoal.windows.store.packs import PACK, PackTable, packed
 
 FILE_NAME = "backup.json.zst"
 DRAFT = ".draft"
-DECISIONS = "allowlist", "rules", "verdict/", "watches"
+DECISIONS = "allowlist", "rules", "verdict/", "verdicts/head", "watches"
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -83,9 +83,12 @@ class Backup(msgspec.Struct, kw_only=True):
 
     @property
     def still_to_come(self) -> int:
-        """How many of the lacked objects an update may get. An earlier restore has given up the rest."""
-        given_up = {c for each in self.snapshot.holdings for c in each.copies if each.holders and c.digest == LOST}
-        return len(self.lacked - given_up)
+        """How many of the lacked objects an update may get. An admin or an earlier restore has given up the rest."""
+        return len(self.lacked - self.given_up)
+
+    @property
+    def given_up(self) -> set[Copy]:
+        return {c for each in self.snapshot.holdings for c in each.copies if each.holders and c.digest == LOST}
 
     @property
     def lacked(self) -> set[Copy]:

@@ -1,5 +1,9 @@
 """Folders of small JSON files that never change. Each is named by its hash, which shows any damage."""
 
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -11,6 +15,18 @@ from shoal.runtime.configs import read_config
 from shoal.runtime.syncing import make_folder
 
 T = TypeVar("T")
+
+
+@contextlib.contextmanager
+def in_turn(folder: Path) -> Iterator[None]:
+    """Waits for the folder's other writers. Two that add the same file at once would spoil each other's draft."""
+    make_folder(folder)
+    lock = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(lock)
 
 
 def add(folder: Path, value: object) -> None:
@@ -26,7 +42,11 @@ def _is_sound(path: Path) -> bool:
 
 
 def sound_in(folder: Path, shape: type[T], what: str) -> list[T]:
-    return [read_config(path, shape, what) for path in folder.glob("*.json") if _is_sound(path)]
+    return list(sound_by_path(folder, shape, what).values())
+
+
+def sound_by_path(folder: Path, shape: type[T], what: str) -> dict[Path, T]:
+    return {path: read_config(path, shape, what) for path in folder.glob("*.json") if _is_sound(path)}
 
 
 def damaged_in(folder: Path) -> list[Path]:

@@ -1,6 +1,6 @@
 """Keeps withdrawals outside the cluster, which a restore has lost: in the operator's folder, and in its backups.
 
-Files are only ever added, each with what its folder lacked, so commands need no lock.
+Files never change, and each has what its folder lacked.
 """
 
 import asyncio
@@ -27,8 +27,8 @@ from shoal.client.erasing import erase
 from shoal.deploy.deployment import HOSTS
 from shoal.deploy.local.layout import LocalFolder
 from shoal.deploy.revoking import issued_in
-from shoal.erasure.service import ErasedPerson
-from shoal.erasure.withdrawn import WITHDRAWN_FILE, WITHDRAWN_KEYS, WithdrawnEntries
+from shoal.erasure.answer import ErasedPerson
+from shoal.erasure.withdrawn import WITHDRAWN_FILE, WITHDRAWN_KEYS, WithdrawnEntries, keep_late_keys, keys_kept_in
 from shoal.ledger.sqlite.database import entries_at_rest
 from shoal.node.seed import OBJECTS
 from shoal.node.snapshot import Snapshot
@@ -36,6 +36,7 @@ from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note
 
+_RECORD = "a list of withdrawals"
 LOOK_EVERY_S, RECORD_EVERY_S = 0.25, 10.0
 PATIENCE_S = 10.0  # a revocation must not wait long, and a restore's old cluster is usually gone
 
@@ -84,11 +85,12 @@ async def if_readable(cluster: Cluster, directory: Path) -> Withdrawals | None:
 
 def keep(withdrawals: Withdrawals, directory: Path) -> None:
     """In a cluster's folder, and in each backup that was taken from there and is still where it was."""
-    with _or_say_so(directory):
-        withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
-        for backup in set(_backups_of(directory)):
-            keep_in(backup / OBJECTS, withdrawals)
-    keep_in(directory, withdrawals)
+    with _or_say_so(directory), record_files.in_turn(directory / WITHDRAWN):
+        with _or_say_so(directory):
+            withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
+            for backup in set(_backups_of(directory)):
+                keep_in(backup / OBJECTS, withdrawals)
+        keep_in(directory, withdrawals)
 
 
 def follow_nodes(directory: Path, data: Path | None = None) -> NoReturn:
@@ -115,13 +117,24 @@ def _noted_in(files: Iterable[Path]) -> Iterator[Withdrawals]:
     for file in files:
         with contextlib.suppress(CommandError, OSError, msgspec.DecodeError, KeyError):  # two mates have the same
             noted = read_config(file, WithdrawnEntries, "a node's list of withdrawals")
-            yield Withdrawals.in_ledger(noted.entries, noted.read_at)
+            yield replace(Withdrawals.in_ledger(noted.entries, noted.read_at), keys=keys_kept_in(file.parent))
 
 
 def keep_in(folder: Path, withdrawals: Withdrawals) -> None:
     with _or_say_so(folder):
-        if new := withdrawals.beyond(Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))):
+        keep_late_keys(folder, withdrawals.keys)
+        _seal_records(folder, withdrawals)
+        known = Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))
+        if new := withdrawals.as_stored(withdrawals.keys).with_all(()).beyond(known):
+            record_files.add(folder / WITHDRAWN, new.as_stored(withdrawals.keys))
+
+
+def _seal_records(folder: Path, own: Withdrawals) -> None:
+    """Replaces those that were written before the cluster had a key."""
+    for path, old in record_files.sound_by_path(folder / WITHDRAWN, Withdrawals, _RECORD).items():
+        if old.is_of_cluster(own) and (new := old.as_stored(own.keys)) != old:
             record_files.add(folder / WITHDRAWN, new)
+            path.unlink(missing_ok=True)
 
 
 def remember_backup(directory: Path, backup: Path) -> None:
@@ -143,7 +156,8 @@ def damaged_in(folder: Path) -> list[Path]:
 
 
 def _kept_in(folder: Path) -> list[Withdrawals]:
-    return record_files.sound_in(folder / WITHDRAWN, Withdrawals, "a list of withdrawals")
+    keys = keys_kept_in(folder)
+    return [replace(each, keys=keys) for each in record_files.sound_in(folder / WITHDRAWN, Withdrawals, _RECORD)]
 
 
 def _with_issued(withdrawals: Withdrawals, directory: Path) -> Withdrawals:
@@ -176,7 +190,9 @@ def surviving(backup: Backup, folder: Path, named: Sequence[Path]) -> Surviving:
             named = [*named, origin]
     was_read = any(each.was_read and own.is_of_cluster(each.known) for each in found)
     _check_damage([folder, *named], own, was_read)
-    return Surviving(own.with_all(each.known for each in found), was_read, tuple(named))
+    keys = own.with_all(each.known for each in found).keys
+    known = own.with_erasures_opened(keys).with_all(each.known.with_erasures_opened(keys) for each in found)
+    return Surviving(known, was_read, tuple(named))
 
 
 def _check_damage(folders: Sequence[Path], own: Withdrawals, was_read: bool) -> None:
@@ -215,7 +231,8 @@ def _found_in(folder: Path) -> list[Surviving]:
             ledgers.append(Withdrawals.in_ledger(entries_at_rest(file, WITHDRAWN_KEYS), time.time()))
         elif (folder / manifest.FILE_NAME).exists():
             tokens = manifest.read_manifest(folder).tokens
-            found.append(_with_issued(Withdrawals(tokens={sha256_of(tokens[role]): role for role in tokens}), folder))
+            own = Withdrawals(tokens={sha256_of(tokens[role]): role for role in tokens})
+            found.append(_with_issued(own, folder).with_all(found))
             with contextlib.suppress(CommandError, TimeoutError):
                 ledgers.append(asyncio.run(ask()))
     except (CommandError, OSError, sqlite3.Error, msgspec.DecodeError, KeyError) as error:

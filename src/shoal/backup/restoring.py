@@ -33,6 +33,7 @@ from shoal.runtime.terminal import progress
 from shoal.windows.settings import Member
 
 SEED = "restore"
+NEW_TOKENS = "new-tokens.json"
 
 
 def old_hosts(backup: Backup) -> list[Host]:
@@ -47,6 +48,7 @@ def restore_here(latest: CaughtUp, folder: BackupFolder, directory: Path, nodes:
         layout, backup = LocalFolder(draft), latest.backup
         configs, _ = make(layout, nodes, backup.page.settings, etcd, ports)
         write_private(layout.tokens_file, backup.secrets)
+        _write_renewed(latest, draft)
         seeds = {each.name: (layout.config_file(each.name), f"../{SEED}/{each.name}") for each in configs}
         _write_seeds(latest, folder, configs[0].founders, seeds)
 
@@ -67,13 +69,20 @@ def restore_on_hosts(
     with drafting(directory) as draft:
         authority = _authority(backup, draft)
         etcd = write_cluster(draft, hosts, members, data or "data", backup.page.settings, backup.secrets, authority)
+        _write_renewed(latest, draft)
         note_origin(draft, directory)
         list_revoked(draft, sorted(known.certificates))
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}
         _write_seeds(latest, folder, nodes, seeds)
-    keep_in(folder.path / seed.OBJECTS, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
+    for place in folder.path / seed.OBJECTS, directory:  # which then shows its origin, even with new tokens
+        keep_in(place, Withdrawals(tokens=known.tokens, certificates=frozenset(issued_in(directory))))
     return etcd
+
+
+def _write_renewed(latest: CaughtUp, draft: Path) -> None:
+    if latest.renewed:
+        write_private(draft / NEW_TOKENS, latest.renewed)
 
 
 def _host_of_member(url: URL, hosts: Sequence[Host]) -> Host:
@@ -101,7 +110,8 @@ def _write_seeds(
         write_private(file, replace(read_config(file, NodeConfig, "a node's configuration"), seed=relative))
         folders[name] = (file.parent / relative).resolve()
         (folders[name] / seed.OBJECTS).mkdir(mode=0o700, parents=True)
-    seed.write_entries(folders[nodes[0].name], restored_entries(backup, placement, latest.erasures, time.time()))
+    entries = restored_entries(backup, placement, latest.erasures, time.time())
+    seed.write_ledger([folders[node.name] for node in nodes], entries)
     copies = sorted(backup.copies - backup.lacked)
     with progress("checking", len(copies), " objects") as bar:
         for copy in copies:

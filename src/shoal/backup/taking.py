@@ -17,6 +17,7 @@ from shoal.backup.folder import Backup, BackupFolder
 from shoal.client.cluster import Cluster, Unavailable
 from shoal.client.manifest import read_manifest, token_in_use
 from shoal.client.watermarks import Voucher
+from shoal.compat import ReleaseTooOld
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES
 from shoal.deploy.deployment import DEPLOYMENT_FILE
 from shoal.node.snapshot import Holding, Snapshot
@@ -26,13 +27,11 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import few_at_a_time
 from shoal.runtime.terminal import moment, note, progress
 from shoal.windows.calendar import Page, page_in
-from shoal.windows.levels import ReleaseTooOld
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Seal
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.lost import LOST
 
-ALIASES_LEVEL = 5  # release 0.4.0 would restore such windows without opening their slots
 CALLS_AT_ONCE = 8
 MOST_SNAPSHOTS = 3
 MOST_STEPS = 30  # ten erasures in a row
@@ -62,7 +61,7 @@ async def take(directory: Path, folder: BackupFolder, with_messages: bool, earli
     backup = Backup(
         release=__version__,
         has_messages=with_messages,
-        has_aliases=page_in(snapshot.entries).level >= ALIASES_LEVEL,
+        has_aliases=True,
         is_on_etcd=bool(status.ledger_members),
         secrets=_secrets(directory),
         files=_files(directory, earlier),
@@ -104,8 +103,12 @@ async def _ledger(cluster: Cluster) -> tuple[Snapshot, Page]:
         raise CommandError(str(error)) from None
 
 
+def _stage_of(page: Page) -> object:
+    return page.erasure_step, page.is_upgrading, page.migrations
+
+
 async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
-    """A snapshot during which the level stayed, and no erasure took a step. Only that changes an entry's objects.
+    """A snapshot during which neither an erasure nor an upgrade took a step. Only those rewrite entries.
 
     Within a step, whatever is left to do is done by the restored cluster.
     """
@@ -113,7 +116,7 @@ async def _between_steps(cluster: Cluster, with_messages: bool) -> Snapshot:
     for _ in range(MOST_STEPS):
         snapshot = await _snapshot(cluster, with_messages)
         _, after = await _ledger(cluster)
-        if (after.erasure_step, after.level) == (before.erasure_step, before.level):
+        if _stage_of(after) == _stage_of(before):
             return snapshot
         before = after
     raise CommandError("erasures kept changing the cluster while it was being read; try again when they have ended")
@@ -130,8 +133,7 @@ async def _snapshot(cluster: Cluster, with_messages: bool) -> Snapshot:
         whole.manifests += part.manifests
         whole.floor, whole.held = whole.kept.narrowed_to(part.kept)
 
-    lanes = range(page.settings.lanes if with_messages or page.level >= ALIASES_LEVEL else 0)
-    await few_at_a_time(add, lanes, CALLS_AT_ONCE)
+    await few_at_a_time(add, range(page.settings.lanes), CALLS_AT_ONCE)
     return whole
 
 

@@ -1,6 +1,6 @@
 """What a restore must not bring back: revoked tokens, hosts' certificates and erased people. No I/O."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from typing import Literal
 
 import msgspec
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from shoal.access import leavers
 from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token
+from shoal.windows.erasure_keys import ErasureKey, keys_in, opened, sealed
 from shoal.windows.erasures import ERASURES, Erasure
 
 
@@ -23,14 +24,16 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 
     `certificates` are all that are known to have been issued, since a restore gives every host a new one.
     A cluster lists only its last revoked tokens. Once it may have forgotten some, the `working` ones are noted too.
+    The `keys` to the erasures are never stored with them.
     """
 
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 1
     tokens: dict[str, str] = {}
     revoked: frozenset[str] = frozenset()
     certificates: frozenset[str] = frozenset()
     erasures: tuple[Erasure, ...] = ()
     working: WorkingTokens = WorkingTokens()
+    keys: frozenset[ErasureKey] = frozenset()
 
     @classmethod
     def in_ledger(cls, entries: Mapping[str, bytes], read_at: float = 0.0) -> "Withdrawals":
@@ -46,6 +49,7 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
             certificates=frozenset([*table.revoked_certificates, *table.members.values(), *(u.serial for u in uses)]),
             erasures=tuple(replace(each, sightings={}) for each in erasures),  # no backup has those notes
             working=working if len(table.revoked_tokens) >= MOST_REVOKED_TOKENS else WorkingTokens(),
+            keys=keys_in(entries),
         )
 
     def is_of_cluster(self, other: "Withdrawals") -> bool:
@@ -62,7 +66,22 @@ class Withdrawals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
             certificates=frozenset[str]().union(*(each.certificates for each in every)),
             erasures=tuple(sorted(erasures.values(), key=lambda each: (each.number, each.until))),
             working=max((each.working for each in every), key=lambda working: working.at),
+            keys=frozenset[ErasureKey]().union(*(each.keys for each in every)),
         )
+
+    def as_stored(self, keys: Set[ErasureKey]) -> "Withdrawals":
+        """Sealed erasures make it format 2, so that a program that cannot open them does not pass over them."""
+        erasures = tuple(sealed(each, keys) for each in self.erasures)
+        return replace(self, format=2 if any(it.sealed for it in erasures) else 1, erasures=erasures, keys=frozenset())
+
+    def with_erasures_opened(self, keys: Set[ErasureKey]) -> "Withdrawals":
+        """Those whose key is not among these stay sealed."""
+        return replace(self, erasures=tuple(opened(each, keys) or each for each in self.erasures))
+
+    def without_emptied_copies(self) -> "Withdrawals":
+        """A program that knows no keys records a sealed erasure without its names. Such a copy yields to the whole."""
+        whole = {_identity(key.sealed(each)) for key in self.keys for each in self.erasures if each.tenures}
+        return replace(self, erasures=tuple(each for each in self.erasures if _identity(each) not in whole))
 
     def beyond(self, known: "Withdrawals") -> "Withdrawals | None":
         """What the `known` lack, if anything. It keeps the tokens, which say whose it is."""

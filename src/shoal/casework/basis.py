@@ -1,6 +1,6 @@
 """What a verdict was given on. "Benign" vouches for what a group said, and not for whatever its accounts say later."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable
 from itertools import accumulate
 
@@ -8,26 +8,26 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from shoal.detector.confirm.verdict import SHOWN_WORDS
 from shoal.detector.findings import Group
 from shoal.records.hosts import without_anchor
 from shoal.records.keywords import keyword_hash
-from shoal.records.typed_terms import as_read_now, cut_short, labels_in, run_on_links
-from shoal.refresh.archive.head import is_long
+from shoal.records.link_readings import run_on_links
+from shoal.records.typed_terms import as_read_now, cut_short, labels_in
 from shoal.refresh.groups.keys import GroupKeys, keys_of
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, is_long
 
 MOST_KEYWORD_BYTES = 4000
+RUN_ON_SHARE = 0.25  # a result goes by a sample, so it may show an end that under half of the members post
 
 
 class Basis(msgspec.Struct, frozen=True):
     """The version, or the query, in which the analyst saw the group, and the group's keywords there.
 
-    A benign verdict that follows another also has the keywords of that one. `size` is the number of members. A verdict
-    of release 0.3.0 has none, and keeps its meaning: it covers any size, and every page of a site.
+    A benign verdict that follows another also has the keywords of that one. `size` is the number of members. An old
+    verdict may have none, and keeps its meaning: it covers any size, and every page of a site.
 
-    `also_links` are those that most members posted, and that the keywords do not show: a masked link's label, which
-    release 0.5.0 left out, and a link with the letters of another script that follow inside its path.
+    `also_links` are those that many members posted, and that the keywords do not show: a masked link's label, and
+    a link with the letters of another script that follow inside its path.
     """
 
     version: int | None
@@ -41,7 +41,7 @@ class Basis(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, result: Result, group: Group) -> "Basis":
         place = result.version, result.start, result.end, tuple(result.rooms or ())
-        return cls(*place, _fitting(group.keywords), len(group.members))
+        return cls(*place, _fitting(group.said), len(group.members))
 
     def after(self, earlier: "Basis") -> "Basis":
         return replace(
@@ -62,7 +62,9 @@ class Basis(msgspec.Struct, frozen=True):
         by_text = {text: unshown(text) for text in {text for _, text in posts}}
         posters = Counter(link for _, link in {(user, link) for user, text in posts for link in by_text[text]})
         members = len({user for user, _ in posts})
-        usual = sorted(link for link, count in posters.items() if 2 * count > members)
+        usual = sorted(
+            link for link, count in posters.items() if count > members * (RUN_ON_SHARE if not link.isascii() else 0.5)
+        )
         return replace(self, also_links=_fitting((*(self.also_links or ()), *usual)) or UNSET)
 
     @property
@@ -73,21 +75,8 @@ class Basis(msgspec.Struct, frozen=True):
         return sorted(keys_of(group.keywords).sites - self.keys.sites)
 
     def new_links(self, group: Group) -> set[str]:
-        known, links = self.keys.links, keys_of(group.keywords).links
-        return {link for link in links - known if without_anchor(link) not in known} | self._ending_anew(group) & links
-
-    def _ending_anew(self, group: Group) -> set[str]:
-        """The links that went on in another script, if there is a new word that may be part of them now.
-
-        A full list of keywords may gain any word of its text, so it must also have lost all that were shown of the end.
-        """
-        is_kept, said = defaultdict[str, bool](bool), set(group.keywords)
-        for start, *end in (cut_short(link) or [link] for link in self.keys.links if not link.isascii()):
-            if end:
-                may_have_end = not said.isdisjoint(end) or set(end).isdisjoint(self.keywords)
-                is_kept[start] |= len(said) >= SHOWN_WORDS and may_have_end
-        lost = {link for link, is_so in is_kept.items() if not is_so}
-        return lost if lost and not "".join(self.new_words(group)).isascii() else set()
+        known, links = self.keys.links, keys_of(group.said).links
+        return {link for link in links - known if without_anchor(link) not in known}
 
     def new_words(self, group: Group) -> list[str]:
         known, words = set(map(keyword_hash, as_read_now(self.keywords))), keys_of(group.keywords).words
@@ -111,7 +100,7 @@ class Basis(msgspec.Struct, frozen=True):
             return False
         if not group.keywords:
             return bool(self.size and self.keywords)
-        return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.keywords)
+        return bool(self.new_hosts(group)) or 2 * len(self.new_words(group)) >= len(group.said)
 
 
 def _fitting(keywords: Iterable[str]) -> tuple[str, ...]:

@@ -3,14 +3,15 @@
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.decisions import Allowance, Verdicts
-from shoal.casework.evidence import MOST_SAMPLES, Evidence, Said, Sample, marks_in
+from shoal.casework.evidence_answer import MOST_SAMPLES, Evidence, Said, Sample, marks_in
 from shoal.casework.filters import Filter
 from shoal.casework.report import Report, with_verdicts
-from shoal.detector.findings import Group
+from shoal.refresh.result import Making
 
 
 class Origin(msgspec.Struct):
@@ -77,7 +78,10 @@ class CaseFile(msgspec.Struct, kw_only=True):
 
 
 class KeptCase(msgspec.Struct, frozen=True):
-    """A case file that the cluster keeps. `messages` is null if they had expired before the verdict."""
+    """A case file that the cluster keeps. `messages` is null if they had expired before the verdict.
+
+    A group that an analyst has `made` is a case without messages until it has a verdict.
+    """
 
     group: str
     version: int | None
@@ -88,17 +92,14 @@ class KeptCase(msgspec.Struct, frozen=True):
     size: int
     messages: int | None
     keywords: tuple[str, ...]
-
-    @classmethod
-    def for_member_list(cls, basis: Basis, group: Group, kept_at: int) -> "KeptCase":
-        return cls(group.id, basis.version, basis.start, basis.end, basis.rooms, kept_at, len(group.members), None, ())
+    made: Making | UnsetType = UNSET
 
     @classmethod
     def of(cls, case: CaseFile) -> "KeptCase":
         (group,), messages = case.report.groups, None if case.messages is None else len(case.messages)
         basis = Basis.of(case.report, group)
         place = basis.version, basis.start, basis.end, basis.rooms
-        return cls(case.group, *place, case.made_at, len(group.members), messages, basis.keywords)
+        return cls(case.group, *place, case.made_at, len(group.members), messages, basis.keywords, case.report.made)
 
     def is_of(self, basis: Basis) -> bool:
         return self.version == basis.version and self.is_of_range(basis)

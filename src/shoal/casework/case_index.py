@@ -7,7 +7,6 @@ from functools import partial
 from shoal.casework.case import CaseFile
 from shoal.casework.case_store import CasePointer, CaseStore
 from shoal.casework.member_list import MemberList
-from shoal.records.record import fold
 from shoal.refresh.groups.files import GroupFiles
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.hashes import ShortHashes, hashes_of
@@ -48,6 +47,8 @@ def _terms(names: Iterable[str]) -> ShortHashes:
 
 async def _names_in(store: CaseStore, pointer: CasePointer) -> Iterable[str] | None:
     """None while it is being stored."""
+    if pointer.is_segment:  # every node that needs its names has them in its table of people
+        return ()
     if not (pointer.case and pointer.holders):
         return None if pointer.case else ()
     return (
@@ -67,4 +68,4 @@ def _in_case(case: CaseFile) -> Iterable[str]:
     yield from names_in_result(case.report)
     yield from (name for each in case.report.hidden or () for name in each.members)
     for said in case.messages or ():
-        yield from (said.user, said.name, fold(said.nick or said.name))
+        yield from (said.user, said.name, case.report.name_key(said.nick or said.name))

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.casework.case import CaseFile
-from shoal.casework.evidence import Said
+from shoal.casework.evidence_answer import Said
 
 _decode_said = msgspec.json.Decoder(Said).decode
 

@@ -1,4 +1,4 @@
-"""Case files and member lists. Each is an object on a lane's crew that never expires, and the ledger points at it.
+"""Case files, and segments of the log of decisions. Each is an object on a lane's crew that never expires.
 
 A pointer is written before its object, and is only ever marked as forgotten, never deleted. So repair can tell of any
 copy on a disk whether it is wanted.
@@ -22,6 +22,7 @@ from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.case_json import case_from, case_in_pieces
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
+from shoal.casework.verdicts.entries import LogSegment, decode_segment
 from shoal.ledger.calls import ENTRIES_FOR_A_CALL
 from shoal.ledger.encrypted import KeyLacked
 from shoal.ledger.interface import Ledger
@@ -34,12 +35,14 @@ from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.catalog import FoundEntries
 from shoal.windows.store.interface import Copy
+from shoal.windows.store.lost import LOST
 from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 
 CASES, COUNTER = "case/", "cases"
 KIND, MEMBER_LIST_KIND = "case", "members"
+SEGMENT = "the log of decisions"  # in place of a group and of a list's id
 MOST_FOR_A_GROUP = 20
 UNFINISHED_S = 120  # a pointer that has had no holder for this long was left by a node that failed
 REREAD_S = 30.0
@@ -48,7 +51,8 @@ REREAD_S = 30.0
 class CasePointer(Stored, frozen=True, kw_only=True):
     """It has no `case` once it is forgotten, and no holders until its object is stored.
 
-    With a `member_list`, its object is the member list of that id, and its `case` only says of which group and range.
+    With a `member_list`, its object is a segment of the log of decisions, or else an earlier release's list of that id,
+    whose `case` only says of which group and range.
     """
 
     number: int
@@ -59,6 +63,10 @@ class CasePointer(Stored, frozen=True, kw_only=True):
     @property
     def key(self) -> str:
         return _key(self.lane, self.number)
+
+    @property
+    def is_segment(self) -> bool:
+        return self.member_list == SEGMENT
 
     @property
     def serial(self) -> int:
@@ -94,8 +102,10 @@ async def _pointers(ledger: Ledger, prefix: str) -> list[CasePointer]:
 
 
 def cases_among(pointers: Iterable[CasePointer]) -> list[tuple[CasePointer, KeptCase]]:
-    """Those that are kept, with the newest range first."""
+    """Those that are kept, with the newest range first. A made group's with messages stands for the one without."""
     kept = [(each, each.case) for each in pointers if each.case and each.holders and not each.member_list]
+    outdone = {case.group for _, case in kept if case.made and case.messages is not None}
+    kept = [(each, case) for each, case in kept if case.messages is not None or case.group not in outdone]
     return sorted(kept, key=lambda pair: (pair[1].end, pair[0].number), reverse=True)
 
 
@@ -112,9 +122,14 @@ class CaseStore:
         return cases_among(each for each, _ in await self.with_member_lists(groups))
 
     async def with_member_lists(self, groups: Collection[str] | None = None) -> list[tuple[CasePointer, KeptCase]]:
-        """Of every group, or of those with these ids."""
+        """The cases and earlier releases' lists of every group, or of those with these ids."""
         pointers = await (_pointers(self._ledger, CASES) if groups is None else self._pointers_of(groups))
-        return [(each, each.case) for each in pointers if each.case and each.holders]
+        return [(each, each.case) for each in pointers if each.case and each.holders and not each.is_segment]
+
+    async def group_ids(self) -> list[str]:
+        """Of all that have cases, and maybe of some that have had."""
+        await self._pointers_of(())
+        return [id for id, numbers in self._numbers.items() if numbers]
 
     async def _pointers_of(self, groups: Collection[str]) -> list[CasePointer]:
         """A number never passes to another group, so only new numbers are looked through."""
@@ -176,15 +191,28 @@ class CaseStore:
         """Returns once two nodes have synced it."""
         await self._store(await self._reserve(summary, member_list.id), member_list.without, ended)
 
+    async def add_segment(self, segment: LogSegment, ended: int, now: int) -> int:
+        """With the next two, it implements `SegmentStore`."""
+        pointer = await self._reserve(KeptCase(SEGMENT, None, 0, 0, (), now, 0, None, ()), SEGMENT)
+        await self._store(pointer, segment.without, ended)
+        return pointer.number
+
+    async def read_segment(self, number: int) -> LogSegment | None:
+        pointers = [each for each in await self.numbered([number]) if each.digest != LOST]
+        return await self._read(pointers[0], decode_segment) if pointers else None
+
+    async def forget_segment(self, number: int) -> None:
+        await together(map(self.forget_one, await self.numbered([number])))
+
     async def _oldest_first(self, ids: Collection[str], basis: Basis | None = None) -> list[CasePointer]:
         alike = (each for each, kept in await self.listed(ids) if not basis or kept.is_of(basis))
         return sorted(alike, key=lambda each: each.number)
 
     async def _store(
-        self, pointer: CasePointer, without: Callable[[Erased], CaseFile | MemberList | None], ended: int
+        self, pointer: CasePointer, without: Callable[[Erased], CaseFile | MemberList | LogSegment | None], ended: int
     ) -> None:
-        await self._calendar.refresh()  # an erasure that this does not show will find the pointer
-        if (left := await asyncio.to_thread(without, self.erased_since(ended))) is None:
+        page = await self._calendar.refresh()  # an erasure that this does not show will find the pointer
+        if (left := await asyncio.to_thread(without, self._calendar.erased.since(ended))) is None:
             await self.forget_one(pointer)
             return
         blob = await asyncio.to_thread(packed_case, left, pointer.number)
@@ -193,13 +221,9 @@ class CaseStore:
             raise RetryLater("the case was given up while it was being stored")
         pointer = replace(pointer, digest=digest_of(blob))
         crew = writable_layout(self._calendar).crews[pointer.lane]
-        holders = await self._objects.store([(pointer.copies[0], blob)], crew)
+        holders = await self._objects.store([(pointer.copies[0], blob)], crew, made_at=page.erasure_step)
         if not await self._change(pointer, lambda now: replace(now, holders=holders)):
             raise RetryLater("the case was given up while it was being stored")
-
-    def erased_since(self, ended: int) -> Erased:
-        """What was read once that many erasures had ended lacks their people, but for what they have said since."""
-        return Erased(each for each in self._calendar.erased.each if each.number > ended)
 
     async def forget(self, groups: Sequence[str], through: float = math.inf) -> list[int]:
         """Returns the numbers of their cases and member lists. Those after the number `through` stay."""
@@ -237,8 +261,10 @@ class CaseStore:
         return False
 
 
-def packed_case(case: CaseFile | MemberList, number: int) -> bytes:
+def packed_case(case: CaseFile | MemberList | LogSegment, number: int) -> bytes:
     """The number makes its digest differ from that of the same case stored before, which may have been forgotten."""
+    if isinstance(case, LogSegment):
+        return case.packed(number)
     if isinstance(case, MemberList):
         return zstandard.compress(msgspec.json.encode({"number": number, **msgspec.to_builtins(case)}))
     pieces = partial(case_in_pieces, case, number=number)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shoal.casework.case import CaseFile
 from shoal.casework.decisions import Ruling, allowances_without
-from shoal.casework.evidence import Evidence, Said
+from shoal.casework.evidence_answer import Evidence, Said
 from shoal.refresh.archive.erasing import ResealedWindows, result_without
 from shoal.windows.erasures import Erased
 
@@ -30,6 +30,8 @@ def case_without(case: CaseFile, erased: Erased, resealed: ResealedWindows | Non
         if (members := [name for name in each.members if not erased.is_member(name, end)])
     ]
     user = case.origin.filter.user
+    if made := report.made:
+        report = replace(report, made=replace(made, reason=erased.from_text(made.reason), q=erased.from_text(made.q)))
     return replace(
         case,
         origin=replace(case.origin, filter=replace(case.origin.filter, user=user and erased.from_text(user))),

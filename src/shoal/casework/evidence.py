@@ -1,6 +1,6 @@
 """What a group's own messages show: who spoke when, with which keywords, and a few of the messages themselves."""
 
-import re
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -10,20 +10,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.runs import runs
-from shoal.casework.excerpts import is_of
+from shoal.casework.evidence_answer import MOST_SAMPLES, MOST_WEAKEST, KeywordEvidence, MemberEvidence
+from shoal.casework.excerpts import is_of, names_of
 from shoal.detector.confirm.profile import RAREST
 from shoal.detector.everyday import is_everyday
 from shoal.detector.findings import Group
 from shoal.detector.index.packed import is_address, word_of
-from shoal.records.keywords import keyword_hash, keywords
-from shoal.records.record import fold, mixed, stable_hashes
+from shoal.records.keywords import keyword_hash
+from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 from shoal.refresh.result import Result
-from shoal.windows.calendar import Outage
 
 MOST_BINS = 180
-MOST_SAMPLES = 20
-MOST_WEAKEST = 5
+MOST_SHARED_TAGS = 20
 FEWEST_IN_BURST = 3
 EVERYDAY_RATE = 0.01
 """An everyday word counts as being in at least this share of other talk, whatever the range shows."""
@@ -32,111 +31,24 @@ GRADES = 0.5, 0.9
 Rows = NDArray[np.intp]
 
 
-class MemberEvidence(msgspec.Struct):
-    """Why a member is in the group. The three counts are of their messages in the range.
-
-    `keywords` are those of the group's that they used. `keyword_bins` are the bins in which they did, and
-    `other_bins` the rest of those in which they spoke.
-    """
-
-    name: str
-    other_names: list[str]
-    nicks: list[str]
-    messages: int
-    with_keywords: int
-    in_bursts: int
-    keywords: list[str]
-    keyword_bins: list[int]
-    other_bins: list[int]
-
-    @property
-    def is_renamed(self) -> bool:
-        """`other_names` includes the nicks, and one nick beside a key that nobody sees is still one name."""
-        nicks = set(map(fold, self.nicks))
-        return len(nicks) > 1 or not nicks.issuperset(self.other_names)
-
-
-class KeywordEvidence(msgspec.Struct):
-    """How many of the members' messages hold the keyword, and how many members wrote those."""
-
-    keyword: str
-    messages: int
-    members: int
-
-
-class Said(msgspec.Struct):
-    """A saved message. `user` is the person, `name` the one that they spoke under, and `nick` what they showed."""
-
-    user: str
-    name: str
-    nick: str | None
-    id: str
-    ts: float
-    room: str
-    text: str
-
-    @staticmethod
-    def of(table: Table, row: int) -> "Said":
-        person, message = table.names[table.user[row]], table.message(row)
-        return Said(person, message.user, message.nick or None, message.id, message.ts, message.room, message.text)
-
-
-class Sample(Said):
-    """`relays` sent that name at that instant. It lacks those that sent it only to a node that is now down.
-
-    `marks` are the stretches of the text that hold the group's keywords: from and to, in code points.
-    One that `is_weakest` is the best evidence there is against one of the members who have the least.
-    """
-
-    relays: list[str]
-    marks: list[tuple[int, int]]
-    is_weakest: bool = False
-
-
-class MissingWindow(msgspec.Struct):
-    """A window that the result could not read, and how many members have a name in its lane."""
-
-    lane: int
-    start: int
-    members: int
-
-
-class SilentRelay(msgspec.Struct):
-    """`starts` are the slots in which it was silent. `carries_members` is true if it is known to carry one."""
-
-    relay: str
-    starts: list[int]
-    carries_members: bool
-
-
-class Evidence(msgspec.Struct, kw_only=True):
-    """A recount of the members' saved messages, without allowlisted members.
-
-    Bin i starts at `from + i * bin_s`. A burst is a bin in which at least 3 members spoke, and at least twice as many
-    as in the average bin. `renamed` counts the members who also spoke under other names, as after a netsplit.
-    """
-
-    version: int | None
-    group: str
-    start: int = msgspec.field(name="from")
-    end: int = msgspec.field(name="to")
-    messages: int
-    with_keywords: int
-    bin_s: int
-    bursts: list[int]
-    keywords: list[KeywordEvidence]
-    members: list[MemberEvidence]
-    samples: list[Sample]
-    renamed: int
-    missing: list[MissingWindow]
-    silent: list[SilentRelay]
-    outages: list[Outage] = []
-
-
-def marks_in(text: str, group: Group) -> list[tuple[int, int]]:
-    """The stretches between spaces that hold any of the group's keywords."""
-    wanted, pieces = set(map(keyword_hash, group.keywords)), re.finditer(r"\S+", text)
-    return [piece.span() for piece in pieces if not wanted.isdisjoint(map(keyword_hash, keywords(piece[0])))]
+def shared_tags(counted: Table, saved: Table, result: Result) -> dict[str, list[int]]:
+    """Each person's, as in `MemberEvidence`. Only some of a message's `saved` copies may have a tag."""
+    rows, tags = saved.facts().tags()
+    spoke, having = defaultdict[tuple[int, int], set[str]](set), defaultdict[int, set[str]](set)
+    for row in np.flatnonzero(np.isin(counted.id, saved.id[rows])).tolist():
+        spoke[counted.id.item(row), counted.room.item(row)].add(counted.names[counted.user[row]])
+    people_of = defaultdict[str, set[str]](set)
+    for person in counted.names if len(rows) else ():
+        for name in names_of(person, result):
+            people_of[name].add(person)
+    for row, tag in zip(rows.tolist(), tags.tolist(), strict=True):
+        having[tag] |= people_of[saved.names[saved.user[row]]] & spoke[saved.id.item(row), saved.room.item(row)]
+    shared = sorted((sorted(each) for each in having.values() if len(each) > 1), key=lambda each: (-len(each), each))
+    numbers = defaultdict[str, list[int]](list)
+    for number, people in enumerate(shared[:MOST_SHARED_TAGS], 1):
+        for person in people:
+            numbers[person].append(number)
+    return dict(numbers)
 
 
 def is_active(table: Table, group: Group) -> bool:
@@ -219,8 +131,9 @@ class EvidenceTally:
         counts = (self.stands_for @ self.holds).tolist(), self._used.sum(axis=0).tolist()
         return list(map(KeywordEvidence, self.group.keywords, *counts))
 
-    def members(self, result: Result) -> list[MemberEvidence]:
-        """Those with the most evidence first."""
+    def members(self, result: Result, saved: Table | None = None) -> list[MemberEvidence]:
+        """Those with the most evidence first. `saved` has the copies of the table's messages."""
+        tags = shared_tags(self.table, saved, result) if saved else {}
         names, user, marked, used = self.table.names, self.table.user, self.marked, self._used
         with_keywords = np.zeros_like(self.spoke)
         with_keywords[user[marked], self.bin[marked]] = True
@@ -237,10 +150,15 @@ class EvidenceTally:
                 [self.group.keywords[column] for column in used[row].nonzero()[0].tolist()],
                 with_keywords[row].nonzero()[0].tolist(),
                 without[row].nonzero()[0].tolist(),
+                tags.get(name, msgspec.UNSET),
             )
             for row, (name, messages, marked_messages, in_bursts) in enumerate(zip(names, *counts, strict=True))
         ]
-        return [members[row] for row in self._strongest_first]
+        unheard = (  # as those who only joined
+            MemberEvidence(name, result.other_names.get(name, []), result.nicks.get(name, []), 0, 0, 0, [], [], [])
+            for name in sorted(set(self.group.members).difference(names))
+        )
+        return [*(members[row] for row in self._strongest_first), *unheard]
 
     @cached_property
     def _counts(self) -> list[NDArray[np.intp]]:

@@ -1,12 +1,11 @@
 """Fetches a few people's counted messages from the nodes that hold them, out of exactly a result's windows."""
 
 import asyncio
-import contextlib
 import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import partial
-from itertools import compress
+from itertools import chain, compress
 from typing import NamedTuple
 
 import msgspec
@@ -19,24 +18,25 @@ from shoal.identity.events import contested
 from shoal.identity.name_table import NameTable
 from shoal.identity.names import founding_name
 from shoal.identity.people import counted
+from shoal.native import blobs
+from shoal.reading.lanes import Lanes, LaneWork
 from shoal.records.question import Question
-from shoal.records.record import Alias, Stamp, stable_hashes
+from shoal.records.record import Alias, Stamp, decode_presence, stable_hashes
 from shoal.records.reported import packed_relays, plain, with_relays
 from shoal.records.table import Columns, Table
 from shoal.refresh.alias_chains import AliasChains
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
-from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.listing_memory import Load
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.work.prepared import Loaded
 from shoal.refresh.work.reading import Reader
-from shoal.refresh.work.scope import Scope
+from shoal.refresh.work.scope import Scope, scope_of
 from shoal.refresh.work.tables import Tables
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import first_answer, in_thread_if_large, or_none, together
+from shoal.runtime.tasks import first_answer, in_thread_if_large, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.seal.contents import Only, messages_among, unpack
 from shoal.windows.seal.open_windows import OpenSlots
@@ -48,16 +48,15 @@ from shoal.windows.segments.terms import Terms
 from shoal.windows.settings import Window
 from shoal.windows.store.objects import Objects
 
-HOLDER_PATIENCE_S = 0.5
+HOLDER_PATIENCE_S = 0.25
 WINDOWS_AT_ONCE = min(max(memory_limit() >> 30, 2), 4)
-ALONG_GRID_LEVEL = 5
-LANE_PATIENCE_S = 5.0  # beyond the asker's own, after which it turns to the rest of that lane's crew
 
 
 class Excerpt(msgspec.Struct, array_like=True):
-    """`relays` has those of each alias. A node of release 0.3.0 gives none.
+    """`relays` has those of each alias.
 
     If the messages would take too much memory, it has their `weights` instead: how much each name's would take.
+    `last_moves` has the time of each name's last join or part in an open window, which may be ahead of the clock.
     """
 
     messages: list[bytes]
@@ -65,6 +64,7 @@ class Excerpt(msgspec.Struct, array_like=True):
     stamps: list[Stamp] = []
     relays: list[str] = []
     weights: dict[str, int] = {}
+    last_moves: dict[str, float] = {}
 
     @property
     def reported_aliases(self) -> list[Alias]:
@@ -106,21 +106,17 @@ class ReadNames(Call[Excerpt]):
     with_messages: bool
     rooms: tuple[str, ...] | None = None
     both_ways: bool = False  # also the aliases that give other names to these
-    portion: Portion = EVERYTHING  # a node of release 0.5.0 passes over it
+    portion: Portion = EVERYTHING
 
 
-class ReadEveryAlias(ReadNames):
-    """The same, with all of the lane's aliases. Only a node of release 0.5.0 asks for them."""
+class ReadInLanes(msgspec.Struct, array_like=True):
+    """The `call` for each of some lanes, with the `names` that are given for it, or else with its own."""
 
+    call: ReadNames
+    names: dict[int, list[str]]
 
-class ReadAlongGrid(Call[list[tuple[int, Excerpt]]]):
-    """Each node makes the `call` for each of its `lanes`, with the names given there or else the call's."""
-
-    traffic = "casework"
-    route: Route
-    call: ReadNames | ReadEveryAlias
-    lanes: dict[str, dict[int, list[str]]]
-    patience_s: float
+    def narrowed(self, lanes: list[int]) -> "ReadInLanes":
+        return ReadInLanes(self.call, {lane: self.names[lane] for lane in lanes if lane in self.names})
 
 
 class Recounted(NamedTuple):
@@ -174,11 +170,13 @@ class Excerpts:
         reader: Reader,
         tables: Tables,
         segments: SegmentSearch,
+        lanes: Lanes,
     ) -> None:
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._sealer = objects, seals, sealer
-        self.handlers: Handlers = {ReadNames: self._read_names, ReadEveryAlias: self._read_names}
-        self.handlers[ReadAlongGrid] = self._read_along_grid
+        self.handlers: Handlers = {ReadNames: self._read_names}
+        self._lanes, work = lanes, (self._read_in_lane, lambda _, parts: list(chain(*parts)), ReadInLanes.narrowed)
+        self._reading = lanes.serve(LaneWork(ReadInLanes, list[Excerpt], *work))
         self._reader, self._tables, self._segments = reader, tables, segments
         self._room, self.chains = asyncio.Semaphore(WINDOWS_AT_ONCE), AliasChains(name, calendar, network, reader)
         self.heavy_turn = asyncio.Lock()  # for a survey that holds one part of very many messages
@@ -217,15 +215,15 @@ class Excerpts:
 
         def count(sighted: Table) -> Table:
             settings, question = self._calendar.settings, Question(result.start, result.end, rooms)
-            nearby = result.scope.nearby(settings)._replace(stamps=stamps)
+            nearby = scope_of(result).nearby(settings)._replace(stamps=stamps)
             table = counted([sighted], aliases, question, settings.alias_life, Team.solo(), nearby).table
-            return _by_founding_names(table) if result.version and result.release == "0.1.0" else table
+            return _by_founding_names(table) if result.merges_holders else table
 
         return await asyncio.to_thread(Table.of, records), count
 
     async def require_retained(self, result: Result) -> None:
         page = await self._calendar.refresh()
-        read = page.settings.slots(result.since, result.scope.nearby(page.settings).until)
+        read = page.settings.slots(result.since, scope_of(result).nearby(page.settings).until)
         if read.start < (kept := page.kept_around(result.since)).start or read.stop > kept.stop:
             raise NotRetained("the messages behind this result are no longer retained")
 
@@ -271,37 +269,17 @@ class Excerpts:
 
     async def ask_crews(self, call: ReadNames, names: dict[int, list[str]], patience_s: float) -> list[Excerpt]:
         """Makes the call for each lane, with its `names`. If that takes many nodes, it is passed along the grid."""
-        layout, page = self._calendar.placement(), self._calendar.page
-        lanes, found = defaultdict[str, dict[int, list[str]]](dict), dict[int, Excerpt]()
-        for lane, own in names.items():
-            node = min(page.best_first(layout.crews[lane]), key=self._network.is_down)
-            lanes[node][lane] = [] if own == call.names else own
-        if len(lanes) > DIRECT_UP_TO and page.level >= ALONG_GRID_LEVEL and self._name in layout.seats:
-            route, seats = Route.from_node(self._name, self._calendar), {layout.seats[node] for node in lanes}
-            seats |= {layout.grid.corner(route.root, seat) for seat in seats}
-            well = (seat for seat in sorted(seats - {route.root}) if route.names[seat] not in page.away)
-            along = ReadAlongGrid(replace(route, seats=[route.root, *well]), call, lanes, patience_s + LANE_PATIENCE_S)
-            found.update(await self._read_along_grid(along))
-        rest = (replace(call, lane=lane, names=own) for lane, own in names.items() if lane not in found)
-        return [*found.values(), *await together(self.ask_crew(each, patience_s) for each in rest)]
+        asked, found = (
+            ReadInLanes(call, {lane: own for lane, own in names.items() if own != call.names}),
+            list[Excerpt](),
+        )
+        if len(left := list(names)) > DIRECT_UP_TO:
+            gathered = await self._lanes.ask(self._reading, asked, left)
+            found, left = gathered.value, gathered.unanswered
+        return found + await together(self.ask_crew(replace(call, lane=e, names=names[e]), patience_s) for e in left)
 
-    async def _read_along_grid(self, along: ReadAlongGrid) -> list[tuple[int, Excerpt]]:
-        """Less the lanes that give no answer in time."""
-
-        def onward(route: Route) -> ReadAlongGrid:
-            nodes = along.lanes.keys() & {route.names[seat] for seat in route.seats}
-            return replace(along, route=route, lanes={node: along.lanes[node] for node in nodes})
-
-        async def read(lane: int, names: list[str]) -> list[tuple[int, Excerpt]]:
-            reading = self._read_names(replace(along.call, lane=lane, names=names or along.call.names))
-            with contextlib.suppress(TimeoutError):
-                if excerpt := await or_none(asyncio.wait_for(reading, along.patience_s)):
-                    return [(lane, excerpt)]
-            return []
-
-        own = (read(*each) for each in along.lanes.get(self._name, {}).items())
-        answers = await together([ask_the_rest(self._network, along.route, onward), *own])
-        return [each for some in answers for each in some]
+    async def _read_in_lane(self, asked: ReadInLanes, lane: int) -> list[Excerpt]:
+        return [await self._read_names(replace(asked.call, lane=lane, names=asked.names.get(lane, asked.call.names)))]
 
     async def _read_names(self, call: ReadNames) -> Excerpt:
         scope, names, last = call.scope, set(call.names), self._calendar.settings.slot(call.scope.read_through - 1)
@@ -309,18 +287,22 @@ class Excerpts:
         settings, aliases = self._calendar.settings, list[Alias]()
         slots = range(settings.first_alias_slot(scope.since), last + 1)
         sealed = await self._reader.aliases.table(call.lane, slots, call.unread)
-        found = _Gathering(call.portion)
+        found, last_moves = _Gathering(call.portion), dict[str, float]()
         if call.with_messages:
             await self._gather_sealed(call, found)
         peeked = scope if call.with_messages else replace(scope, since=scope.end)
         open_slots = settings.slots_with(call.lane, scope.open.slots)
         for late in await together(self._reader.open.late(Window(call.lane, slot), peeked) for slot in open_slots):
             aliases += late.aliases
-            theirs = [each for name in names if call.with_messages for each in messages_among(late.messages, name)]
+            for each in map(decode_presence, blobs.split(late.presences) if call.with_messages else ()):
+                if each.user in names:
+                    last_moves[each.user] = max(each.ts, last_moves.get(each.user, 0.0))
+            theirs = [it for name in names if call.with_messages for it in messages_among(late.messages, name)]
             await found.add(Excerpt(theirs, [], _stamps_of(names, late.stamps)))
-        table, asked = NameTable.joined([sealed, NameTable(aliases)]), None if type(call) is ReadEveryAlias else names
-        wanted = await asyncio.to_thread(table.reports, asked, call.both_ways)
-        return Excerpt(found.messages, plain(wanted), found.stamps, list(map(packed_relays, wanted)), found.excess)
+        table = NameTable.joined([sealed, NameTable(aliases)])
+        wanted = await asyncio.to_thread(table.reports, names, call.both_ways)
+        relays = list(map(packed_relays, wanted))
+        return Excerpt(found.messages, plain(wanted), found.stamps, relays, found.excess, last_moves)
 
     async def _gather_sealed(self, call: ReadNames, gathering: _Gathering) -> None:
         settings, scope, names = self._calendar.settings, call.scope, frozenset(call.names)
@@ -357,7 +339,7 @@ class Excerpts:
 
 
 def _by_founding_names(table: Table) -> Table:
-    """Release 0.1.0 took everybody who began under a name for one person."""
+    """With one person for all who began under a name."""
     places = dict[str, int]()
     people = [places.setdefault(founding_name(name), len(places)) for name in table.names]
     return dataclasses.replace(table, names=list(places), user=np.array(people, np.int32)[table.user])

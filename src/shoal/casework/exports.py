@@ -27,6 +27,7 @@ def as_csv(report: Report) -> bytes:
     """
     whole = {**_of_report(report), **_unfinished(report)}
     columns = ["group", "member", "other_names", *_of_group(report, _NO_GROUP), *_of_report(report), "ruled", *whole]
+    columns.append("ids")
 
     def rows() -> Iterator[Facts]:
         for group in report.groups:
@@ -92,13 +93,14 @@ def _of_member(report: Report, name: str) -> Facts:
 
 
 def _standings(report: Report, group: Group) -> dict[str, Facts]:
-    """Whether each member was ruled on, and the verdict and its reason if they were."""
-    cover, whole = report.cover_of(group), _of_group(report, group)
+    """Whether each member was ruled on, the verdict and its reason if they were, and the ids that it is on."""
+    cover, whole, ids = report.cover_of(group), _of_group(report, group), (report.ids or {}).get(group.id, {})
 
-    def standing(ruled: str) -> Facts:
-        return {"ruled": ruled} | {fact: whole[fact] if ruled == "yes" else "" for fact in ("verdict", "reason")}
+    def standing(member: str, ruled: str) -> Facts:
+        facts = {fact: whole[fact] if ruled == "yes" else "" for fact in ("verdict", "reason")}
+        return {"ruled": ruled, **facts, "ids": " ".join(ids.get(member) or report.ids_of(member))}
 
-    return {member: standing(ruled) for member, ruled in cover.by_member.items()}
+    return {member: standing(member, ruled) for member, ruled in cover.by_member.items()}
 
 
 def _of_group(report: Report, group: Group) -> Facts:
@@ -140,6 +142,8 @@ def _unfinished(report: Report) -> Facts:
     return {
         "relays_behind": sum(each.state == "behind" for each in report.coverage.delivery),
         "interim": "yes" if report.interim else "no",
+        "lines_over_quota": report.coverage.over_quota,
+        "skipped": " ".join(each.bound for each in report.skipped),
     }
 
 

@@ -5,8 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from shoal.casework.readings import refanged
-from shoal.casework.search import Term
+from shoal.casework.term import Term
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 
@@ -42,8 +41,8 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
 
         `people` are the members whom `user` stands for by an alias or a nick that the result does not know.
         """
-        typed, user = self.keyword or "", Term("user", self.user or "").name
-        terms = [Term("keyword", text) for text in {typed, refanged(typed)}]
+        typed, user = self.keyword or "", result.as_shown(self.user or "")
+        term = Term("keyword", typed).meant_among(group.keywords for group in result.groups)
 
         def is_user(member: str) -> bool:
             return member in people or user in (member, *result.other_names.get(member, ()))
@@ -52,7 +51,7 @@ class Filter(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fi
             track = result.tracking.get(group.id)
             return (
                 (not self.in_room or group.id in in_room)
-                and (not self.keyword or any(term.is_among(group.keywords) for term in terms))
+                and (not self.keyword or term.is_among(group.keywords))
                 and (not self.user or any(map(is_user, group.members)))
                 and self.status in (None, track and track.status)
                 and self.verdict in (None, verdicts.get(group.id) or "none", group.id in partial and "partial")

@@ -23,7 +23,6 @@ from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.freed import (
     FREED,
     MOST_TIMES_IN_A_SHARD,
-    SHARDS_LEVEL,
     Freed,
     Freeings,
     read_freed,
@@ -69,7 +68,7 @@ class FreeingsKeeper:
         head, crews = self._archive.head, self._calendar.placement().crews
         if crews[LANE % len(crews)][0] != me or head.done <= self._through:
             return
-        (old, revision), page = await read_freed(self._ledger), self._calendar.page
+        old, revision = await read_freed(self._ledger)
         since, listed = max(old.through, self._through), (await self._decisions.allowlist()).users
         stored, allowlisted = await self._remembered.read(head, since), stable_hashes(map(founding_name, listed))
         self._belated |= stored.belated
@@ -88,12 +87,7 @@ class FreeingsKeeper:
         news, (_, retained) = {stable_hash(name): found[name] for name in found}, retained_since(self._calendar)
         freed, needed = await updated(old.names, news), (set(map(stable_hash, listed)), set(stored.ruled_on.tolist()))
         new = await asyncio.to_thread(old.replaced_by, freed, head.done, needed)
-        if page.level >= SHARDS_LEVEL:
-            new = await self._with_shards(
-                replace(new, dropped_through=old.dropped_through), freed, news, updated, listed
-            )
-        else:
-            await self._report_dropped(freed, new, listed)
+        new = await self._with_shards(replace(new, dropped_through=old.dropped_through), freed, news, updated, listed)
         if replace(new, through=old.through) != old or new.through > old.through + NOTED_EVERY_S:
             await self._write(FREED, revision, new)
         self._through, self._belated = head.done, set()

@@ -5,89 +5,20 @@ from collections.abc import Sequence, Set
 
 import msgspec
 
-from shoal.casework.case import KeptCase
 from shoal.casework.names import Names, Person
-from shoal.casework.search import Search, Term
+from shoal.casework.search import Search
+from shoal.casework.term import Term
+from shoal.casework.versions import Match, Matches, Version, Versions
 from shoal.refresh.archive.entries import Pointer
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
+from shoal.refresh.result import is_long
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
-from shoal.windows.calendar import Outage
 
 PAGE_VERSIONS = 2000
 FIRST_PAGE_VERSIONS = 20
 AFTER_EVERY_LONG = 10**12  # as `before`, which says by itself which series is meant
-
-
-class Version(msgspec.Struct):
-    """`superseded_by` is the newest version of the same range, if this is not it. `missing` counts windows.
-
-    `failure` says why the range could not be analysed. An `interim` version will not be reissued.
-    """
-
-    version: int
-    start: int = msgspec.field(name="from")
-    end: int = msgspec.field(name="to")
-    missing: int
-    superseded_by: int | None
-    failure: str | None = None
-    interim: bool = False
-
-
-class Versions(msgspec.Struct):
-    """Newest first. Pass `next` as `before` for older ones; it is null on the last page.
-
-    `outages` are the stretches in which the cluster was down. Their periods have a version only if a backlog came.
-    """
-
-    versions: list[Version]
-    next: int | None
-    outages: list[Outage] = []
-
-
-class Match(msgspec.Struct):
-    """A group as one stored version has it. `member` is the person behind the name that was looked up.
-
-    `current_id` differs from `group` if that was a stop-gap id.
-    """
-
-    result: Version
-    group: str
-    score: float
-    size: int
-    status: str
-    keywords: Sequence[str]
-    member: str | None
-    current_id: str
-
-
-class Matches(msgspec.Struct):
-    """Newest first. `unreadable` lists the versions of this page that could not be searched just now.
-
-    `people` have held a user's name as an alias or a nick, and were searched for too. Null if that is unknown.
-    The first page also has the kept `cases` that match, which may be older than every version, and the
-    `unreadable_cases` that could not be searched for a user. Its `campaigns` are the matches in long results, each
-    in the newest that has it. `read_as` is what was looked up, if that is not what was typed, and `notes` say so.
-    """
-
-    matches: list[Match]
-    searched: int
-    unreadable: list[int]
-    next: int | None
-    people: list[str] | None
-    cases: list[KeptCase] = []
-    unreadable_cases: list[KeptCase] = []
-    campaigns: list[Match] = []
-    read_as: str | None = None
-    notes: list[str] = []
-
-    @property
-    def is_empty(self) -> bool:
-        """Whether all was searched, and nothing found."""
-        found = self.matches, self.unreadable, self.cases, self.unreadable_cases, self.campaigns
-        return self.people == [] and not any(found)
 
 
 class History:
@@ -97,6 +28,8 @@ class History:
     async def versions(self, before: int | None, limit: int) -> Versions:
         """It reads on past the numbers of dropped versions, until the page is full."""
         numbers, following = await self._page(before, limit)
+        if before is None:
+            self._archive.head.require_latest()
         found = await self._described(numbers)
         while following and len(found) < limit:
             numbers, following = await self._page(following, PAGE_VERSIONS)
@@ -118,8 +51,10 @@ class History:
         numbers, following = await self._page(before, limit)
         same = await self._archive.restored.read()
         names = tuple(sorted({name for person in people or () for name in person.labels}))
-        term = Term(term.kind, term.text, same.ids_of(term.text) if term.kind == "group" else names)
-        likely = await self._archive.groups.versions_with(numbers, term.hashes) if term.is_indexed else list(numbers)
+        term = msgspec.structs.replace(term, also=same.ids_of(term.text) if term.kind == "group" else names)
+        likely = list(numbers)
+        if term.is_indexed:
+            likely = await self._archive.groups.versions_with(numbers, term.hashes, is_link=term.has_link)
         page = await self._described(likely)
         found = await self._search.hits(term, [pointer for pointer, _ in page])
         matches = [

@@ -8,16 +8,8 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from shoal.casework.evidence import (
-    Evidence,
-    EvidenceTally,
-    MissingWindow,
-    Said,
-    Sample,
-    SilentRelay,
-    is_active,
-    marks_in,
-)
+from shoal.casework.evidence import EvidenceTally, is_active
+from shoal.casework.evidence_answer import Evidence, MissingWindow, Said, Sample, SilentRelay, marks_in
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.members_messages import (
     MOST_MEMORY,
@@ -34,7 +26,7 @@ from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
 from shoal.refresh.long.schedule import retained_part
 from shoal.refresh.result import Result
-from shoal.refresh.work.scope import look_back
+from shoal.refresh.work.scope import look_back_retained
 from shoal.runtime.tasks import Once
 from shoal.windows.calendar import Calendar
 
@@ -87,10 +79,10 @@ class Inquiry:
         self, result: Result, group: Group, rooms: tuple[str, ...] | None, member: str | None
     ) -> Evidence:
         result = await self._retained_part(result)
-        table, _, stands_for, _ = kept = await self._messages(result, group.members, rooms)
+        table, saved, stands_for, _ = kept = await self._messages(result, group.members, rooms)
         tally = await asyncio.to_thread(EvidenceTally.of, table, group, result.start, result.end, stands_for)
         members, (samples, carriers) = await asyncio.gather(
-            asyncio.to_thread(tally.members, result), self._samples(tally, kept, result, rooms, member)
+            asyncio.to_thread(tally.members, result, saved), self._samples(tally, kept, result, rooms, member)
         )
         return Evidence(
             version=result.version,
@@ -126,12 +118,18 @@ class Inquiry:
         return self._cache[key] if key in self._cache else await self._fetching.run(key, fetch)
 
     async def _retained_part(self, result: Result) -> Result:
-        """A long result's first hours expire long before its last, so its evidence is from those that are left."""
-        page = await self._calendar.refresh() if result.long else None
-        if not page or not (left := retained_part(result.start, result.end, page)) or left.start == result.start:
+        """The start of a long result or a made group expires long before its end, so evidence is from the rest."""
+        if not (result.long or result.made):
             return result
-        coverage = replace(result.coverage, copies_from=look_back(left.start, left.end, page.settings))
-        return replace(result, start=left.start, coverage=coverage)
+        page = await self._calendar.refresh()
+        if result.long:
+            start = left.start if (left := retained_part(result.start, result.end, page)) else result.start
+        else:
+            start = page.readable_from * page.settings.window_s
+        if not result.start < start < result.end:
+            return result
+        coverage = replace(result.coverage, copies_from=look_back_retained(start, result.end, page))
+        return replace(result, start=start, coverage=coverage)
 
     async def _samples(
         self,
@@ -157,7 +155,7 @@ class Inquiry:
         return sorted(samples, key=_IN_ORDER), {relay for sent in relays for relay in sent}
 
     async def _relays_of(self, reporters: list[Reporters]) -> list[list[str]]:
-        """The other relays of a copy from before level 5 are known only to the nodes that took it in."""
+        """The other relays of an old record are known only to the nodes that took it in."""
         older = [(each, *copy) for each in reporters for copy in each.older]
         names, times = stable_hashes(name for _, name, _ in older), np.array([ts for *_, ts in older], np.float64)
         for (each, *_), relays in zip(older, await self._sightings.relays_of(names, times), strict=True):

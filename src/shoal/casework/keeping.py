@@ -1,49 +1,50 @@
-"""Gives a verdict what it needs to last: its basis, its member list, its group's members and its case file."""
+"""Gives a verdict what it needs to last: its basis, its group's members and its case file."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+import math
+from collections.abc import Awaitable, Callable, Hashable, Mapping, Sequence, Set
+from functools import partial
 from itertools import takewhile
 
 import msgspec
-from msgspec import UNSET, UnsetType
+import xxhash
 from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
-from shoal.casework.bystanders import Bystanders
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
-from shoal.casework.decisions import Conflict, Decisions, MemberListSize, NewVerdict, Ruling, Verdicts
-from shoal.casework.evidence import Said
+from shoal.casework.decisions import Conflict, NewVerdict, Ruling, Verdicts
+from shoal.casework.evidence_answer import Said
 from shoal.casework.filters import Filter
 from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
-from shoal.casework.member_list import Lineup, MemberList
-from shoal.casework.member_lists import MemberLists
+from shoal.casework.made.answers import is_made
+from shoal.casework.made.groups import MadeGroups
 from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
-from shoal.casework.scope import KeptOut, carried_over, leaving_out, members_shown, people_meant
+from shoal.casework.verdicts.answers import ChangedVerdicts
+from shoal.casework.verdicts.deciding import ChangeAsked, Deciding, Found
+from shoal.casework.verdicts.store import VerdictStore
 from shoal.detector.findings import Group
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.keys import keys_of
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, is_long
 from shoal.refresh.work.tables import TooLarge
-from shoal.runtime.network import RetryLater
-from shoal.runtime.tasks import PASSING, or_none, spawn
+from shoal.runtime.tasks import PASSING, LastAnswers, or_none, spawn
 from shoal.windows.calendar import Calendar
-from shoal.windows.levels import NEWEST_LEVEL
 
+AFTER_RULING_S = 0.5
 ANSWER_WITHIN_S = 10.0  # an analyst waits no longer for the case; it is then finished without her
+MOST_AWAITED = 25_000  # members; she does not wait at all for the case of more
 FIRST_LOOK_S, LOOK_EVERY_S = 5.0, 60.0
 LANE = 2  # its crew's first member catches up; the audit log and the webhooks have the lanes before it
 
-Found = tuple[Result, Group]
 
 log = logging.getLogger(__name__)
 
@@ -59,144 +60,68 @@ class Keeping:
     def __init__(
         self,
         calendar: Calendar,
-        decisions: Decisions,
+        verdicts: VerdictStore,
+        deciding: Deciding,
         history: History,
         archive: Archive,
         recall: GroupRecall,
         filing: Filing,
         store: CaseStore,
-        member_lists: MemberLists,
         wall: Callable[[], float],
         case_of: Callable[[Result, str, Origin], Awaitable[CaseFile]],
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
         inquiry: Inquiry,
+        made: MadeGroups,
     ) -> None:
-        self._decisions, self._history, self._archive, self._store = decisions, history, archive, store
+        self._made = made
+        self._verdicts, self._history, self._archive, self._store = verdicts, history, archive, store
         self._calendar, self._case_of, self._query, self._inquiry = calendar, case_of, query, inquiry
-        self._member_lists, self._wall, self._recall, self._filing = member_lists, wall, recall, filing
-        self.bystanders = Bystanders(archive, decisions, member_lists)
+        self._deciding, self._wall, self._recall, self._filing = deciding, wall, recall, filing
         self._dealt_with, self._one_case = set[Hashable](), asyncio.Lock()
+        self._ruled_at, self._decoded = -math.inf, LastAnswers[Result](1)
         self._partial_at: dict[Hashable, int] = {}  # the newest version when a case last lacked windows
 
     async def rule(
-        self,
-        id: str,
-        verdict: NewVerdict,
-        found: Found | None,
-        by: str,
-        seen: int | None,
-        ended: int,
-        *,
-        waits_for_case: bool = True,
-        call: str | None = None,
-        nearby: KeptOut | None = None,
-    ) -> Verdicts:
-        """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again.
-
-        `ended` is how many erasures had ended before the group was `found`. The reason may have been written before
-        one, so it is cleared as those in the ledger were. A caller may know who is left out `nearby`.
-        """
-        verdict = replace(verdict, reason=self._calendar.erased.from_text(verdict.reason))
-        if found is None:
-            if verdict.excepted or verdict.include or verdict.shown is not None:
-                raise Conflict("nothing was changed: the group's members cannot be read; name a version or a kept case")
-            return await self._decisions.rule(id, verdict, by, seen, call=call)
+        self, asked: ChangeAsked, verdict: NewVerdict, found: Found | None, *, waits_for_case: bool = True
+    ) -> ChangedVerdicts:
+        """The verdict stands even if its case cannot be kept just now, since `keep_up` tries again."""
         deadline = (loop := asyncio.get_running_loop()).time() + ANSWER_WITHIN_S
-        verdicts = await self._give(id, verdict, found, by, seen, ended, call, nearby)
-        if waits_for_case:
-            await asyncio.wait([spawn(self._keep(*found, ended))], timeout=deadline - loop.time())
-        else:
-            spawn(self._keep_in_turn(*found, ended))
+        verdicts = await self._deciding.give(asked, verdict, found, found and await self._basis_of(*found))
+        if found and waits_for_case and len(found[1].members) <= MOST_AWAITED:
+            await asyncio.wait([spawn(self._keep(*found, asked.ended))], timeout=deadline - loop.time())
+        elif found:
+            self._ruled_at = loop.time()
+            spawn(self._keep_in_turn(*found, asked.ended))
         return verdicts
-
-    async def _give(
-        self,
-        id: str,
-        verdict: NewVerdict,
-        found: Found,
-        by: str,
-        seen: int | None,
-        ended: int,
-        call: str | None,
-        nearby: KeptOut | None,
-    ) -> Verdicts:
-        """A member list builds on the last one, so it is made again if a colleague has ruled meanwhile."""
-        basis = await self._basis_of(*found)
-        while True:
-            before = await self._decisions.verdicts_on(id)
-            member_list = await self._store_member_list(verdict, before, *found, ended, nearby)
-            try:
-                revision = before.revision if seen is None else seen
-                return await self._decisions.rule(id, verdict, by, revision, basis, member_list, call)
-            except Conflict:
-                if seen is not None:
-                    raise
 
     async def _basis_of(self, result: Result, group: Group) -> Basis:
         """A long result may list only a group's link, where a period lists the words beside it too.
 
-        Only the messages show whether a word in another script is the end of a link.
+        Only the messages show whether a word in another script is the end of a link. Analysts read a basis, so
+        that of a made group takes nothing from them.
         """
-        if result.long or (keys_of(group.keywords).links and not "".join(group.keywords).isascii()):
+        may_run_on = keys_of(group.keywords).links and not "".join(group.keywords).isascii()
+        if result.long or (may_run_on and not result.made):
             with contextlib.suppress(NotRetained, TimeoutError, *PASSING):
                 messages = await asyncio.wait_for(self._inquiry.posts(result, group), ANSWER_WITHIN_S)
                 return await asyncio.to_thread(_basis_from, result, group, messages)
         return Basis.of(result, group)
 
     async def _keep_in_turn(self, result: Result, group: Group, ended: int) -> None:
-        """Each case recounts its members' messages, so a verdict on many groups must not make them all at once."""
+        """Each case recounts its members' messages, so those of a verdict on many groups follow it one by one."""
         async with self._one_case:
+            while (left_s := self._ruled_at + AFTER_RULING_S - asyncio.get_running_loop().time()) > 0:
+                await asyncio.sleep(left_s)
             await self._keep(result, group, ended)
-
-    async def _store_member_list(
-        self, verdict: NewVerdict, before: Verdicts, result: Result, group: Group, ended: int, nearby: KeptOut | None
-    ) -> MemberListSize | UnsetType:
-        """A verdict can do without one only if it is on just those whom its case will show."""
-        lists, in_case = self._member_lists, members_shown(result, group, await self._decisions.allowlist())
-        shown = in_case if verdict.shown is None else sorted(set(group.members).intersection(verdict.shown))
-        try:
-            earlier = await lists.to_carry_over(before, verdict) if lists.can_store else None
-        except RetryLater as error:
-            raise RetryLater("nothing was changed: whom the last verdict covered cannot be read just now") from error
-        is_same = bool(before.standing and before.standing.verdict == verdict.verdict)
-        carried = carried_over(earlier, is_same_verdict=is_same)
-        undone = await self.bystanders.taken_back(before)
-        if nearby is None:
-            finding = self.bystanders.among(result, group, before, await self.bystanders.with_exceptions())
-            names_everybody = {*verdict.excepted, *verdict.include}.issuperset(shown)
-            nearby = await (or_none(finding) if names_everybody else finding) or KeptOut(set(), {})
-        if nearby.names or undone:
-            lineup = Lineup.in_result(result, replace(group, members=sorted(nearby.names)))
-            carried = await asyncio.to_thread(leaving_out, carried, lineup, undone)
-        people = await asyncio.to_thread(people_meant, verdict, shown, result, group, carried)
-        if nearby.by:
-            people = await asyncio.to_thread(nearby.noted_in, people, result, group)
-        excepted, others = sum(each.is_excepted for each in people), max(len(people) - len(shown), 0)
-        needs_member_list = bool(excepted or others) or set(shown) != set(in_case)
-        if not lists.can_store:
-            if needs_member_list:
-                raise Conflict(
-                    "nothing was changed: a verdict can leave members out only after `shoal upgrade --finish`"
-                )
-            return UNSET
-        member_list = await asyncio.to_thread(MemberList.having, group.id, people)
-        if earlier and earlier.people == people:  # it has kept its id while it followed their renames
-            member_list = earlier
-        summary = KeptCase.for_member_list(Basis.of(result, group), replace(group, members=shown), int(self._wall()))
-        try:
-            async with asyncio.timeout(ANSWER_WITHIN_S):
-                await lists.add(member_list, summary, before, ended)
-        except (RetryLater, TimeoutError) as error:
-            if needs_member_list:
-                raise RetryLater("nothing was changed: no two nodes could store whom the verdict covers") from error
-            return UNSET
-        return MemberListSize(member_list.id, len(people) - excepted, excepted, others)
 
     async def meant_by(self, id: str) -> Found | None:
         """The appearance that an id alone stands for, wherever it is shown or ruled on, which is that of its row."""
-        return await self.newest(id) or await self.after_expiry(id)
+        return (None if is_made(id) else await self.newest(id)) or await self.after_expiry(id)
 
     async def after_expiry(self, id: str) -> Found | None:
+        """For a group that no retained version has."""
+        if is_made(id):
+            return (made, made.groups[0]) if (made := await self._made.read(id)) else None
         case = await self.read(id, lambda _: True)
         return (await self.changed_since(case) or (case.report, case.report.groups[0])) if case else None
 
@@ -210,7 +135,7 @@ class Keeping:
             return None
         if not (record.summary.ruling and record.summary.ruling.has_changes):
             return None
-        return (result := record.as_result()), result.groups[0]
+        return (result := record.as_result(self._calendar.settings.exact_ids)), result.groups[0]
 
     async def newest(self, id: str, by: float | None = None) -> Found | None:
         """The group in the newest retained range that has it; with `by`, one that had ended by then, if any has."""
@@ -229,45 +154,47 @@ class Keeping:
         ids = (await self._archive.restored.read()).ids_of(id)
         for pointer, kept in await self._store.listed(ids):
             if is_wanted(kept):
-                case, verdicts = await asyncio.gather(
-                    self._store.read(pointer), self._decisions.verdicts_on(kept.group)
+                case, ((verdicts,), lists) = await asyncio.gather(
+                    self._store.read(pointer), self._verdicts.with_member_lists([kept.group])
                 )
                 case = case.as_kept(verdicts)
-                return replace(case, report=with_covers(case.report, await self._member_lists.standing([verdicts])))
+                return replace(case, report=await asyncio.to_thread(with_covers, case.report, lists))
         return None
 
     async def forget(self, id: str) -> None:
-        if (verdicts := await self._decisions.verdicts_on(id)).standing:
+        if (await self._verdicts.verdicts_on(id)).standing:
             raise Conflict("nothing was changed: the group's cases are kept while a verdict stands; withdraw it first")
-        if verdicts.current_id in await self._decisions.with_unsent_events():
-            raise RetryLater("nothing was changed: a webhook has yet to be told whom the group's verdicts covered")
+        await self._verdicts.require_no_earlier_use(id)
         ids = (await self._archive.restored.read()).ids_of(id)
         last = await self._store.last_number()
-        await self._member_lists.copy_exceptions(verdicts)
         await self._filing.forget(ids, await self._store.forget(ids, last))
 
     async def keep_up(self, name: str) -> None:
-        """Finishes what a failure left undone, and does the same for the verdicts of earlier releases.
-
-        During an upgrade that duty may be an old node's, so each new one completes their links once.
-        """
+        """Keeps the cases that a failure has left undone."""
         await asyncio.sleep(FIRST_LOOK_S)
-        if self._calendar.page.level < NEWEST_LEVEL:
-            for verdicts in await or_none(self._decisions.verdicts()) or ():
-                await or_none(self._add_links(verdicts))
         while True:
             crews = self._calendar.placement().crews
             if crews[LANE % len(crews)][0] == name:
                 try:
                     await self._store.give_up_unfinished(self._wall())
                     await self._catch_up()
+                    await self._expire_made()
                 except PASSING as error:
                     log.warning("Cannot look after the kept cases yet: %s", error)
             await asyncio.sleep(LOOK_EVERY_S)
 
+    async def _expire_made(self) -> None:
+        """A made group that never had a verdict lasts as long as a version does."""
+        oldest = self._calendar.settings.result_life.oldest_at(self._calendar.page.closed_through)
+        due = [id for id, made in (await self._made.makings()).items() if made.as_of < oldest]
+        for each in await self._verdicts.verdicts_of(due) if due else ():
+            if not each.rulings:
+                with contextlib.suppress(Conflict):
+                    await self.forget(each.group)
+
     async def _catch_up(self) -> None:
         """For every verdict since a group's last withdrawal. A case that lacks windows is tried at each new version."""
-        every = [each for each in await self._decisions.verdicts() if each.group == each.current_id]
+        every = [each for each in await self._verdicts.verdicts() if each.group == each.current_id]
         for verdicts in every:
             for ruling in takewhile(lambda each: each.verdict, reversed(verdicts.rulings)):
                 key, version = (verdicts.group, ruling.at, ruling.basis), self._archive.head.version
@@ -284,29 +211,16 @@ class Keeping:
                     log.warning("The case of %s cannot be kept: %s", verdicts.group, error)
                 self._dealt_with.add(key)
 
-    async def _add_links(self, verdicts: Verdicts) -> None:
-        """A benign verdict covers the links in its case that its keywords do not show."""
-        ruling = verdicts.standing
-        if not (ruling and ruling.verdict == "benign" and (basis := ruling.basis)):
-            return
-        if basis.also_links or not basis.keys.links or verdicts.group != verdicts.current_id:
-            return
-        if case := await self.read(verdicts.group, lambda each: each.is_of_range(basis)):
-            whole = await asyncio.to_thread(basis.with_links_in, [(it.user, it.text) for it in case.messages or ()])
-            if whole != basis:
-                await self._decisions.give_basis(verdicts.group, ruling, whole)
-
     async def _complete(self, verdicts: Verdicts, ruling: Ruling) -> bool:
         """False while windows are missing that may yet add to the case."""
         id, ended = verdicts.group, self._store.erasures_ended
         if not ruling.basis:
-            if ruling is verdicts.standing and (found := await self.newest(id, by=ruling.at)):
-                await self._decisions.give_basis(id, ruling, Basis.of(*found))
+            return True
+        basis, kept = ruling.basis, await self.listed(id)
+        if is_made(id):
+            if all(each.messages is None for each in kept) and (found := await self.after_expiry(id)):
                 await self._keep(*found, ended)
             return True
-        if ruling is verdicts.standing:
-            await self._add_links(verdicts)
-        basis, kept = ruling.basis, await self.listed(id)
         own = [each for each in kept if each.is_of_range(basis)]
         if not any(each.is_of(basis) and each.kept_at >= ruling.at for each in own):
             is_full = len(kept) >= MOST_FOR_A_GROUP  # so another case would cost the group one that it has
@@ -353,24 +267,55 @@ class Keeping:
 
     async def _keep(self, result: Result, group: Group, ended: int) -> None:
         """Unless a case of the same result has all that this one would."""
-        erased = self._store.erased_since(ended)
+        erased = self._calendar.erased.since(ended)
         if not (members := [name for name in group.members if not erased.is_member(name, result.end)]):
             return
-        whole = await self._archive.ruled.note(result, replace(group, members=members))
+        whole = None if result.made else await self._archive.ruled.note(result, replace(group, members=members))
         if whole and not result.version:  # a version's group has its record already
             await or_none(self._filing.add_ruled(whole))
         if not result.version:  # a version may have given the group another id since the query
             await self._recall.join_ids(await self._archive.fresh_head())
+        await self._keep_case(result, group, ended)
+
+    async def _keep_case(self, result: Result, group: Group, ended: int) -> None:
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)
         ids = (await self._archive.restored.read()).ids_of(group.id)
         await self._store.add(case, ended, ids, basis)
 
+    async def keep_instead(self, id: str, version: int, earlier: Mapping[int, Set[str]]) -> None:
+        """Keeps the group's case in a version. Those of some earlier ones were kept for these people, and may go."""
+        ended, ids = self._store.erasures_ended, (await self._archive.restored.read()).ids_of(id)
+        if not (found := await self.in_version(version, id)):
+            return
+        if all(each.version != version for each in await self.listed(id)):
+            await self._keep_case(*found, ended)
+        ruled_on = {each.basis.version for each in (await self._verdicts.verdicts_on(id)).rulings if each.basis}
+        kept, lacked = (
+            {each.version: pointer for pointer, each in await self._store.listed(ids) if each.messages},
+            set[str](),
+        )
+        for each, people in sorted(earlier.items()) if version in kept else ():
+            lacked |= set(people).difference(found[1].members)
+            if each in kept and each not in ruled_on:
+                if lacked and not lacked.isdisjoint((await self._store.read(kept[each])).report.groups[0].members):
+                    lacked.clear()
+                else:
+                    await self._store.forget_one(kept[each])
+
     async def in_version(self, version: int, id: str) -> Found | None:
+        return await self._among(result, id) if (result := await self.result(version)) else None
+
+    async def result(self, version: int) -> Result | None:
+        """None once it has expired, or has been dropped."""
         if (published := await self._archive.read_if_kept(version)) is None:
             return None
-        return await self._among(await asyncio.to_thread(msgspec.json.decode, published.result, type=Result), id)
+        decode = partial(asyncio.to_thread, msgspec.json.decode, published.result, type=Result)
+        return await self._decoded.get(xxhash.xxh3_128_digest(published.result), decode)
+
+    def forget_result(self) -> None:
+        self._decoded.clear()
 
     async def _among(self, result: Result, id: str) -> Found | None:
         ids = (await self._archive.restored.read()).ids_of(id)

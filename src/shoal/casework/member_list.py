@@ -1,7 +1,7 @@
 """The people whom a verdict covers: those who were shown whenever it was given. No I/O."""
 
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Literal
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 import xxhash
@@ -10,35 +10,56 @@ from msgspec.structs import replace
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
-from shoal.refresh.archive.continuity import Continuity, NameNote, notes_on
+from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote, notes_on
 from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.result import Result
-from shoal.windows.erasures import Erased
+
+if TYPE_CHECKING:
+    from shoal.windows.erasures import Erased
 
 MOST_LABELS = 8  # for one person: the one at the verdict, and the newest
 
 
-class Label(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What the range that ends at `to` calls a person, `since` when the name was theirs, and their `other_names`."""
+class Label(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What the range that ends at `to` calls a person, `since` when the name was theirs, and their `other_names`.
+
+    Where one of those had been somebody else's, `taken` says when it was last freed before it became theirs.
+    """
 
     name: str
     end: int = msgspec.field(name="to")
     since: float = 0.0
     other_names: tuple[str, ...] = ()
+    taken: tuple[tuple[str, float], ...] = ()
 
     def adds_to(self, earlier: "Label") -> bool:
-        return self.name != earlier.name or not set(self.other_names) <= set(earlier.other_names)
+        return self.name != earlier.name or not {*self.other_names, *self.taken} <= {
+            *earlier.other_names,
+            *earlier.taken,
+        }
+
+    def differs_from(self, other: "Label") -> bool:
+        """In more than its range."""
+        return replace(other, end=self.end) != self
+
+    def without(self, erased: "Erased") -> "Label":
+        theirs = erased.maybe_members(self.other_names)
+        return self.only(name for name in self.other_names if name not in theirs)
+
+    def only(self, other_names: Iterable[str]) -> "Label":
+        names = tuple(other_names)
+        return replace(self, other_names=names, taken=tuple(each for each in self.taken if each[0] in names))
 
 
-class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
-    """One person. The first label is from the verdict's range, and the rest follow their renames since.
+class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """One person. The first label is from the verdict's range, and the rest have their names in others.
 
-    `included_over` has the keys of the verdicts on other groups that left them out, and that an analyst has overridden.
+    `ids` are those under which their ruled messages were sent. A verdict of an earlier release has none.
     """
 
     labels: tuple[Label, ...]
     is_excepted: bool = False
-    included_over: tuple[str, ...] = ()
+    ids: tuple[str, ...] = ()
 
     @property
     def name(self) -> str:
@@ -47,20 +68,24 @@ class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def names(self) -> list[str]:
-        return list(dict.fromkeys(name for each in self.labels for name in (each.name, *each.other_names)))
+        """That one, and those that they have had since."""
+        if len(self.labels) == 1 and not self.labels[0].other_names:
+            return [self.name]
+        since = (each for each in self.labels if each.end >= self.labels[0].end)
+        return list(dict.fromkeys(name for each in since for name in (each.name, *each.other_names)))
 
     @property
-    def identity(self) -> tuple[str, float]:
-        """The same in two lists, unless only one of them knows of a rename."""
-        return self.labels[-1].name, self.labels[-1].since
+    def by_age(self) -> list[Label]:
+        return sorted(self.labels, key=lambda each: each.end)
 
-    def shown_again(self, label: Label) -> "ShownPerson":
-        """A late alias is traced by the label of its own range, so that of the newest verdict is kept in any case."""
-        first, *rest = self.labels
-        if label.end <= self.labels[-1].end or label.adds_to(self.labels[-1]):
-            return self.also(label)
-        telling = rest if rest and rest[-1].adds_to(self.labels[-2]) else rest[:-1]
-        return replace(self, labels=(first, *[*telling, replace(self.labels[-1], end=label.end)][1 - MOST_LABELS :]))
+    @property
+    def sent_as(self) -> tuple[str, ...]:
+        return self.ids or (founding_name(self.name),)
+
+    def shown_at(self, end: int) -> "ShownPerson":
+        """With a label of a range in which they were shown, since a late alias is traced by that of its own range."""
+        last = self.by_age[-1] if self.labels[1:] else self.labels[0]
+        return replace(self, labels=(*self.labels, replace(last, end=end))) if last.end < end else self
 
     def also(self, label: Label) -> "ShownPerson":
         first, *rest = self.labels
@@ -86,6 +111,10 @@ class Cover(msgspec.Struct):
         return len(self.unruled) - len(self.excepted)
 
     @property
+    def newcomers(self) -> list[str]:
+        return sorted(set(self.unruled).difference(self.excepted)) if self.is_known else []
+
+    @property
     def by_member(self) -> dict[str, str]:
         """Whether each was ruled on: `yes`, `no`, `excepted` or `unknown`."""
         unruled = dict.fromkeys(self.unruled, "no" if self.is_known else "unknown")
@@ -96,8 +125,8 @@ class Lineup:
     """A group's members as one range shows them."""
 
     def __init__(self, group: Group, notes: Mapping[str, NameNote], held_since: Mapping[str, float], end: int) -> None:
-        self.labels = {name: Label(name, end, *notes.get(name, NameNote())) for name in group.members}
-        self._end, since = end, {name: held_since[name] for name in group.members if name in held_since}
+        self.labels = {name: Label(name, end, *notes.get(name, NO_NOTE)) for name in group.members}
+        self.end, since = end, {name: held_since[name] for name in group.members if name in held_since}
         self._people = Continuity([group], since, end)
         self._speakers = dict[str, list[str]]()
         for label in self.labels.values():
@@ -114,21 +143,32 @@ class Lineup:
         return cls(group, notes_on(theirs), theirs.held_since, result.end)
 
     @classmethod
+    def noted(cls, notes: Mapping[str, NameNote], end: int) -> "Lineup":
+        """Of people who need not be in any group."""
+        held_since = {name: note.since for name, note in notes.items() if note.since}
+        return cls(Group(members=list(notes), keywords=[], rooms=[], score=0), notes, held_since, end)
+
+    @classmethod
     def remembered(cls, known: Known, appearance: Appearance) -> "Lineup":
         held_since = {name: note.since for name, note in known.notes.items() if note.since}
         return cls(known.as_group(appearance), known.notes, held_since, appearance.end)
 
     def names_of(self, person: ShownPerson) -> set[str]:
         """The members who are this person. A name that they took later may have been somebody else's in this range."""
-        labels = {founding_name(each.name): each for each in person.labels if each.end <= self._end}.values()
-        return {name for each in labels or [replace(person.labels[0], other_names=())] if (name := self._named(each))}
+        first, *later = person.labels
+        is_plain = not (first.other_names or first.since) and self._people.is_plain(first.name)
+        if is_plain and first.name not in self._speakers and not (later and any(map(first.differs_from, later))):
+            return {first.name} if first.name in self.labels else set()  # as for nearly everybody in a flood
+        labels = {founding_name(each.name): each for each in person.by_age if each.end <= self.end}.values()
+        taken = dict(each for label in person.by_age for each in label.taken)
+        return {name for each in labels or [person.by_age[0].only(())] if (name := self._named(each, taken))}
 
-    def _named(self, label: Label) -> str | None:
-        name = self._people.name_now(label.name, label.end, NameNote(label.since, label.other_names))
+    def _named(self, label: Label, taken: Mapping[str, float]) -> str | None:
+        name = self._people.name_now(label.name, label.end, NameNote(label.since, label.other_names), taken)
         if name in self.labels:
             return name
         # A late alias has told whose the messages were that this same range had under the label.
-        speakers = self._speakers.get(label.name, ()) if label.end == self._end else ()
+        speakers = self._speakers.get(label.name, ()) if label.end == self.end else ()
         return speakers[0] if len(speakers) == 1 else None
 
 
@@ -164,47 +204,32 @@ class MemberList(msgspec.Struct, frozen=True, kw_only=True):
         return {name for label in labels for name in (founding_name(label.name), *label.other_names)}
 
     def cover(self, lineup: Lineup) -> Cover:
-        def among(people: Iterable[ShownPerson]) -> set[str]:
-            return {name for person in people for name in lineup.names_of(person)}
+        excepted, ruled = set[str](), set[str]()
+        for person in self.people:
+            (excepted if person.is_excepted else ruled).update(lineup.names_of(person))
+        return Cover(sorted(ruled - excepted), sorted(lineup.labels.keys() - (ruled - excepted)), sorted(excepted))
 
-        excepted = among(each for each in self.people if each.is_excepted)
-        ruled = among(each for each in self.people if not each.is_excepted) - excepted
-        return Cover(sorted(ruled), sorted(lineup.labels.keys() - ruled), sorted(excepted))
-
-    def included_over(self, lineup: Lineup) -> dict[str, set[str]]:
-        """The members who were included although another verdict had left them out, by that verdict's key."""
-        members = dict[str, set[str]]()
-        for person in (each for each in self.people if not each.is_excepted):
-            for key in person.included_over:
-                members.setdefault(key, set()).update(lineup.names_of(person))
-        return members
+    def cover_with_ids(self, lineup: Lineup) -> tuple[Cover, dict[str, list[str]]]:
+        """With the ids of each member who is ruled on."""
+        cover, ids = self.cover(lineup), dict[str, tuple[str, ...]]()
+        for person in self.people:
+            for name in () if person.is_excepted else lineup.names_of(person):
+                ids[name] = ids.get(name, ()) + person.sent_as
+        return cover, {name: sorted(set(ids[name])) for name in cover.ruled}
 
     def as_known(self, id: str, basis: Basis) -> Known:
         """The group as it was shown with the verdict that has this basis."""
-        labels = [each.labels[-1] for each in self.people if each.labels[-1].end >= basis.end]
+        labels = [last for each in self.people if (last := each.by_age[-1]).end >= basis.end]
         notes = {each.name: NameNote(each.since, each.other_names) for each in labels if each.since or each.other_names}
         keywords = [] if basis.rooms else list(basis.keywords)
         group = Group(members=[each.name for each in labels], keywords=keywords, rooms=[], score=0)
         known = Known(id, basis.end, ruled_at=basis.end).seen(group, Appearance(basis.end, basis.version or 0), notes)
         return replace(known, is_part=bool(basis.rooms))
 
-    def following(self, lineups: Sequence[Lineup]) -> "MemberList":
-        """With the names that its people have in these ranges, for when the aliases that link them have expired."""
-
-        def followed(person: ShownPerson) -> ShownPerson:
-            for lineup in lineups:
-                for name in sorted(lineup.names_of(person))[:1]:
-                    person = person.also(lineup.labels[name])
-            return person
-
-        return replace(self, people=list(map(followed, self.people)))
-
-    def without(self, erased: Erased) -> "MemberList":
-        def cleared(label: Label) -> Label:
-            theirs = erased.maybe_members(label.other_names)
-            return replace(label, other_names=tuple(name for name in label.other_names if name not in theirs))
-
+    def without(self, erased: "Erased") -> "MemberList":
         if not erased:
             return self
         others = (one for one in self.people if not any(erased.is_member(each.name, each.end) for each in one.labels))
-        return replace(self, people=[replace(one, labels=tuple(map(cleared, one.labels))) for one in others])
+        return replace(
+            self, people=[replace(one, labels=tuple(each.without(erased) for each in one.labels)) for one in others]
+        )

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.runs import runs
-from shoal.casework.evidence import Rows, Said, condensed
+from shoal.casework.evidence import Rows, condensed
+from shoal.casework.evidence_answer import Said
 from shoal.casework.excerpts import EVERYTHING, Excerpts, Portion, Recounted, TooHeavy, names_of
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.records.keywords import keyword_hash

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -11,13 +11,17 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shoal.casework.excerpts import Excerpts
+from shoal.casework.member_list import Lineup
 from shoal.casework.nicks import Nicks
-from shoal.casework.survey import Survey, all_retained
+from shoal.casework.survey import Survey, all_retained, retained_since
 from shoal.identity.events import Hashes
 from shoal.identity.holders import Identity, NameHolders
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
+from shoal.records.record import stable_hash
+from shoal.refresh.archive.continuity import MOST_NAMES_NOTED, NameNote
 from shoal.refresh.archive.versions import Archive
-from shoal.windows.calendar import Calendar
+from shoal.refresh.work.scope import Scope
+from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import Stretch
 from shoal.windows.seal.open_windows import OpenSlots
 
@@ -44,6 +48,21 @@ class Person(NamedTuple):
             return any(since < end <= until for since, until in ((self.since, self.until), *self.again))
         return member in self.labels
 
+    def label_at(self, end: int) -> str | None:
+        """What a range that ends then calls them, if they had come by then."""
+        if self.is_member(self.name, end):
+            return self.name
+        if self.since >= end:
+            return None
+        return former_holder(self.name, self.until) if self.shown == self.name else self.shown
+
+
+class Holders(NamedTuple):
+    """The `people` who are known to have had a name, each with one such time. If it `has_passed`, several have."""
+
+    people: dict[Person, float]
+    has_passed: bool
+
 
 def _person(who: Identity, holders: NameHolders) -> Person:
     return Person(holders.shown(who), *who, holders.retaken(who) if who.until < math.inf else ())
@@ -65,6 +84,12 @@ def _changes_of_hands(name: str, holders: NameHolders) -> list[float]:
         elif who.name == name:
             away_since = min(away_since, who.until)
     return changes[::-1]
+
+
+def _closed_since(page: Page, since: int) -> Scope:
+    closed = replace(all_retained(page), open=OpenSlots.as_of(page, ()))
+    first = int(page.settings.alias_life.end_of(since))  # a call looks a life further back
+    return replace(closed, since=max(first, closed.since))
 
 
 class Names:
@@ -101,6 +126,29 @@ class Names:
                 people[link.user].add(_person(who, holders))
         return people
 
+    async def holders_of(self, names: Set[str]) -> dict[str, Holders]:
+        """For each of these folded names that an alias has given or freed."""
+        survey = await self._survey()
+        known = await survey.including(names, with_messages=False)
+        known = await survey.including(set(filter(known.links, names)))
+        freed = await self._archive.freeings(names)
+
+        def holders(name: str) -> Holders:
+            held, expired = known.of(name), any(ts < survey.aliases_since for ts in freed.get(stable_hash(name), ()))
+            earlier = {who for link, who in known.links(name) if link.frees and link.ts < max(held.values(), default=0)}
+            people = {_person(who, known): ts for who, ts in held.items()}
+            return Holders(people, expired or len({*held, *earlier}) > 1)
+
+        return {name: holders(name) for name in sorted(names) if known.links(name) or stable_hash(name) in freed}
+
+    async def with_every_name(self, names: Set[str], whom: Callable[[NameHolders], Iterable[Identity]]) -> NameHolders:
+        """With the aliases of these names, and of all the others that some of their holders have had."""
+        survey, asked = await self._survey(both_ways=True), set[str]()
+        while True:
+            holders = await survey.including(asked := asked | names, with_messages=False)
+            if (names := {name for who in whom(holders) for name in holders.names_of(who)}) <= asked:
+                return holders
+
     async def tenures(self, names: Set[str], now: float) -> dict[str, Stretch]:
         """By the retained aliases, for each folded name's present holder, or for the former one that it names."""
         holders = await self._holders(set(map(founding_name, names)))
@@ -108,19 +156,52 @@ class Names:
 
     async def aliased_since(self, since: int, are_wanted: Callable[[Hashes], Awaitable[NDArray[np.bool_]]]) -> set[str]:
         """At least the wanted names that have an alias in a closed window from that time on."""
+        return await self._excerpts.chains.aliased(_closed_since(await self._calendar.refresh(), since), are_wanted)
+
+    async def renames(self, hashes: Hashes, since: int) -> Lineup:
+        """The people who have been given a name since that time, where it or their own has one of these hashes.
+
+        Each has the other names that are still theirs, as a range that ends now would note them.
+        """
         page = await self._calendar.refresh()
-        life, closed = page.settings.alias_life, replace(all_retained(page), open=OpenSlots.as_of(page, ()))
-        closed = replace(closed, since=max(int(life.end_of(since)), closed.since))  # a call looks a life further back
-        return await self._excerpts.chains.aliased(closed, are_wanted)
+        names = await self._excerpts.chains.beside(_closed_since(page, since), hashes) if len(hashes) else set()
+        holders, notes = await self._holders(names) if names else None, dict[str, NameNote]()
+        lasts = (links[-1] for name in names if holders and (links := holders.links(name)))
+        for link, who in sorted(lasts, key=lambda each: each[0].ts):
+            if holders and not link.frees and link.user != who.name:
+                note = notes.get(shown := holders.shown(who), NameNote(max(who.since, 0.0)))
+                notes[shown] = note._replace(names=(*note.names, link.user)[-MOST_NAMES_NOTED:])
+        lineup, others = await self.lineup_of(notes, page.closed_through), [it.names for it in notes.values()]
+        expired = await self._archive.freeings(name for some in others for name in some)
+
+        def last_freed(name: str) -> float:
+            retained = (link.ts for link, _ in (holders.links(name) if holders else ()) if link.frees)
+            return max([0.0, *expired.get(stable_hash(name), ()), *retained])
+
+        for shown, label in lineup.labels.items():
+            taken = tuple((name, freed) for name in label.other_names if (freed := last_freed(name)))
+            lineup.labels[shown] = replace(label, taken=taken)
+        return lineup
+
+    async def lineup_of(self, notes: Mapping[str, NameNote], end: int) -> Lineup:
+        """Of people as the retained aliases show them. As a result does, it adds the freeings that have expired."""
+        freed, (_, retained) = await self._archive.freeings(notes), retained_since(self._calendar)
+
+        def noted(name: str) -> NameNote:
+            before = min(held_until(name) or retained, retained)
+            earlier = (ts for ts in freed.get(stable_hash(founding_name(name)), ()) if ts < before)
+            return notes[name]._replace(since=notes[name].since or max(earlier, default=0.0))
+
+        return await asyncio.to_thread(lambda: Lineup.noted({name: noted(name) for name in notes}, end))
 
     async def changes_of_hands(self, names: set[str]) -> dict[str, list[float]]:
         """The retained ones, for each of the names."""
         holders = await self._holders(names)
         return await asyncio.to_thread(lambda: {name: _changes_of_hands(name, holders) for name in names})
 
-    async def _survey(self) -> Survey:
+    async def _survey(self, both_ways: bool = False) -> Survey:
         await self._calendar.refresh()
-        return Survey(self._calendar, self._excerpts, self._archive.head)
+        return Survey(self._calendar, self._excerpts, self._archive.head, both_ways)
 
     async def _holders(self, names: Set[str]) -> NameHolders:
         return await (await self._survey()).including(names, with_messages=False)

@@ -24,14 +24,13 @@ from shoal.windows.save.crew import CrewMember
 from shoal.windows.seal.contents import Opened
 from shoal.windows.segments.searching import SegmentSearch, fetched
 from shoal.windows.segments.terms import Terms
-from shoal.windows.settings import Window
+from shoal.windows.settings import Settings, Window
 from shoal.windows.store.interface import START
 from shoal.windows.store.objects import Objects
 
 PATIENCE_S, MATE_PATIENCE_S = 5.0, 1.0
-IN_LANE_LEVEL = 5
 
-Nick = str | int  # folded, or its stable hash, which only a restored cluster asks for
+Nick = str | int  # as `name_key` gives it, or its folded form's stable hash, which only a restored cluster asks for
 
 
 class _Searched(msgspec.Struct, array_like=True):
@@ -43,7 +42,7 @@ class _Searched(msgspec.Struct, array_like=True):
 
 
 class WhoShowed(Call[list[_Searched]]):
-    """`nick` is folded, and `closed` is the last slot that the asker knows to be closed."""
+    """`closed` is the last slot that the asker knows to be closed."""
 
     traffic = "casework"
     route: Route
@@ -52,7 +51,7 @@ class WhoShowed(Call[list[_Searched]]):
 
 
 class WhoShowedInLane(Call[_Searched]):
-    """The same for one lane's closed slots. It is sent only from level 5."""
+    """The same for one lane's closed slots."""
 
     traffic = "casework"
     lane: int
@@ -61,22 +60,25 @@ class WhoShowedInLane(Call[_Searched]):
 
 
 def _hashed(nick: Nick) -> int:
-    return stable_hash(nick) if isinstance(nick, str) else nick
+    return stable_hash(fold(nick)) if isinstance(nick, str) else nick
 
 
-def _showing(nick: Nick, parts: Iterable[bytes]) -> list[str]:
-    wanted, pairs = _hashed(nick), {pair for blob in parts for pair in blobs.nicks(blob)}
-    return list({name for name, shown in pairs if stable_hash(fold(shown)) == wanted})
+def _showing(nick: Nick, parts: Iterable[bytes], settings: Settings) -> list[str]:
+    key, pairs = (
+        settings.name_key if isinstance(nick, str) else _hashed,
+        {e for blob in parts for e in blobs.nicks(blob)},
+    )
+    return list({name for name, shown in pairs if key(shown) == nick})
 
 
-def _showing_in_objects(nick: Nick, objects: Iterable[bytes]) -> list[str]:
+def _showing_in_objects(nick: Nick, objects: Iterable[bytes], settings: Settings) -> list[str]:
     def records(stored: bytes) -> bytes:
         blob, columns, _ = Opened.of(stored)
         if columns is None:
             return blob
         return columns.records((columns.nick.folded_hashes() == np.uint64(_hashed(nick)))[columns.nick.entries], blob)
 
-    return _showing(nick, map(records, objects))
+    return _showing(nick, map(records, objects), settings)
 
 
 class Nicks:
@@ -113,20 +115,15 @@ class Nicks:
 
     async def _ask_mates(self, call: WhoShowedInLane) -> _Searched:
         """They have the lane's segments, where this node might have to fetch all its objects."""
-        crew = self._calendar.placement().crews[call.lane] if self._calendar.page.level >= IN_LANE_LEVEL else ()
+        crew = self._calendar.placement().crews[call.lane]
         nodes = dict.fromkeys((*sorted((*crew[1:], *crew[:1]), key=self._network.is_down), self._name))
         return await first_answer((partial(self._network.call, name, call) for name in nodes), MATE_PATIENCE_S)
-
-    def _own_lanes(self) -> list[int]:
-        layout, away = self._calendar.placement(), self._calendar.page.away
-        lanes = layout.lanes_of(self._name)
-        return [lane for lane in lanes if min(layout.crews[lane], key=away.__contains__) == self._name]
 
     async def _search_share(self, call: WhoShowed) -> list[_Searched]:
         onward = partial(WhoShowed, nick=call.nick, closed=call.closed)
         await self._calendar.require(lambda page: page.closed >= call.closed, "the slot is not closed")
         searches = [
-            *(self._search_closed(call.nick, lane, call.closed) for lane in self._own_lanes()),
+            *(self._search_closed(call.nick, lane, call.closed) for lane in self._calendar.headed_by(self._name)),
             *(self._search_open(call.nick, each) for each in self._calendar.crewed_by(self._name, call.closed + 1)),
         ]
         rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
@@ -141,7 +138,9 @@ class Nicks:
         async with self._one_at_a_time:
             while True:
                 testimony = await self._member.testify(window, after, None)
-                names += await asyncio.to_thread(_showing, nick, map(blobs.unlisted, testimony.batches))
+                names += await asyncio.to_thread(
+                    _showing, nick, map(blobs.unlisted, testimony.batches), self._calendar.settings
+                )
                 if testimony.more is None:
                     break
                 after = testimony.more
@@ -155,7 +154,9 @@ class Nicks:
         names = set[str]()
         async for some in self._segments.objects_with(lane, Terms(nick_hashes=[_hashed(nick)]), slots, once=True):
             async for stored in fetched(self._objects, some):
-                names.update(await asyncio.to_thread(_showing_in_objects, nick, stored.values()))
+                names.update(
+                    await asyncio.to_thread(_showing_in_objects, nick, stored.values(), self._calendar.settings)
+                )
         return list(names)
 
 

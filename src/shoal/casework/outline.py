@@ -8,6 +8,7 @@ from operator import attrgetter
 from shoal.casework.speakers import Utterance
 from shoal.identity.clocks import AGREE_S
 from shoal.records.record import Alias
+from shoal.records.renewals import Renewal
 from shoal.windows.settings import Settings
 
 NEAR_S = AGREE_S + 2  # an erasure's edges are that far from an alias, and go by whole seconds
@@ -45,6 +46,9 @@ def _edges(aliases: Collection[Alias], settings: Settings) -> dict[str, list[flo
     """The times at which each name may have changed hands, in order."""
     edges = defaultdict[str, set[float]](set)
     for alias in aliases:
-        edges[alias.user] |= {alias.ts, settings.alias_life.end_of(alias.ts)}
+        edges[alias.user] |= {
+            alias.ts,
+            alias.until if isinstance(alias, Renewal) else settings.alias_life.end_of(alias.ts),
+        }
         edges[alias.same_as].add(alias.ts)
     return {name: sorted(times) for name, times in edges.items()}

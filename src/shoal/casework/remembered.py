@@ -1,4 +1,4 @@
-"""The names that retained versions, kept cases and verdicts' member lists have. All of those outlast the aliases."""
+"""The names that retained versions, kept cases and the table of people have. All of those outlast the aliases."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.casework.case_store import CasePointer, CaseStore
+from shoal.casework.verdicts.store import VerdictStore
 from shoal.identity.names import founding_name
 from shoal.records.record import stable_hashes
 from shoal.refresh.archive.entries import Head, Pointer
@@ -26,7 +27,7 @@ Hashes = NDArray[np.uint64]
 
 
 class Remembered(NamedTuple):
-    """`unindexed` has the hashes of the names that the index may lack, and `ruled_on` of those in member lists.
+    """`unindexed` has the hashes of the names that the index may lack, and `ruled_on` of those whom decisions name.
 
     `belated` are the names that have just become known from an earlier range, as by a reissue. Unless it `is_whole`,
     some object could not be read.
@@ -41,7 +42,6 @@ class Remembered(NamedTuple):
 class _Source(NamedTuple):
     digest: str
     end: int
-    is_member_list: bool
     read: Callable[[], Awaitable[set[str]]]
 
 
@@ -59,14 +59,14 @@ def _united(arrays: Iterable[Hashes]) -> Hashes:
 
 
 def _founders_in(result: Result) -> set[str]:
-    members = (name for group in result.groups for name in group.members)
-    return set(map(founding_name, (*members, *(each.user for each in result.capped.loudest))))
+    return set(map(founding_name, (*result.members, *(each.user for each in result.capped.loudest))))
 
 
 class RememberedNames:
     """The index knows most. Any other object is read once, and its names are kept as hashes."""
 
-    def __init__(self, archive: Archive, recall: GroupRecall, cases: CaseStore) -> None:
+    def __init__(self, archive: Archive, recall: GroupRecall, cases: CaseStore, verdicts: VerdictStore) -> None:
+        self._verdicts = verdicts
         self._archive, self._recall, self._cases, self._read_through = archive, recall, cases, 0
         self._hashes: dict[str, Hashes] | None = None
         self._last_case = 0
@@ -89,8 +89,8 @@ class RememberedNames:
         unfiled = await self._recall.unfiled_groups(head)
         in_groups = await asyncio.to_thread(lambda: stable_hashes(set[str]().union(*map(names_in, unfiled))))
         self._hashes, self._read_through, self._last_case = hashes, head.version, last_case
-        lists = [hashes[each.digest] for each in sources if each.is_member_list and each.digest in hashes]
-        every, ruled_on = [await asyncio.to_thread(_united, some) for some in ([*hashes.values(), in_groups], lists)]
+        ruled_on = await self._verdicts.read(lambda book, _: book.people.name_hashes())
+        every = await asyncio.to_thread(_united, [*hashes.values(), in_groups, ruled_on])
         return Remembered(every, ruled_on, belated, all(each.digest in hashes for each in sources))
 
     async def among(self, hashes: Hashes, remembered: Remembered) -> NDArray[np.bool_]:
@@ -102,23 +102,23 @@ class RememberedNames:
 
     async def _sources(self, head: Head) -> list[_Source]:
         """Those that the index lacks, and those that are new since the last call."""
-        files, pointers = await self._archive.groups.storage.fresh(), await self._cases.with_member_lists()
+        files, pointers = await self._archive.groups.storage.fresh(), await self._cases.listed()
 
         def is_wanted(place: int, is_new: bool) -> bool:
             return (is_new and self._hashes is not None) or not (files and files.is_indexed(place))
 
         def in_cases() -> list[_Source]:
             return [
-                _Source(each.digest, kept.end, bool(each.member_list), partial(self._in_kept, each))
+                _Source(each.digest, kept.end, partial(self._in_kept, each))
                 for each, kept in pointers
-                if each.member_list or is_wanted(place_of_case(each.number), each.number > self._last_case)
+                if is_wanted(place_of_case(each.number), each.number > self._last_case)
             ]
 
         unknown = await asyncio.to_thread(
             lambda: [each for each in head.versions if is_wanted(each, each > self._read_through)]
         )
         versions = await self._archive.pointers_of(unknown)
-        sources = [_Source(each.digest, each.end, False, partial(self._in_version, each)) for each in versions]
+        sources = [_Source(each.digest, each.end, partial(self._in_version, each)) for each in versions]
         sources += await asyncio.to_thread(in_cases)
         return [each for each in sources if each.digest != LOST]
 
@@ -127,7 +127,5 @@ class RememberedNames:
         return await asyncio.to_thread(lambda: _founders_in(msgspec.json.decode(published.result, type=Result)))
 
     async def _in_kept(self, pointer: CasePointer) -> set[str]:
-        if pointer.member_list:
-            return (await self._cases.read_member_list(pointer)).names
         report = (await self._cases.read(pointer)).report
         return _founders_in(report) | {founding_name(name) for each in report.hidden or () for name in each.members}

@@ -1,6 +1,7 @@
 """A result as analysts see it now: less the allowlist, and with their verdicts. The stored version never changes."""
 
 from collections.abc import Callable, Iterable
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -13,7 +14,23 @@ from shoal.casework.member_list import Cover, Lineup, MemberList
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 
+T = TypeVar("T")
+
 FEWEST_SHOWN = 2
+_BY_GROUP = "verdicts", "covers", "ids", "outdated", "by_rule", "added_links"
+
+
+def shows_messages(pattern: str) -> bool:
+    """Whether analysts may read such a group's messages. Anybody can be in the others, so that would be a search."""
+    return pattern not in ("conversation", "made")
+
+
+class PublishedGroup(msgspec.Struct):
+    """So many `members` of a query's group are in this one, as that `version` shows it."""
+
+    id: str
+    version: int
+    members: int
 
 
 class Hidden(msgspec.Struct):
@@ -29,24 +46,40 @@ class Report(Result, kw_only=True):
     """A result, less what `hidden` lists, with each group's standing verdict. These and `filter` may be absent.
 
     A verdict is only on the members whom `covers` lists as `ruled`. Nobody in a group without one has been ruled on.
+    For each group and ruled member, `ids` has those under which the ruled messages were sent.
     A benign verdict is in `outdated`, and not in `verdicts`, if the group now says something else or has doubled.
     `by_rule` has the groups with no verdict that a benign rule keeps from raising alerts, and that rule's id.
+    `added_links` has those that several of a group's members added to what a rule vouches for.
+    For a query's groups, `published` has the groups of retained versions that some of their members are in.
     A group's score, rates and timeline are as the detector found them, with any hidden members.
     """
 
     hidden: list[Hidden] | UnsetType = UNSET
     verdicts: dict[str, Ruling] | UnsetType = UNSET
     covers: dict[str, Cover] | UnsetType = UNSET
+    ids: dict[str, dict[str, list[str]]] | UnsetType = UNSET
     outdated: dict[str, Ruling] | UnsetType = UNSET
     by_rule: dict[str, str] | UnsetType = UNSET
+    added_links: dict[str, list[str]] | UnsetType = UNSET
+    published: dict[str, list[PublishedGroup]] | UnsetType = UNSET
     filter: Filtered | UnsetType = UNSET
+
+    def of_only(self, groups: list[Group]) -> "Report":
+        """With nothing about its other groups."""
+        ids = {group.id for group in groups}
+
+        def theirs(by_group: dict[str, T] | UnsetType) -> dict[str, T]:
+            return {id: each for id, each in (by_group or {}).items() if id in ids}
+
+        optional = {name: theirs(getattr(self, name)) or UNSET for name in _BY_GROUP}
+        return replace(self, groups=groups, tracking=theirs(self.tracking), **optional)
 
     @property
     def needing_attention(self) -> list[Group]:
         return [each for each in self.groups if each.id not in (self.by_rule or {})]
 
     def cover_of(self, group: Group) -> Cover:
-        """A node of release 0.4.0 does not say whom a verdict covers."""
+        """Without a cover, it is not known whom a verdict covers."""
         has_verdict = group.id in (self.verdicts or {})
         return (self.covers or {}).get(group.id) or Cover([], group.members, is_known=not has_verdict)
 
@@ -66,7 +99,9 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
         if track := result.tracking.get(group.id):
             joined, left = ([name for name in names if not hides(name)] for names in (track.joined, track.left))
             tracking[group.id] = replace(track, joined=joined, left=left)
-    members = {name for group in groups for name in group.members}
+    surges = [] if only else [each.only(lambda name: not hides(name)) for each in result.surges]
+    surges = [each for each in surges if len(each.members) >= (1 if each.kind == "lone" else FEWEST_SHOWN)]
+    members = replace(result, groups=groups, surges=surges).members
     other_names = {name: others for name, others in result.other_names.items() if name in members}
     nicks = {name: shown for name, shown in result.nicks.items() if name in members}
     both = {name: some for name, some in (result.names_among_nicks or {}).items() if name in members}
@@ -75,10 +110,12 @@ def report_of(result: Result, allowlist: Allowlist, verdicts: Iterable[Verdicts]
     shown_of = replace(
         result,
         groups=groups,
+        surges=surges,
         tracking=tracking,
         other_names=other_names,
         nicks=nicks,
         names_among_nicks=both or UNSET,
+        sent_as=result.sent_as and {name: ids for name, ids in result.sent_as.items() if name in named},
         held_since=held_since,
     )
     if only:
@@ -100,7 +137,8 @@ def with_verdicts(report: Report, verdicts: Iterable[Verdicts]) -> Report:
     return replace(report, verdicts=standing or UNSET, outdated=outdated or UNSET)
 
 
-def with_rules(report: Report, rule_for: Callable[[str, int], str | None]) -> Report:
+def with_rules(report: Report, rule_for: Callable[[str, int], str | None], added: dict[str, list[str]]) -> Report:
+    report = replace(report, added_links={it.id: added[it.id] for it in report.groups if it.id in added} or UNSET)
     ruled_on = {*(report.verdicts or ()), *(report.outdated or ())}
     ids = (each.id for each in report.groups if each.id not in ruled_on)
     return replace(report, by_rule={id: rule for id in ids if (rule := rule_for(id, report.version or 0))} or UNSET)
@@ -108,15 +146,16 @@ def with_rules(report: Report, rule_for: Callable[[str, int], str | None]) -> Re
 
 def with_covers(report: Report, member_lists: Iterable[MemberList]) -> Report:
     """A verdict whose member list is not among these covers nobody."""
-    by_id, covers = {(each.group, each.id): each for each in member_lists}, dict[str, Cover]()
+    by_id = {(each.group, each.id): each for each in member_lists}
+    covers, ids = dict[str, Cover](), dict[str, dict[str, list[str]]]()
     for group in report.groups:
-        if ruling := (report.verdicts or {}).get(group.id):
-            member_list, unknown = (
-                by_id.get((group.id, ruling.member_list_id)),
-                Cover([], group.members, is_known=False),
-            )
-            covers[group.id] = member_list.cover(Lineup.in_result(report, group)) if member_list else unknown
-    return replace(report, covers=covers or UNSET)
+        if not (ruling := (report.verdicts or {}).get(group.id)):
+            continue
+        if member_list := by_id.get((group.id, ruling.member_list_id)):
+            covers[group.id], ids[group.id] = member_list.cover_with_ids(Lineup.in_result(report, group))
+        else:
+            covers[group.id] = Cover([], group.members, is_known=False)
+    return replace(report, covers=covers or UNSET, ids=ids or UNSET)
 
 
 def fingerprint(report: Report) -> str:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shoal.casework.evidence import Said
+from shoal.casework.evidence_answer import Said
 from shoal.identity.names import founding_name
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.seen import as_seen
@@ -17,7 +17,7 @@ SAME_MOMENT_S = 2.0
 
 
 class Reporters(NamedTuple):
-    """A copy that was saved before level 5 shows only one of its relays. Each such has its name and time in `older`."""
+    """An old record shows only one of its relays. Each such has its name and time in `older`."""
 
     relays: set[str]
     older: list[tuple[str, float]]

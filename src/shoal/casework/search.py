@@ -1,25 +1,20 @@
 """Searches stored results where they are held, so that each node indexes only its share of them."""
 
 import asyncio
-import re
 import sys
 from collections import OrderedDict
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
-from functools import cached_property, lru_cache, partial
+from functools import partial
 from itertools import starmap
-from typing import Literal
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shoal.identity.names import as_shown
-from shoal.records.hosts import earlier_spellings, from_punycode, host_in, without_anchor
-from shoal.records.keywords import keyword_hash
+from shoal.casework.term import Term
 from shoal.records.record import stable_hash, stable_hashes
-from shoal.records.typed_terms import as_read_now, typed_keywords
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.everyone import Route, ask_the_rest
@@ -33,70 +28,6 @@ MOST_READY = 128
 LOADS_AT_ONCE = 8
 MOST_CACHED_BYTES = 96 << 20
 _GROUP_BYTES, _NAME_BYTES = 400, 200
-SAME_READING_LEVEL = 6  # a node of release 0.5.0 would read a keyword by its own rules
-_MAY_HAVE_VOWEL_MARKS = re.compile("[\u0590-\u06ff]")
-_ODD_LINK = re.compile(r"(?:^|\s|//)[^/\s]*(?:@|:\d)|\./|[%()\[\]\\]|[^ -~]")
-"""It has a user, a port, dots, escapes, or a character that may end it."""
-
-
-@lru_cache(maxsize=1 << 16)
-def _remembered_hashes(keyword: str) -> tuple[int, ...]:
-    """A result of an earlier release may have a link in another spelling."""
-    return tuple(map(keyword_hash, as_read_now([keyword]) | {from_punycode(keyword)}))
-
-
-class Term(msgspec.Struct, array_like=True, dict=True):
-    """A user matches under any name that they spoke under. A keyword is read as a message's text would be.
-
-    `also` has a group's every id, or the people who have held a user's name at any time.
-    """
-
-    kind: Literal["user", "keyword", "group"]
-    text: str
-    also: tuple[str, ...] = ()
-
-    @cached_property
-    def name(self) -> str:
-        return as_shown(self.text)
-
-    @cached_property
-    def words(self) -> set[int]:
-        return set(map(keyword_hash, typed_keywords(self.text) or [self.text]))
-
-    @cached_property
-    def _unanchored(self) -> dict[int, str]:
-        return {keyword_hash(it): without_anchor(it) for it in typed_keywords(self.text) if "#" in it and host_in(it)}
-
-    @property
-    def is_indexed(self) -> bool:
-        """It is not if release 0.5.0 may have filed it under a hash that cannot be told from today's keywords."""
-        words = typed_keywords(self.text) if self.kind == "keyword" else []
-        return not any(
-            _MAY_HAVE_VOWEL_MARKS.search(it) or (host_in(it) and _ODD_LINK.search(self.text)) for it in words
-        )
-
-    @property
-    def is_read_anew(self) -> bool:
-        """Whether a node of release 0.5.0 may find other groups for it."""
-        return self.kind == "keyword" and (not self.is_indexed or any(map(host_in, typed_keywords(self.text))))
-
-    @property
-    def hashes(self) -> set[int]:
-        """If it `is_indexed`, a version that has a hit holds at least one of these."""
-        if self.kind == "keyword":
-            bare = self._unanchored.values()
-            coded = set(bare).union(*map(earlier_spellings, (*typed_keywords(self.text), *bare)))
-            return {keyword_hash(self.text), max(self.words), *map(keyword_hash, coded)}
-        return set(map(stable_hash, (self.name, *self.also)))
-
-    def is_among(self, of_group: Sequence[str], sites: Sequence[str] = ()) -> bool:
-        """Release 0.5.0 dropped anchors, so a link stands for any of its anchors unless the group shows one."""
-        lacking = self.words.difference(*map(_remembered_hashes, said := (*of_group, *sites)))
-        return self.text in said or all(_is_bare_in(of_group, self._unanchored.get(each)) for each in lacking)
-
-
-def _is_bare_in(of_group: Sequence[str], link: str | None) -> bool:
-    return link is not None and {it for it in as_read_now(of_group) if without_anchor(it) == link} == {link}
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):
@@ -122,7 +53,7 @@ class SearchResults(Call[list[tuple[str, Hits]]]):
 
 
 class SearchVersions(Call[list[tuple[str, Hits]]]):
-    """The same for just these versions. Release 0.4.0 knows only the other call."""
+    """The same for just these versions."""
 
     traffic = "casework"
     route: Route
@@ -208,7 +139,7 @@ class Search:
             else SearchResults(route, term, min(versions), max(versions))
         )
         are_few = has_index and len(versions) <= LOADS_AT_ONCE
-        may_be_misread = self._calendar.page.level < SAME_READING_LEVEL and term.is_read_anew
+        may_be_misread = self._calendar.page.is_upgrading and term.has_link  # by a node of the previous release
         found = {} if are_few or may_be_misread else dict(await self._search_share(call))
         found |= await self._search(term, [(p.copies[0], p.holders) for p in pointers if p.digest not in found])
         return [found.get(pointer.digest) for pointer in pointers]

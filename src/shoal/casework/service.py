@@ -17,41 +17,59 @@ from shoal.casework.case_index import keep_indexing
 from shoal.casework.case_search import CaseSearch
 from shoal.casework.case_store import CaseCatalog, CaseStore
 from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, Decisions, Meant
-from shoal.casework.events.erasures import tell_of_erasures
-from shoal.casework.events.log import EVENTS_LEVEL, EventLog
+from shoal.casework.events.log import EventLog
 from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.excerpts import Excerpts
 from shoal.casework.filters import Filter, Filtered
 from shoal.casework.freeings import FreeingsKeeper
-from shoal.casework.history import PAGE_VERSIONS, History, Match, Matches
-from shoal.casework.ids.upkeep import keep_up_with_ids
+from shoal.casework.history import PAGE_VERSIONS, History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
-from shoal.casework.member_lists import MemberLists
+from shoal.casework.made.groups import MadeGroups
 from shoal.casework.names import Names
 from shoal.casework.nicks import Nicks
+from shoal.casework.published import published_among
 from shoal.casework.queue.bulk import BulkRuling
 from shoal.casework.queue.claims import Claims
 from shoal.casework.queue.listing import GroupQueue
 from shoal.casework.queue.rulings import RecordedRulings
-from shoal.casework.readings import room_readings
+from shoal.casework.queue.samples import RowSamples
 from shoal.casework.remembered import RememberedNames
-from shoal.casework.report import Report, report_of, with_covers, with_rules
+from shoal.casework.renewer import AliasRenewer
+from shoal.casework.report import Report, report_of, shows_messages, with_covers, with_rules
+from shoal.casework.rules.dry_run import DryRuns
 from shoal.casework.rules.service import BenignRules
-from shoal.casework.search import Search, Term
+from shoal.casework.search import Search
 from shoal.casework.sightings import SightingLog
+from shoal.casework.surges import Surges
+from shoal.casework.term import Term
 from shoal.casework.thinning import Thinning
+from shoal.casework.verdicts.answers import PersonAsked, PersonStanding
+from shoal.casework.verdicts.book import Book
+from shoal.casework.verdicts.deciding import Deciding
+from shoal.casework.verdicts.evidence import OwnCase, PersonEvidence, own_part
+from shoal.casework.verdicts.following import Following
+from shoal.casework.verdicts.log import DecisionLog
+from shoal.casework.verdicts.newcomers import Newcomers
+from shoal.casework.verdicts.people import NamedPerson
+from shoal.casework.verdicts.store import VerdictStore
+from shoal.casework.versions import Match, Matches
 from shoal.casework.watches.service import Watches
-from shoal.identity.names import as_shown, former_holder, founding_name, held_until
+from shoal.identity.names import former_holder, founding_name, held_until
+from shoal.reading.scan import Scanner
+from shoal.reading.snapshots import Snapshots
+from shoal.records.readings import room_among
 from shoal.records.record import stable_hash
+from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
 from shoal.runtime.duties import Duties
 from shoal.runtime.network import Handlers
 from shoal.runtime.tasks import or_none, together
-from shoal.windows.erasures import Erased
+from shoal.windows.erasures import Erased, due_step
 from shoal.windows.keeper import Keeper
+from shoal.windows.settings import Settings
 
 MOST_QUERIES_KEPT = 4
 MOST_SEARCHED = 8
@@ -59,69 +77,81 @@ MOST_SEARCHED = 8
 
 class Casework:
     def __init__(self, keeper: Keeper, refresher: Refresher, folder: Path, wall: Callable[[], float]) -> None:
+        self.scanner = Scanner(keeper, refresher)
+        self.snapshots = Snapshots(self.scanner, refresher)
         storage = keeper.name, keeper.calendar, keeper.network, keeper.objects, keeper.seals, keeper.sealer
-        self.excerpts = excerpts = Excerpts(*storage, refresher.reader, refresher.tables, refresher.segments)
+        self.excerpts = excerpts = Excerpts(
+            *storage, refresher.reader, refresher.tables, refresher.segments, self.scanner.lanes
+        )
         self._search = Search(keeper.name, keeper.calendar, keeper.network, keeper.disk, refresher.archive)
         self.sightings = SightingLog(keeper.name, keeper.calendar, keeper.network, folder / "sightings")
         self.inquiry = Inquiry(excerpts, self.sightings, keeper.calendar)
+        self.surges = Surges(self.inquiry)
         self.nicks = Nicks(
             keeper.name, keeper.calendar, keeper.network, keeper.objects, refresher.segments, keeper.member
         )
         self.names = Names(keeper.calendar, excerpts, self.nicks, refresher.archive)
-        self.decisions = Decisions(keeper.ledger, refresher.archive.restored, wall, self.logs_events)
+        self.decisions = Decisions(keeper.ledger, wall)
         self.events = EventLog(keeper.ledger)
         self.webhooks = Webhooks(keeper.ledger, refresher.archive, self.events)
         self.history = History(refresher.archive, refresher.recall, self._search, self.names)
         self.cases = store = CaseStore(keeper.ledger, keeper.calendar, keeper.objects)
+        log = DecisionLog(keeper.ledger, store, wall)
+        self.verdicts = verdicts = VerdictStore(log, refresher.archive.restored, keeper.calendar, wall)
+        self.deciding = Deciding(verdicts, self.decisions, keeper.calendar)
+        self._following = Following(verdicts, refresher, self.names)
         self._freeings = FreeingsKeeper(
             keeper.calendar,
             keeper.ledger,
             refresher.archive,
             self.names,
             self.decisions,
-            RememberedNames(refresher.archive, refresher.recall, store),
+            RememberedNames(refresher.archive, refresher.recall, store, verdicts),
         )
+        self.renewer = AliasRenewer(keeper, refresher, excerpts)
         self._case_search = CaseSearch(store, refresher.archive.groups)
-        self.member_lists = member_lists = MemberLists(
-            keeper.calendar, self.decisions, refresher.archive, refresher.recall, store, keeper.network, wall
+        refresher.recall.stand_ins.append(verdicts.as_known)
+        known = self.history, refresher.archive, refresher.recall, refresher.filing, store
+        self.made = MadeGroups(store, refresher, self.events)
+        self.keeping = Keeping(
+            keeper.calendar, verdicts, self.deciding, *known, wall, self._case_of, self.query, self.inquiry, self.made
         )
-        refresher.recall.stand_ins.append(member_lists.as_known)
-        known = keeper.calendar, self.decisions, self.history, refresher.archive, refresher.recall, refresher.filing
-        self.keeping = Keeping(*known, store, member_lists, wall, self._case_of, self.query, self.inquiry)
-        self.rules = BenignRules(keeper, refresher.archive, self.inquiry, self.decisions, self.keeping, wall)
-        self.watches = Watches(keeper, refresher, self.excerpts, wall)
+        self.rules = BenignRules(keeper, refresher, self.inquiry, verdicts, self.keeping, wall)
+        judging = self.decisions, self.inquiry, self.rules.hiding, self.keeping
+        self.newcomers = Newcomers(keeper.calendar, refresher.archive, verdicts, *judging, keeper.liveness.now)
+        self.watches = Watches(keeper, refresher, excerpts, self.snapshots, self.names, verdicts, self.deciding, wall)
         claims = Claims(keeper.ledger, refresher.archive.restored, wall)
-        self._rulings = RecordedRulings(keeper.ledger, refresher, self.decisions, member_lists, self.keeping)
-        self.queue = GroupQueue(refresher, self._rulings, self.decisions, claims, self.rules)
-        self.bulk = BulkRuling(self.keeping, self.decisions, member_lists, store, claims)
-        self._thinning = Thinning(keeper.calendar, refresher, self.decisions, self.webhooks, self.keeping)
+        self._rulings = RecordedRulings(refresher, self.made, verdicts, self.decisions, self.keeping)
+        self.queue = GroupQueue(refresher, self.made, self._rulings, self.decisions, claims, self.rules)
+        self.bulk = BulkRuling(self.keeping, verdicts, self.decisions, self.queue)
+        self.samples = RowSamples(keeper.calendar, self.queue, excerpts, self.decisions)
+        self.dry_runs = DryRuns(self.queue, verdicts, self.keeping, self.inquiry)
+        self._thinning = Thinning(keeper.calendar, refresher, verdicts, self.webhooks, self.keeping)
         self.catalog = CaseCatalog(keeper.ledger)
         keeper.storage.catalogs.append(self.catalog)
-        self._name, self._calendar = keeper.name, keeper.calendar
+        self._name, self._calendar, self._ledger = keeper.name, keeper.calendar, keeper.ledger
         self.handlers: Handlers = (
             excerpts.handlers | self._search.handlers | self.sightings.handlers | self.nicks.handlers
         )
-        self.handlers |= self.watches.handlers
+        self.handlers |= self.watches.handlers | self.scanner.lanes.handlers | self.snapshots.handlers
         self._refresher, self._wall, self._now = refresher, wall, keeper.liveness.now
         self._answers, self.also_forget = OrderedDict[Hashable, Result](), list[Callable[[], None]]()
 
     def duties(self) -> Duties:
         return {
-            "write the sightings": self.sightings.keep_writing,
+            "keep the clock findings": self.snapshots.keep_current,
+            "expire the sightings": self.sightings.keep_expiring,
             "index the results": self._search.keep_ready,
             "drop the interim versions": self._thinning.keep_up,
             "file the verdicts": self._rulings.keep_filing,
-            "sort out verdicts when ids change": partial(
-                keep_up_with_ids, self._refresher, self.history, self.decisions, self.member_lists
-            ),
             "index the kept cases": partial(keep_indexing, self.cases, self._refresher.filing),
             **self.rules.duties(),
             **self.watches.duties(),
-            "tell ban tools of erasures": partial(
-                tell_of_erasures, self._name, self._calendar, self.webhooks, self.decisions, self.member_lists
-            ),
             "keep the cases": partial(self.keeping.keep_up, self._name),
-            "follow the renames of ruled members": partial(self.member_lists.keep_up, self._name),
+            "take in newcomers": partial(self.newcomers.keep_up, self._name),
+            "keep the newcomers' cases": self.newcomers.keep_cases,
+            "follow the renames of ruled people": self._following.keep_up,
+            "renew the aliases of those who speak": self.renewer.keep_up,
             "note which names were freed": partial(self._freeings.keep_up, self._name),
         }
 
@@ -129,21 +159,24 @@ class Casework:
         """Drops what it has in memory from before an erasure, but for the indexes of the objects that are `held`."""
         self._answers.clear()
         self._refresher.queries.forget()
+        self.scanner.forget()
+        self.snapshots.lane_clocks.forget()
         self.inquiry.forget()
+        self.samples.forget()
+        self.keeping.forget_result()
+        self.made.forget()
         self._case_search.forget()
-        self.member_lists.forget()
+        self.renewer.forget()
+        self.verdicts.forget()
         self._search.forget_all_but(held)
         for forget in self.also_forget:
             forget()
 
     async def erase(self, erased: Erased) -> None:
         """Takes people out of all that analysts have put in the ledger."""
+        await self.verdicts.erase(erased, is_repeat=erased.each[-1].last_step <= await due_step(self._ledger))
         for each in (self.decisions, self.rules.book, self.watches.book):
             await each.erase(erased)
-
-    async def logs_events(self) -> bool:
-        """It asks the ledger before it says no, since another node may have finished the upgrade just now."""
-        return self._calendar.page.level >= EVENTS_LEVEL or (await self._calendar.refresh()).level >= EVENTS_LEVEL
 
     async def id_in(self, result: Result, group: str) -> str:
         """The id that this result has for the group, which differs if one of them is a stop-gap."""
@@ -153,13 +186,12 @@ class Casework:
 
     async def report(self, result: Result, only: str | None) -> Report:
         allowlist = await self.decisions.allowlist()
-        verdicts = await self.decisions.verdicts_of([only] if only else sorted(group.id for group in result.groups))
+        ids = [only] if only else sorted(group.id for group in result.groups)
+        verdicts, member_lists = await self.verdicts.with_member_lists(ids)
         report = await asyncio.to_thread(report_of, result, allowlist, verdicts, only)
         if result.version:
-            report = with_rules(report, (await self.rules.hiding_in(result.version).read(result.version)).rule_for)
-        member_lists = await self.member_lists.standing(
-            each for each in verdicts if each.group in (report.verdicts or {})
-        )
+            hiding = await self.rules.hiding.read(result.version)
+            report = with_rules(report, hiding.rule_for, hiding.judgment_of(result.version).added_links)
         return await asyncio.to_thread(with_covers, report, member_lists) if report.verdicts else report
 
     async def ruled(self, match: Match) -> str:
@@ -169,13 +201,30 @@ class Casework:
             return cover.by_member.get(match.member or "", "no") if cover else "no"
         return "unknown"
 
+    async def person_evidence(self, asked: PersonAsked, *, with_conversations: bool) -> PersonEvidence:
+        """From the cases of every group whose verdicts have listed them, or from which one took them in."""
+
+        def meant(book: Book, _: SameGroups) -> tuple[NamedPerson, PersonStanding, tuple[str, ...]]:
+            person = self.deciding.person_meant(book, asked)
+            additions = (each for intake in book.standing.intakes.values() for each in intake.additions)
+            found_in = (id for each in additions if person.number in each.people for id in each.found_in)
+            return person, book.standing_of(person), (*book.standing.listing(person.number), *found_in)
+
+        (person, standing, groups), own = await self.verdicts.read(meant), list[OwnCase]()
+        same = await self._refresher.archive.restored.read()
+        for pointer, _ in await self.cases.listed({id for group in groups for id in same.ids_of(group)}):
+            case = await self.cases.read(pointer)
+            if with_conversations or shows_messages(case.report.groups[0].pattern):
+                own += await asyncio.to_thread(own_part, case, person)
+        return PersonEvidence(standing, own)
+
     async def filtered(self, report: Report, by: Filter) -> Report:
         if by == Filter():
             return report
         if by.in_room and not (report.rooms and by.in_room in report.rooms):
             by = replace(by, in_room=await self._room_meant(report, by.in_room))
         in_room, has_expired = {group.id for group in report.groups if by.in_room in group.rooms}, False
-        if by.in_room and (not report.rooms or by.in_room in report.rooms):
+        if by.in_room and not report.made and (not report.rooms or by.in_room in report.rooms):
             try:
                 in_room |= await self.inquiry.groups_in(report, by.in_room)
             except NotRetained:
@@ -184,21 +233,28 @@ class Casework:
         verdicts |= {id: ruling.verdict for id, ruling in (report.verdicts or {}).items()}
         partial = {id for id, cover in (report.covers or {}).items() if cover.unseen}
         groups = by.passed(report, verdicts, partial, in_room, await self._members_known_as(by.user, report.end))
-        covers = {group.id: report.covers[group.id] for group in groups if report.covers and group.id in report.covers}
-        filtered = Filtered(by, len(report.groups) - len(groups), has_expired)
-        return replace(report, groups=groups, covers=covers or UNSET, filter=filtered)
+        return replace(report.of_only(groups), filter=Filtered(by, len(report.groups) - len(groups), has_expired))
+
+    async def with_published(self, report: Report) -> Report:
+        """A query is answered all the same while the groups' records cannot be read."""
+        published = await or_none(published_among(self._refresher, report.groups, report.end))
+        return replace(report, published=published or UNSET)
 
     async def _room_meant(self, report: Report, typed: str) -> str:
         """Another spelling of one of the groups' busiest rooms, unless some group was in a room of just that name."""
         busiest = {room for group in report.groups for room in group.rooms}
-        meant = next(filter(busiest.__contains__, room_readings(typed)), typed)
+        meant = room_among(typed, busiest)
         with contextlib.suppress(NotRetained):
-            if meant != typed and await self.inquiry.groups_in(report, typed):
+            if meant != typed and not report.made and await self.inquiry.groups_in(report, typed):
                 return typed
         return meant
 
+    @property
+    def settings(self) -> Settings:
+        return self._calendar.settings
+
     async def _members_known_as(self, user: str | None, end: int) -> set[str]:
-        people = await self.names.people_known_as(as_shown(user)) if user else ()
+        people = await self.names.people_known_as(self.settings.as_shown(user)) if user else ()
         return {name for each in people for name in each.labels if each.is_member(name, end)}
 
     async def look_up(self, term: Term, before: int | None, limit: int) -> Matches:
@@ -226,7 +282,7 @@ class Casework:
 
         Whom the verdict covers is not stored with the case, but added whenever it is read.
         """
-        allowlist, verdicts = await self.decisions.allowlist(), [await self.decisions.verdicts_on(group)]
+        allowlist, verdicts = await self.decisions.allowlist(), [await self.verdicts.verdicts_on(group)]
         if not (report := report_of(result, allowlist, verdicts, group)).groups:
             report = report_of(result, Allowlist(), verdicts, group)
         return await self.case(report, origin)
@@ -253,14 +309,14 @@ class Casework:
             for entry in (await self.decisions.allowlist()).hiding(report.held_since, report.end)
             if (users := sorted(user for user in entry.users if entry.shown_as(user, report.end) in hidden))
         ]
-        track, user = report.tracking.get(group.id), as_shown(origin.filter.user or "")
+        track, user = report.tracking.get(group.id), report.as_shown(origin.filter.user or "")
         if not any(user in (name, *report.other_names.get(name, ())) for name in group.members):
             origin = replace(origin, filter=replace(origin.filter, user=None))
         return CaseFile(
             group=group.id,
             made_at=int(self._wall()),
             origin=origin,
-            verdicts=await self.decisions.verdicts_on(group.id),
+            verdicts=await self.verdicts.verdicts_on(group.id),
             allowlisted=allowlisted,
             report=replace(report, tracking={group.id: replace(track, left=[])} if track else {}),
             members_left=len(track.left) if track else 0,
@@ -270,7 +326,9 @@ class Casework:
 
     async def change_allowlist(self, asked: AllowlistChange, by: str, call: str | None = None) -> ChangedAllowlist:
         """A name may be listed before it is ever in a group, so one that hides nobody is noted, and not refused."""
-        old, adding, now = await self.decisions.allowlist(), set(map(as_shown, asked.add)), self._now()
+        as_shown = self.settings.as_shown
+        asked = replace(asked, add=list(map(as_shown, asked.add)), remove=list(map(as_shown, asked.remove)))
+        old, adding, now = await self.decisions.allowlist(), set(asked.add), self._now()
         again = adding & old.users
         meant = await self._meant(adding, again, now) if adding else {}
         idle = await self._hiding_nobody(set(adding)) if adding else {}
@@ -282,7 +340,7 @@ class Casework:
         }
         nicks = await self._nicks_among({*idle})
         allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant, call)
-        notes = dict.fromkeys(set(map(as_shown, asked.remove)) - old.users, "was not on the allowlist")
+        notes = dict.fromkeys(set(asked.remove) - old.users, "was not on the allowlist")
         notes |= idle | await self._on_earlier_holders(meant, allowlist, idle)
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
 
@@ -343,7 +401,12 @@ class Casework:
     async def query(self, start: int, end: int, rooms: tuple[str, ...] | None, allow_missing: bool) -> Result:
         """An analyst comes back to a query for each group, so it is analysed again only if its records change."""
         queries, head = self._refresher.queries, await self._refresher.archive.fresh_head()
-        key = await queries.scope(start, end, allow_missing), rooms, head.version, self._calendar.page.erasure_step
+        key = (
+            await queries.scope(start, end, allow_missing, self.snapshots if rooms else None),
+            rooms,
+            head.version,
+            self._calendar.page.erasure_step,
+        )
         result = await queries.answer(start, end, rooms, allow_missing, self._answers.get(key))
         if not result.coverage.unread:
             self._answers[key] = result

@@ -1,16 +1,15 @@
-"""Which relays sighted a message that was saved before level 5. Its copies were merged on arrival, so it does not say.
+"""Reads which relays sighted an old record. Its copies were merged on arrival, so it does not say.
 
-The node that takes a request keeps eight bytes for each sighting in it, on its own disk and with no sync. So a relay
-that is listed did send that name at that instant, but the list lacks whatever a node that is down had taken in.
+Releases up to 0.4.0, and later ones until that upgrade was finished, kept eight bytes for each sighting on the disk of
+the node that took the request. So a relay that is listed did send that name at that instant, but the list lacks
+whatever a node that is down had taken in. Nothing writes these files any more, and they expire with their messages.
 """
 
 import asyncio
 import contextlib
-import logging
 import struct
-import time
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -19,23 +18,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.counts import counts_of
-from shoal.records.marks import SIGHTED_LEVEL
-from shoal.records.parse import Parsed
-from shoal.records.receipt import RejectedLine
 from shoal.records.record import mixed
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.syncing import sync
 from shoal.windows.calendar import Calendar
 
-FLUSH_EVERY_S = 1.0
 SHORTEST_SPAN_S = 150
 RELAY_BITS = 16
 _SIZE = struct.Struct("<I")
 _KEY = np.dtype("<u8")
 _encode = msgspec.msgpack.encode
-
-log = logging.getLogger(__name__)
 
 
 class _Frame(msgspec.Struct, array_like=True):
@@ -65,27 +58,9 @@ class SightingLog:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, folder: Path) -> None:
         self.handlers: Handlers = {WhoSighted: self._who_sighted}
         self._name, self._calendar, self._network = name, calendar, network
-        self._folder, self._run = folder, time.time_ns()
+        self._folder = folder
         self._span_s = max(calendar.settings.window_s, SHORTEST_SPAN_S)
-        self._unwritten = defaultdict[int, list[bytes]](list)
         self._writing = asyncio.Lock()
-
-    def note(self, parsed: Parsed, rejected: Sequence[RejectedLine]) -> None:
-        """For records that have been saved."""
-        if self._calendar.page.level >= SIGHTED_LEVEL or not 1 < len(parsed.relay_names) <= 1 << RELAY_BITS:
-            return
-        if rejected:
-            parsed = parsed.only(~np.isin(parsed.rows["line"], [rejection.line for rejection in rejected]))
-        spans = parsed.spans(self._span_s)
-        for span, count in counts_of(spans).items():
-            own, relays, places = parsed, parsed.relay_names, parsed.rows["relay"]
-            if count < len(spans) or rejected:  # a frame names only its own relays
-                own = parsed.only(spans == span)
-                used, places = np.unique(own.rows["relay"], return_inverse=True)
-                relays = [relays[place] for place in used.tolist()]
-            entries = _keys(own.name_hash, own.ts) << np.uint64(RELAY_BITS) | places.astype(np.uint64)
-            frame = _encode(_Frame(1, relays, entries.astype(_KEY, copy=False).tobytes()))
-            self._unwritten[span] += _SIZE.pack(len(frame)), frame
 
     async def relays_of(self, name_hash: NDArray[np.uint64], ts: NDArray[np.float64]) -> list[list[str]]:
         """For each name and time, the relays that the nodes which answer know to have sent it."""
@@ -102,7 +77,6 @@ class SightingLog:
         return {span: np.unique(keys[spans == span]).tobytes() for span in counts_of(spans)}
 
     async def erase(self, keys: Mapping[int, bytes]) -> None:
-        await self._flush()
         for span, some in keys.items():
             async with self._writing:
                 await asyncio.to_thread(self._erase, span, np.frombuffer(some, _KEY))
@@ -121,51 +95,30 @@ class SightingLog:
                 except OSError as error:
                     raise RetryLater(f"the disk failed: {error}") from error
 
-    async def keep_writing(self) -> None:
-        forgotten_below = 0
-        try:
-            while True:
-                await asyncio.sleep(FLUSH_EVERY_S)
-                await self._flush()
-                page = self._calendar.page
-                if (first := page.floor * page.settings.window_s // self._span_s) > forgotten_below:
-                    await asyncio.to_thread(self._forget, forgotten_below := first)
-        finally:
-            self._append(self._unwritten)
+    async def keep_expiring(self) -> None:
+        while self._folder.exists():
+            await self._expire(self._calendar.page.floor)
+
+    async def _expire(self, floor: int) -> None:
+        await asyncio.to_thread(self._forget, floor * self._calendar.settings.window_s // self._span_s)
+        await self._calendar.until(lambda page: page.floor > floor)
 
     async def _who_sighted(self, call: WhoSighted) -> list[tuple[int, str]]:
-        async def own() -> list[tuple[int, str]]:
-            await self._flush()
-            return await asyncio.to_thread(self._search, call.spans, np.array(call.keys, np.uint64))
-
         def onward(route: Route) -> WhoSighted:
             return WhoSighted(route, call.spans, call.keys)
 
+        own = asyncio.to_thread(self._search, call.spans, np.array(call.keys, np.uint64))
         rest = ask_the_rest(self._network, call.route, onward, self._calendar.page.away)
-        mine, theirs = await asyncio.gather(own(), rest)
+        mine, theirs = await asyncio.gather(own, rest)
         return list({*mine, *theirs})
-
-    async def _flush(self) -> None:
-        async with self._writing:
-            frames, self._unwritten = self._unwritten, defaultdict(list)
-            if frames:
-                await asyncio.shield(asyncio.to_thread(self._append, frames))
-
-    def _append(self, frames: dict[int, list[bytes]]) -> None:
-        try:
-            self._folder.mkdir(exist_ok=True)
-            for span, pieces in frames.items():
-                with (self._folder / f"{span}-{self._run}").open("ab") as file:
-                    file.write(b"".join(pieces))
-        except OSError as error:
-            self._run = time.time_ns()
-            log.warning("Some samples will lack their relays: %s", error)
 
     def _forget(self, first_span: int) -> None:
         for path in self._folder.glob("[0-9]*-[0-9]*"):
             with contextlib.suppress(OSError, ValueError):
                 if int(path.name.partition("-")[0]) < first_span:
                     path.unlink()
+        with contextlib.suppress(OSError):
+            self._folder.rmdir()
 
     def _search(self, spans: list[int], keys: NDArray[np.uint64]) -> list[tuple[int, str]]:
         likely = np.zeros(1 << 20, np.bool_)  # by a key's top bits, which rules out nearly every entry at little cost

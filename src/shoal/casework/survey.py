@@ -14,6 +14,7 @@ from shoal.casework.timing import TrueTiming
 from shoal.identity.events import contested
 from shoal.identity.holders import Identity
 from shoal.records.record import Alias, Stamp, stable_hash
+from shoal.records.renewals import sent_by_relays
 from shoal.records.reported import plain
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.archive.entries import Head
@@ -40,6 +41,7 @@ class Survey:
         self._search = AliasSearch(self._read_aliases, self._ahead, page.settings.alias_life, head.clocks, both_ways)
         self.names, self.learn = self._search.names, self._search.learn
         self.aliases, self.expired = set[Alias](), set[Alias]()
+        self.last_moves = dict[str, float]()  # as in an excerpt, of the names whose messages it has read
         self._alias_floor, self._records, self._stamps = page.alias_floor, set[bytes](), set[Stamp]()
         measured_to = max(lead_measured_to(head, 0, self._scope.end, page.settings), self.since)
         self._timing, self._heard = TrueTiming(head.clocks, measured_to, self._scope.end, page.settings), set[str]()
@@ -60,6 +62,7 @@ class Survey:
 
     async def _hear(self, names: Set[str]) -> None:
         excerpts = await self._ask(names, "own", with_messages=True, portion=Portion(MOST_MEMORY))
+        self.last_moves.update(each for excerpt in excerpts for each in excerpt.last_moves.items())
         weight = self._weight + sum(map(_weight_of, excerpts))
         if weight > MOST_MEMORY:
             self._records, self._stamps, excerpts = set(), set(), []
@@ -107,7 +110,7 @@ class Survey:
 
     def _speakers_of(self, timing: TrueTiming, said: list[Utterance]) -> WhoSpoke:
         aliases, life = timing.aliases(self.aliases), self._calendar.settings.alias_life
-        mistimed = set(plain(self.aliases)).difference(aliases)
+        mistimed = set(plain(sent_by_relays(self.aliases))).difference(aliases)
         return WhoSpoke(aliases, said, life, self._scope.since, mistimed, self._scope.end)
 
     async def all_of(self, who: Identity) -> WhoSpoke:

@@ -1,12 +1,18 @@
-"""Drops interim versions after an hour, unless a verdict or an alert rests on them. See journal/quick-results.md."""
+"""Drops interim versions after an hour, unless a verdict, an alert or a row of the queue rests on them.
 
+See journal/quick-results.md.
+"""
+
+import asyncio
+from collections.abc import Collection
 from itertools import takewhile
 
-from shoal.casework.decisions import Decisions
 from shoal.casework.events.webhooks import Webhooks
 from shoal.casework.keeping import Keeping
+from shoal.casework.verdicts.store import VerdictStore
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.groups.files import GroupFiles
+from shoal.refresh.groups.record import GroupRecord
 from shoal.refresh.service import Results
 from shoal.runtime.tasks import few_at_a_time, keep_trying
 from shoal.windows.calendar import Calendar
@@ -17,14 +23,20 @@ VERSIONS_A_STEP = 256
 DROPS_AT_ONCE = 8
 
 
+def _fullest_first(record: GroupRecord) -> list[int]:
+    """Its last versions show only what is left of a group as it slides out of the horizon."""
+    known = record.known
+    return [each.version for each in sorted(known.appearances, key=lambda each: (-len(known.roster(each)), each))]
+
+
 class Thinning:
     """It runs on the node that files versions. Each step may be repeated, so another node can take over at any time."""
 
     def __init__(
-        self, calendar: Calendar, results: Results, decisions: Decisions, webhooks: Webhooks, keeping: Keeping
+        self, calendar: Calendar, results: Results, verdicts: VerdictStore, webhooks: Webhooks, keeping: Keeping
     ) -> None:
         self._calendar, self._archive, self._filing = calendar, results.archive, results.filing
-        self._decisions, self._webhooks, self._keeping = decisions, webhooks, keeping
+        self._verdicts, self._webhooks, self._keeping = verdicts, webhooks, keeping
 
     async def keep_up(self) -> None:
         seen = looked_at = 0
@@ -35,7 +47,7 @@ class Thinning:
                 looked_at = done
 
     async def _drop_old(self) -> bool:
-        """Whether none is left but those that have a verdict."""
+        """Whether none is left but those that are kept for good."""
         archive = self._archive
         if not (files := await archive.groups.storage.fresh()) or (await self._calendar.refresh()).is_erasing:
             return False
@@ -58,7 +70,11 @@ class Thinning:
         """
         interim = {each.version: each for each in pointers if each.interim and each.version <= old[-1]}
         owed = await self._webhooks.versions_needed(interim.keys()) if interim else set()
-        going = interim.keys() - owed - await self._ruled_on() if interim else set()
+        going = (
+            interim.keys() - owed - await self._ruled_on() - await self._only_proof(interim.values())
+            if interim
+            else set()
+        )
         await few_at_a_time(self._archive.drop, [interim[version] for version in sorted(going)], DROPS_AT_ONCE)
         dropped = going | set(old) - {each.version for each in pointers}
         summaries = (await self._archive.groups.summaries())[1] if dropped else {}
@@ -68,8 +84,23 @@ class Thinning:
             await self._filing.thin(through, dropped, left, files)
         return is_done and not owed
 
+    async def _only_proof(self, pointers: Collection[Pointer]) -> set[int]:
+        """A version for each group of these ranges that has no verdict, and is in no tile and no long result."""
+        archive, ends = self._archive, [each.end for each in pointers]
+        summaries = (await archive.groups.summaries())[1].values()
+        meant = (each for each in summaries if each.first_seen <= max(ends) and min(ends) <= each.last_seen)
+        _, records = await archive.groups.find((), (each.id for each in meant if not each.was_ruled_on))
+        kept = set[int]()
+        for record in records:
+            has_tile = any(each.version >= archive.head.oldest for each in record.sayings)
+            if not (has_tile or record.other or record.known.is_long):
+                ranked = await asyncio.to_thread(_fullest_first, record)
+                left = {each.version for each in await archive.pointers_of(sorted(ranked))}
+                kept.update([each for each in ranked if each in left][:1])
+        return kept
+
     async def _ruled_on(self) -> set[int | None]:
         """The versions in which verdicts were given, since their groups' last withdrawals."""
-        every = await self._decisions.verdicts()
+        every = await self._verdicts.verdicts()
         rulings = (ruling for each in every for ruling in takewhile(lambda it: it.verdict, reversed(each.rulings)))
         return {ruling.basis.version for ruling in rulings if ruling.basis}

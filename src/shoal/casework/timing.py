@@ -11,7 +11,7 @@ from shoal.identity.nearby import Nearby
 from shoal.identity.people import observe, times_said
 from shoal.identity.repeats import standing
 from shoal.records.question import Question
-from shoal.records.record import Alias, Stamp, decode_message, fold
+from shoal.records.record import Alias, Stamp, decode_message
 from shoal.records.sightings import Sightings
 from shoal.records.table import Table
 from shoal.windows.settings import Settings
@@ -56,7 +56,7 @@ class TrueTiming(NamedTuple):
         messages, latest_first = list(map(decode_message, records)), sightings.ts.argsort()[::-1]
         seen = zip(sightings.owner[latest_first].tolist(), sightings.ts[latest_first].tolist(), strict=True)
         return [
-            Utterance(each.user, said[row], fold(each.nick), each.id, ts if ts != said[row] else None)
+            Utterance(each.user, said[row], self.settings.name_key(each.nick), each.id, ts if ts != said[row] else None)
             for (row, _), ts in {(row, int(ts)): ts for row, ts in seen}.items()
             for each in [messages[row]]
         ]

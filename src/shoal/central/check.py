@@ -14,7 +14,7 @@ from shoal.central.recount import RecountScope, by_lane, recounted
 from shoal.central.seats import on_seats
 from shoal.collectives.team import Team
 from shoal.detector.agreement import FIT_TOLERANCE, LEAST_F1, Agreement, compare
-from shoal.detector.findings import Findings, Group, Rejected
+from shoal.detector.findings import LONE_ROOMS, Findings, Group, Rejected
 from shoal.detector.long_range import detect_in_range
 from shoal.records.workers import Workers
 from shoal.refresh.result import Erasures, Result
@@ -77,7 +77,9 @@ def _run(result: Result, scope: RecountScope, lanes: list[list[Path]], team: Tea
         counts, findings = long_run(result, scope, lanes, team)
     else:
         people = recounted(lanes, scope, team)
-        counts, findings = (people.messages, people.users), detect_in_range(people.table, scope.question, team)
+        counts = people.messages, people.users
+        lone_rooms = LONE_ROOMS if result.lone_rooms is msgspec.UNSET else result.lone_rooms
+        findings = detect_in_range(people.table, scope.question, team, None, people.facts, lone_rooms)
     messages, users = team.sum(np.array(counts)).tolist()
     return None if findings is None else Central(messages, users, findings)
 

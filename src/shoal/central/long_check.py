@@ -28,7 +28,9 @@ from shoal.records.question import Question
 from shoal.records.record import Message, decode_message, encode
 from shoal.records.table import Table
 from shoal.refresh.long.hour import hours_of
+from shoal.refresh.long.samples import at_true_times
 from shoal.refresh.result import Result
+from shoal.refresh.work.scope import scope_of
 
 
 def long_run(
@@ -47,7 +49,8 @@ def long_run(
         for person in people.table.names:
             names_of[person].update((founding_name(person), *people.other_names.get(person, ())))
         summaries.append(summarize(people.table, word_table([WordUsers.of(people.table)], team)))
-    found = long_pass(summaries, asked.start, asked.end, team, lambda wanted: _said(wanted, names_of, lanes, team))
+    read = at_true_times(lambda wanted: _said(wanted, names_of, lanes, team), scope.nearby.clocks)
+    found = long_pass(summaries, asked.start, asked.end, team, read)
     return (messages, len(names_of)), found.findings
 
 
@@ -64,7 +67,7 @@ def _whole(lanes: Sequence[SavedLane], names: NameTable, scope: RecountScope, te
 def _around(hour: Question, result: Result, scope: RecountScope) -> Nearby:
     assert result.long
     elsewhere, twinned = result.long.copies_elsewhere.get(hour.start, ()), result.coverage.twinned or b""
-    own = replace(result.scope.part(hour.start, hour.end, scope.settings), elsewhere=elsewhere, twinned=twinned)
+    own = replace(scope_of(result).part(hour.start, hour.end, scope.settings), elsewhere=elsewhere, twinned=twinned)
     return own.nearby(scope.settings)
 
 

@@ -22,7 +22,8 @@ from shoal.windows.seal.contents import digest_of
 from shoal.windows.seal.listing import SealedWindow
 from shoal.windows.settings import Settings
 
-FETCHES_AT_ONCE, LONG_OBJECTS_A_FETCH = 8, 64
+LEAST_AT_ONCE, MOST_AT_ONCE = 8, 32  # calls. Between these, there is one for each node
+OBJECTS_A_FETCH = 64
 
 
 class SavedObject(NamedTuple):
@@ -54,9 +55,9 @@ async def saved_data(cluster: Cluster, version: Which, folder: Path) -> tuple[Re
     settings = (await cluster.get("/v1/status", Timetable)).settings
     await _require_retained(result, settings, cluster)
     try:
-        objects, at_once = await objects_behind(result, settings, cluster), LONG_OBJECTS_A_FETCH if result.long else 1
+        objects = await objects_behind(result, settings, cluster)
         await _require_retained(result, settings, cluster)  # or the list may lack some
-        return result, settings, await fetch(objects, cluster, folder, at_once)
+        return result, settings, await fetch(objects, cluster, folder)
     except Unavailable:
         await _require_retained(result, settings, cluster)  # it may have expired meanwhile
         raise
@@ -136,10 +137,10 @@ def _miscounted(result: Result) -> CommandError:
     return CommandError(f"version {result.version} does not list each window of its range exactly once")
 
 
-async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path, at_once: int = 1) -> list[list[Path]]:
+async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path) -> list[list[Path]]:
     """Checks each object against its digest and saves it. Returns the files of each lane.
 
-    A long range has tens of thousands, so it asks for several `at_once`. Release 0.4.0 has no call for that.
+    A large cluster's range has tens of thousands. So it asks for many in a call, and for each lane's from one node.
     """
     files, by_lane, numbers = defaultdict[int, list[Path]](list), defaultdict[int, list[SavedObject]](list), count()
     for saved in objects:
@@ -150,10 +151,10 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path, at_o
         first, found = wanted[0], dict[str, bytes]()
         if wanted[1:]:
             asked = {"digests": [each.digest for each in wanted], "lane": first.lane, "holders": first.holders}
-            found = msgspec.msgpack.decode(await cluster.request("POST", "/v1/objects", json=asked))
+            found = msgspec.msgpack.decode(await cluster.request("POST", "/v1/objects", json=asked, prefer=first.lane))
         if first.digest not in found:
-            params = {"holders": ",".join(first.holders)}
-            found[first.digest] = await cluster.request("GET", f"/v1/objects/{first.digest}", params=params)
+            path, params = f"/v1/objects/{first.digest}", {"holders": ",".join(first.holders)}
+            found[first.digest] = await cluster.request("GET", path, params=params, prefer=first.lane)
         return found
 
     async def keep_fetching(queue: Iterator[list[SavedObject]]) -> None:
@@ -170,6 +171,8 @@ async def fetch(objects: list[SavedObject], cluster: Cluster, folder: Path, at_o
                 bar.update()
 
     with progress("fetching", len(objects), " objects") as bar:
-        queue = (own[first : first + at_once] for own in by_lane.values() for first in range(0, len(own), at_once))
-        await asyncio.gather(*(keep_fetching(queue) for _ in range(FETCHES_AT_ONCE)))
+        firsts = ((own, first) for own in by_lane.values() for first in range(0, len(own), OBJECTS_A_FETCH))
+        queue = (own[first : first + OBJECTS_A_FETCH] for own, first in firsts)
+        at_once = min(max(len(cluster.urls), LEAST_AT_ONCE), MOST_AT_ONCE)
+        await asyncio.gather(*(keep_fetching(queue) for _ in range(at_once)))
     return list(files.values())

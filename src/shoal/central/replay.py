@@ -28,11 +28,12 @@ SIGHTINGS_WORTH_A_NODE = 100_000
 
 
 def replayed_result(
-    paths: Sequence[str], layout: Layout, nodes: int | None, on_unread: OnUnread | None = None
+    paths: Sequence[str], layout: Layout, nodes: int | None, on_unread: OnUnread | None = None, exact_ids: bool = False
 ) -> tuple[Result, int]:
     """The result, and how many lines were rejected."""
     with contextlib.ExitStack() as stack:
-        return _on_cluster([stack.enter_context(_rereadable(path)) for path in paths], layout, nodes, on_unread)
+        inputs = [stack.enter_context(_rereadable(path)) for path in paths]
+        return _on_cluster(inputs, layout, nodes, on_unread, exact_ids)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -79,13 +80,13 @@ def fitting_nodes(sightings: int, cores: int) -> int:
 
 
 def _on_cluster(
-    inputs: Sequence[_Input], layout: Layout, nodes: int | None, on_unread: OnUnread | None
+    inputs: Sequence[_Input], layout: Layout, nodes: int | None, on_unread: OnUnread | None, exact_ids: bool
 ) -> tuple[Result, int]:
     with progress("finding the files' first and last times"):
         counts = survey(_chunks(inputs, layout, lambda _: None, on_unread and (lambda _: None)))
     settings, start, end = plan_for(counts)
     nodes = nodes or fitting_nodes(counts.total(), usable_cores())
-    settings = msgspec.structs.replace(settings, lanes=max(settings.lanes, nodes))
+    settings = msgspec.structs.replace(settings, lanes=max(settings.lanes, nodes), exact_ids=exact_ids)
     if not is_one_refresh(settings, start, end):
         # A query will answer, so no refresh may fall due and do the work again.
         settings = msgspec.structs.replace(settings, every_s=2 * end)

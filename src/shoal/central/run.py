@@ -36,6 +36,7 @@ def central_result(
     processes: int = MOST_WORKERS,
     on_unread: OnUnread | None = None,
     long: bool = False,
+    exact_ids: bool = False,
 ) -> Result:
     """Reads each file once. `on_rejected` gets (file, line, reason), and `on_progress` each further count of bytes.
 
@@ -44,10 +45,12 @@ def central_result(
     with scratch_folder() as folder, Workers(folder, processes, frugal=False) as workers:
         # As many for each seat, and enough that one lane's copies fit in memory.
         lanes = -(-USUAL.lanes // workers.count) * workers.count
+        ids = msgspec.structs.replace(USUAL, exact_ids=exact_ids).id_form
         pool = pooled(
-            workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout, on_unread
+            workers, paths, lanes, USUAL.window_s, USUAL.horizon_s, on_rejected, on_progress, layout, on_unread, ids
         )
         settings, start, end = plan_for(sum((Counter(lane.periods) for lane in pool.lanes), Counter[int]()))
+        settings = msgspec.structs.replace(settings, exact_ids=exact_ids)
         heard = {Heard(each.relay, float(settings.slot(each.ts) * settings.window_s)) for each in pool.heard}
         work = partial(_examine, Question(start, end), settings, list(heard), detect_long if long else detect_in_range)
         result = on_seats(workers, Lanes(lanes, lanes), pool.lanes, sum(lane.size_bytes for lane in pool.lanes), work)
@@ -59,11 +62,12 @@ def _examine(
     question: Question, settings: Settings, heard: list[Heard], detect: Detector, lanes: list[Lane], team: Team
 ) -> Result | None:
     tables, aliases = [lane.table.open() for lane in lanes], [alias for lane in lanes for alias in lane.aliases]
-    nearby = Nearby(look_back(question.start, question.end, settings), question.end)
+    nearby = Nearby(look_back(question.start, question.end, settings), question.end, is_only_range=True)
     windows = _windows(tables, aliases, settings, settings.slots(question.start, question.end), team)
     if not team.is_root:
         heard, windows = [], []
-    return examine(Holdings(tables, aliases, heard, [], nearby, windows), question, settings, team, detect=detect)
+    holdings = Holdings(tables, aliases, heard, [], nearby, windows, presences=[lane.presences for lane in lanes])
+    return examine(holdings, question, settings, team, detect=detect)
 
 
 def _windows(

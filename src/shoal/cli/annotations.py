@@ -1,10 +1,12 @@
 """The words for what is known about a result's groups beyond the result: their past, verdicts and the allowlist."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import groupby
 
 from shoal.casework.decisions import Ruling
 from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
+from shoal.casework.verdicts.answers import PassedOver
 from shoal.detector.findings import Group
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import counted, harmless, moment, some
@@ -83,3 +85,14 @@ def hidden_lines(result: Result) -> Iterator[str]:
     for hidden in (result.hidden or ()) if isinstance(result, Report) else ():
         what = "all" if hidden.whole else counted(len(hidden.members), "member")
         yield harmless(f"The allowlist hid {what} of {hidden.group}: {some(hidden.members, 10)}")
+
+
+def passed_over_lines(passed_over: Sequence[PassedOver]) -> list[str]:
+    """One for each decision that keeps members out of a verdict."""
+    lines = []
+    for _, alike in groupby(sorted(passed_over, key=lambda it: it.decision.sequence), lambda it: it.decision.sequence):
+        people = list(alike)
+        names, why = [each.name for each in people], people[0].decision
+        deed = f"left out of the verdict on {why.group}" if why.kind == "exception" else "released"
+        lines.append(f"It passes over {', '.join(names)}: {deed} by {why.by} at {moment(why.at)} ({why.reason}).")
+    return list(map(harmless, lines))

@@ -9,7 +9,7 @@ from shoal.cli.sources import ask
 from shoal.runtime.terminal import harmless, moment
 
 
-def add_actions(parser: argparse.ArgumentParser, **helps: str) -> argparse.ArgumentParser:
+def add_actions(parser: argparse.ArgumentParser, *, needs_reason: bool = True, **helps: str) -> argparse.ArgumentParser:
     """Adds `add`, `list`, `show` and `remove`, and returns the first."""
     subparsers = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
     actions = {name: subparsers.add_parser(name, help=help, description=help) for name, help in helps.items()}
@@ -19,14 +19,15 @@ def add_actions(parser: argparse.ArgumentParser, **helps: str) -> argparse.Argum
         options.add_cluster(action)
         options.add_json(action)
     add, lasting = actions["add"], f"how long it lasts; add it again to change that (default: {USUAL_DAYS:.0f})"
-    add.add_argument("--reason", required=True, help="why, for your colleagues and the audit log")
+    add.add_argument("--reason", required=needs_reason, help="why, for your colleagues and the audit log")
     add.add_argument("--days", type=float, default=USUAL_DAYS, metavar="N", help=lasting)
     return add
 
 
 def answer_to(arguments: argparse.Namespace, path: str, new: type[NewOrder]) -> bytes:
     if arguments.action == "add":
-        return ask(arguments.cluster, "POST", path, json={it: getattr(arguments, it) for it in new.__struct_fields__})
+        given = {it: value for it in new.__struct_fields__ if (value := getattr(arguments, it)) is not None}
+        return ask(arguments.cluster, "POST", path, json=given)
     if arguments.action == "list":
         return ask(arguments.cluster, "GET", path)
     method = "GET" if arguments.action == "show" else "DELETE"

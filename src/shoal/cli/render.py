@@ -9,15 +9,15 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
+from shoal.casework.made.answers import made_line
 from shoal.casework.report import Report
 from shoal.cli import annotations, options
-from shoal.detector.findings import Group, Rejected
-from shoal.detector.index.loud import Capped
+from shoal.detector.findings import Capped, Group, Rejected
 from shoal.records.keywords import keyword_hash
 from shoal.records.typed_terms import typed_keywords
 from shoal.refresh.result import Coverage, Result
 from shoal.runtime.terminal import counted, harmless, moment, some, table
-from shoal.windows.calendar import Outage
+from shoal.windows.outage import Outage
 
 CAPPED_SHOWN = 3
 # JSON leaves DEL and the C1 controls as they are, and terminals obey them.
@@ -60,8 +60,9 @@ def _why_not(result: Result, word: str) -> str:
         return not word or word in one.rooms or not asked.isdisjoint(map(keyword_hash, one.keywords))
 
     paragraphs = [f"{group.id} has it, and is reported." for group in result.groups if word and is_meant(group)]
-    for one in filter(is_meant, result.rejected):
-        title = f"{counted(one.size, 'account')} in {some(one.rooms, 3)}: {some(one.keywords, 8) or 'no keywords'}"
+    for number, one in (each for each in enumerate(result.rejected, 1) if is_meant(each[1])):
+        words = some(one.keywords, 8) or "no keywords"
+        title = f"{number}. {counted(one.size, 'account')} in {some(one.rooms, 3)}: {words}"
         paragraphs.append("\n".join([harmless(title), *(f"  {line}" for line in reason_lines(one))]))
     nothing = (
         "No rejected candidate that the result keeps has it." if word else "The result keeps no rejected candidate."
@@ -71,7 +72,7 @@ def _why_not(result: Result, word: str) -> str:
 
 def reason_lines(one: Group | Rejected) -> list[str]:
     if one.probability is None:
-        return []
+        return ["Why:", *(f"- {reason}" for reason in one.reasons)] if one.reasons else []
     why = "Why" if isinstance(one, Group) else "Why not"
     chance = min(max(one.probability, 0.01), 0.99)
     return [f"{chance:.0%} likely to be a campaign. {why}:", *(f"- {reason}" for reason in one.reasons)]
@@ -89,11 +90,22 @@ def describe(result: Result, *, full: bool = False) -> str:
     if result.failure:
         body = f"{_failure(result)} This is what its last version found.\n\n{body}"
     notes = [*annotations.hidden_lines(result), *_capped_lines(result.capped, full), *coverage_lines(result.coverage)]
+    notes += (each.reason for each in result.skipped)
+    if result.surges:
+        body += f"\n\nSurges, which may be harmless:\n{_surges_table(result, full)}"
     if result.interim:
         notes.append("This is an interim version. It will not be reissued, and is kept for an hour.")
     if result.long and result.long.shortened:
         notes.append("The range is shorter than the long horizon, because a node has no memory for more.")
     return "\n".join([headline(result), "", body, "", *notes])
+
+
+def _surges_table(result: Result, full: bool) -> str:
+    rows: list[list[str | int]] = [
+        [it.id, it.kind, it.size, moment(it.start), some(it.rooms, 2), some(it.members, it.size if full else 3)]
+        for it in result.surges
+    ]
+    return table(["SURGE", "KIND", "SIZE", "FROM", "ROOMS", "MEMBERS"], rows)
 
 
 def _capped_lines(capped: Capped, full: bool) -> Iterator[str]:
@@ -115,6 +127,8 @@ def outage_lines(outages: Iterable[Outage]) -> Iterator[str]:
 
 
 def headline(result: Result) -> str:
+    if result.made:
+        return harmless(f"{moment(result.start)} to {moment(result.end)}. {made_line(result.made)}")
     version = "" if result.version is None else f"{'Long result' if result.long else 'Version'} {result.version}, "
     return (
         f"{version}{moment(result.start)} to {moment(result.end)}: {counted(len(result.groups), 'group')} "
@@ -156,6 +170,10 @@ def _delivery_lines(coverage: Coverage) -> Iterator[str]:
         worst_first = sorted(behind, key=lambda each: -each.lacking_s)
         lacking = [f"{each.relay} ({math.ceil(each.lacking_s):,} s)" for each in worst_first]
         yield f"  Behind, so this may lack some of their records: {some(lacking, 10)}"
+    if coverage.over_quota:
+        most_first = sorted((each for each in coverage.delivery if each.over_quota), key=lambda each: -each.over_quota)
+        whose = f": {some([f'{each.relay} ({each.over_quota:,})' for each in most_first], 10)}" if most_first else "."
+        yield f"  {counted(coverage.over_quota, 'line')} REJECTED for want of room{whose}"
     if unknown and (complete or behind):
         yield f"  No sender has said how far these have come: {some([each.relay for each in unknown], 10)}"
 

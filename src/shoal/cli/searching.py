@@ -40,13 +40,23 @@ def ask_and_show(
     if found.coverage.aliases_unread:
         note("Some aliases cannot be read, so people may be shown under the names that they spoke under.")
     if found.coverage.clocks_capped:
-        note("Some copies from a clock that was far off may count twice.")
+        note("Some relays' clocks are not fully measured, so a message may count twice or have a wrong time.")
     return 0
 
 
 def messages_table(messages: Sequence[FoundMessage]) -> str:
     rows = [[moment(each.ts), each.room, each.user, each.nick or each.name, each.id, each.text] for each in messages]
-    return table(["TIME", "ROOM", "USER", "NICK", "ID", "TEXT"], rows)
+    heads = ["TIME", "ROOM", "USER", "NICK", "ID", "TEXT"]
+    if any(facts := list(map(_facts_of, messages))):
+        heads.insert(-1, "FACTS")
+        for row, own in zip(rows, facts, strict=True):
+            row.insert(-1, own)
+    return table(heads, rows)
+
+
+def _facts_of(message: FoundMessage) -> str:
+    via, created = message.via and f"via {message.via}", message.created and f"created {moment(message.created)}"
+    return ", ".join(each for each in (*message.tags, via, created) if isinstance(each, str))
 
 
 def busiest_line(label: str, counts: Mapping[str, int]) -> str:

@@ -9,7 +9,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from shoal.casework.filters import Filter, Order, Standing, Status
-from shoal.casework.history import Matches
+from shoal.casework.versions import Matches
 from shoal.cli import options
 from shoal.client.cluster import Cluster, Params, Refused
 from shoal.client.queue import reach_of

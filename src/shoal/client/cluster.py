@@ -25,7 +25,7 @@ from shoal.client.manifest import DEPLOYMENT_FILE, read_manifest, token_in_use
 from shoal.client.revocations import ALONE, Revocations
 from shoal.client.roster import KnownNodes, Routes
 from shoal.node.addresses import ASIDE_HEADER, Addresses
-from shoal.records.receipt import Receipt
+from shoal.records.receipt import BACKLOG_HEADER, Receipt
 from shoal.refresh.progress import PROGRESS_HEADER, OnQueryProgress
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import harmless, note
@@ -44,7 +44,10 @@ LONG_ANSWER_S = 600.0  # for any other, such as a query or an erasure
 SLOWEST_BYTES_A_S = 1 << 15  # a body adds to the limit at this rate
 MOST_DOUBLINGS = 3  # of the limit, in case the node or the link is only slow
 _QUICK_PATHS = ("/v1/records", "/v1/nodes", "/v1/status", "/v1/listeners", "/v1/results", "/v1/results/latest")
-_DECISION_PATHS = "/v1/verdicts/", "/v1/allowlist", "/v1/rules", "/v1/claims", "/v1/webhooks", "/v1/watches"
+_DECISION_PATHS = (
+    *("/v1/verdicts/", "/v1/releases", "/v1/inclusions"),
+    *("/v1/allowlist", "/v1/rules", "/v1/claims", "/v1/webhooks", "/v1/watches"),
+)
 _QUERY_PATHS = ("/v1/queries", "/v1/report", "/v1/evidence", "/v1/case")
 NOTHING_SAVED = 422  # the status of a receipt in which every line is rejected
 
@@ -153,7 +156,7 @@ class Cluster:
         is_backlog: bool = False,
         timeout_s: float = math.inf,
     ) -> Receipt:
-        """Sends JSON Lines until each line is saved or rejected. Live records never wait here behind a backlog."""
+        """Sends JSON Lines until each is saved or rejected. A backlog holds up no live line, and may be collected."""
         window = self._backlog_saves if is_backlog else self._saves
         if body.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
             body = body.replace(b"[", b"?", 1)  # it is one bad line, and must not be numbered as an array's elements
@@ -166,6 +169,7 @@ class Cluster:
                 patience_s=patience_s,
                 window=window,
                 timeout_s=timeout_s,
+                headers={BACKLOG_HEADER: "1"} if is_backlog else {},
             )
         except Refused as refusal:
             if refusal.status != NOTHING_SAVED:
@@ -175,6 +179,10 @@ class Cluster:
             return msgspec.json.decode(answer, type=Receipt)
         except (msgspec.DecodeError, UnicodeError):
             raise Unavailable("the answer to a batch was no receipt; is a proxy in the way?") from None
+
+    async def until_ready_to_save(self, is_backlog: bool = False) -> None:
+        """For a sender that goes on gathering its next batch for as long as that would have to wait."""
+        await (self._backlog_saves if is_backlog else self._saves).until_free()
 
     async def get(self, path: str, shape: type[T], params: Params | None = None) -> T:
         return msgspec.json.decode(await self.request("GET", path, params=params), type=shape)
@@ -191,6 +199,7 @@ class Cluster:
         patience_s: float = PATIENCE_S,
         window: CongestionWindow | None = None,
         timeout_s: float = math.inf,
+        headers: Mapping[str, str] | None = None,
     ) -> bytes:
         """The body of the first success, starting at node `prefer`. Raises Refused or Unavailable.
 
@@ -203,7 +212,7 @@ class Cluster:
         tried: set[str] = set()
         trouble, doublings, from_aside = None, 0, None
         limit_s = (ANSWER_S if path in _QUICK_PATHS else LONG_ANSWER_S) + len(data or b"") / SLOWEST_BYTES_A_S
-        own = {PROGRESS_HEADER: "1"} if path in _QUERY_PATHS else {}
+        own = {PROGRESS_HEADER: "1"} if path in _QUERY_PATHS else dict(headers or {})
         if method != "GET" and path.startswith(_DECISION_PATHS):  # so that a repeat undoes nothing of a colleague's
             own["Idempotency-Key"] = secrets.token_hex(16)
         while True:

@@ -12,7 +12,19 @@ from collections import deque
 from collections.abc import AsyncIterator
 
 FIRST_SIZE = 128
-SLOW_S = 4.0  # longer than a save takes when one node fails, and well short of a node's patience with a backlog
+USUAL_BYTES_A_SECOND, MOST_SHARES = 400_000, 3  # of one relay's chat. A node takes no more shares at once
+SLOW_S = 8.0
+"""Well over what a save takes while nodes shed work, or else a sender would keep to one batch for as long as they do.
+It is well short of a node's patience with a backlog.
+"""
+
+
+def backlog_shares(nbytes: int, chat_s: float) -> float:
+    """How many times the usual backlog a relay has under way, if it has so many bytes for so much chat.
+
+    Every request waits for the same slowest lane. With equal bytes, busy relays would be left behind by the rest.
+    """
+    return min(max(nbytes / max(chat_s, 1) / USUAL_BYTES_A_SECOND, 1), MOST_SHARES)
 
 
 class CongestionWindow:
@@ -21,6 +33,14 @@ class CongestionWindow:
     def __init__(self) -> None:
         self.size, self._under_way, self._halved_at = FIRST_SIZE, 0, -math.inf
         self._waiting = deque[asyncio.Future[None]]()
+        self._in_line, self._freed = asyncio.Lock(), asyncio.Event()
+
+    async def until_free(self) -> None:
+        """Until a try could begin at once. Callers return in order, and one at a time."""
+        async with self._in_line:
+            while self._under_way >= self.size:
+                self._freed.clear()
+                await self._freed.wait()
 
     @contextlib.asynccontextmanager
     async def turn(self, has_failed: bool) -> AsyncIterator[None]:
@@ -40,6 +60,7 @@ class CongestionWindow:
         finally:
             self._under_way -= granted.done() and not granted.cancelled()
             self._grant()
+            self._freed.set()
 
     def _adjust(self, began: float, is_congested: bool, is_answered: bool) -> None:
         """A try that began before the last halving says nothing about the present size."""

@@ -3,7 +3,7 @@
 import msgspec
 
 from shoal.client.cluster import Cluster
-from shoal.erasure.service import ErasedPerson
+from shoal.erasure.answer import ErasedPerson
 from shoal.node.upgrade import Upgrade
 
 PATIENCE_S = 3600.0

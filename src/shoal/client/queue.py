@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.casework.decisions import Finding
-from shoal.casework.queue.bulk import BulkOutcome, VerdictReach
+from shoal.casework.queue.answers import BulkOutcome, VerdictReach
 from shoal.client.cluster import Cluster
 
 T = TypeVar("T")

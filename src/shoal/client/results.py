@@ -1,9 +1,8 @@
 """Getting a result from a cluster, waiting where it is not ready yet."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
 from typing import Any, Literal
@@ -14,7 +13,7 @@ from shoal.casework.decisions import Allowlist, Verdicts
 from shoal.casework.member_list import MemberList
 from shoal.casework.report import Report, report_of, with_covers
 from shoal.client.cluster import PATIENCE_S, Cluster, Refused
-from shoal.records.record import stable_hash
+from shoal.records.folding import stable_hash
 from shoal.refresh.progress import OnQueryProgress, QueryProgress
 from shoal.refresh.result import Result
 from shoal.runtime.terminal import progress
@@ -54,49 +53,25 @@ def node_for(start: float) -> int:
 
 async def reported(cluster: Cluster, encoded: bytes) -> bytes:
     """A result less the allowlist, and with its groups' verdicts, as JSON."""
-    allowlist, verdicts = (
-        await cluster.get("/v1/allowlist", Allowlist),
-        await cluster.get("/v1/verdicts", list[Verdicts]),
-    )
-    report = report_of(msgspec.json.decode(encoded, type=Result), allowlist, verdicts)
-    if report.version and await _has_rules(cluster):
-        hidden = await cluster.get("/v1/report", Report, {"version": report.version, "verdict": "hidden"})
-        report.by_rule = hidden.by_rule
+    result = msgspec.json.decode(encoded, type=Result)
+    ids = [each.id for each in result.groups]
+    asked = {"group": ids} if len(ids) <= GROUPS_A_CALL else None
+    verdicts = await cluster.get("/v1/verdicts", list[Verdicts], asked) if ids else []
+    report = report_of(result, await cluster.get("/v1/allowlist", Allowlist), verdicts)
+    rules = await cluster.get("/v1/rules", list[msgspec.Raw])
+    if report.version and rules:
+        judged = await cluster.get("/v1/report", Report, {"version": report.version})
+        report.by_rule, report.added_links = judged.by_rule, judged.added_links
     return msgspec.json.encode(with_covers(report, await _member_lists(cluster, list(report.verdicts or ()))))
 
 
-async def _has_rules(cluster: Cluster) -> bool:
-    with _unless_too_old():
-        return bool(await cluster.get("/v1/rules", list[msgspec.Raw]))
-    return False
-
-
 async def _member_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]:
-    member_lists = list[MemberList]()
-    with _unless_too_old():
-        for first in range(0, len(groups), GROUPS_A_CALL):
-            member_lists += await _readable_lists(cluster, groups[first : first + GROUPS_A_CALL])
-    return member_lists
-
-
-async def _readable_lists(cluster: Cluster, groups: list[str]) -> list[MemberList]:
     """A report says of each verdict without one that it is not known whom it covers."""
-    try:
-        return await cluster.get("/v1/member-lists", list[MemberList], {"group": groups, "allow_missing": "true"})
-    except Refused as refusal:
-        if refusal.status != HTTPStatus.BAD_REQUEST:  # as from a node of release 0.5.0, which always allows that
-            raise
-        return await cluster.get("/v1/member-lists", list[MemberList], {"group": groups})
-
-
-@contextlib.contextmanager
-def _unless_too_old() -> Iterator[None]:
-    """For calls that a node of release 0.4.0 does not know."""
-    try:
-        yield
-    except Refused as refusal:
-        if refusal.status != HTTPStatus.NOT_FOUND:
-            raise
+    member_lists = list[MemberList]()
+    for first in range(0, len(groups), GROUPS_A_CALL):
+        asked = {"group": groups[first : first + GROUPS_A_CALL], "allow_missing": "true"}
+        member_lists += await cluster.get("/v1/member-lists", list[MemberList], asked)
+    return member_lists
 
 
 async def when_ready(
@@ -125,5 +100,7 @@ async def _show_waiting(steps: Sequence[QueryProgress]) -> None:
         while True:
             await asyncio.sleep(0.5)
             if steps:
-                bar.set_description_str(f"{steps[-1].step}, {steps[-1].done:,} of {steps[-1].of:,}", refresh=False)
+                step, done, of, waiting = msgspec.structs.astuple(steps[-1])
+                said = f"waiting for its turn, among {waiting:,}" if waiting else f"{step}, {done:,} of {of:,}"
+                bar.set_description_str(said, refresh=False)
             bar.update()

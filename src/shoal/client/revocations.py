@@ -7,7 +7,7 @@ import random
 import ssl
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,8 +19,11 @@ from shoal.access.calls import Revocation
 from shoal.access.revoked import PATH, serial_in
 from shoal.client.roster import Routes
 
-NODES_ASKED_AT_FIRST, NODES_ASKED = 16, 5
-PATIENCE_S = 2.0
+NODES_ASKED_AT_FIRST, NODES_ASKED = 24, 5
+ENOUGH_ANSWERS = (
+    22  # so many of 24 are no likelier to be all revoked than all of 16 are, if up to half of the hosts are
+)
+PATIENCE_S, AFTER_ENOUGH_S = 2.0, 0.1
 ASK_EVERY_S = 30.0
 ALONE = (
     "no second node says that this one has not been revoked, so it was sent no token; "
@@ -69,18 +72,22 @@ class Revocations:
     def _least_answers(self) -> int:
         return 2 if len(set(self.routes.usual)) >= 3 and not self.is_current else 1
 
+    def _are_enough(self, answers: list[HostsList]) -> bool:
+        hosts = {each.certificate for each in answers} - self._listed
+        return len(hosts) >= (1 if self.is_current else ENOUGH_ANSWERS)
+
     def close(self) -> None:
         if self._learning:
             self._learning.cancel()
 
     async def _learn(self, is_first: bool) -> None:
-        """It waits for every answer, since revoked hosts are idle and so the quickest.
+        """Revoked hosts are idle and so the quickest. It therefore waits for every answer, unless it has very many.
 
         A node that was the only one to answer is asked again, since most of the others may be down.
         """
         known, most = [*self.routes.usual, *self.routes.spare], NODES_ASKED_AT_FIRST if is_first else NODES_ASKED
         urls = list({*self._lone, *random.sample(known, min(most, len(known)))})
-        answers = zip(urls, await _ask_all(urls, self._ca), strict=True)
+        answers = zip(urls, await _ask_all(urls, self._ca, self._are_enough), strict=True)
         heard = {url: answer for url, answer in answers if answer and answer.certificate not in self._listed}
         if len({answer.certificate for answer in heard.values()}) < self._least_answers:
             self._lone = list(heard)
@@ -105,11 +112,27 @@ class _WithCertificate(aiohttp.ClientResponse):
         return await super().start(connection)
 
 
-async def _ask_all(urls: Sequence[str], ca: Path | None) -> list[HostsList | None]:
+async def _ask_all(
+    urls: Sequence[str], ca: Path | None, are_enough: Callable[[list[HostsList]], bool]
+) -> list[HostsList | None]:
     """These connections carry no token and refuse no host, so one that a liar has listed can still be heard."""
     connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=ca))
     async with aiohttp.ClientSession(connector=connector, response_class=_WithCertificate) as session:
-        return await asyncio.gather(*(_ask(session, url) for url in urls))
+        asked = [asyncio.create_task(_ask(session, url)) for url in urls]
+
+        def answers() -> list[HostsList | None]:
+            return [each.result() if each.done() else None for each in asked]
+
+        try:
+            left = set(asked)
+            while left and not are_enough([each for each in answers() if each]):
+                _, left = await asyncio.wait(left, return_when=asyncio.FIRST_COMPLETED)
+            if left:
+                await asyncio.wait(left, timeout=AFTER_ENOUGH_S)
+            return answers()
+        finally:
+            for each in asked:
+                each.cancel()
 
 
 async def _ask(session: aiohttp.ClientSession, url: str) -> HostsList | None:

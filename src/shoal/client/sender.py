@@ -25,13 +25,17 @@ VOUCHING_S = 20.0  # nobody will repeat these watermarks, so they outwait a node
 
 
 class Sent(msgspec.Struct, omit_defaults=True):
-    """The sums of the receipts. `untimely` and `over_quota` are among the `rejected`, and are not printed when 0."""
+    """The sums of the receipts. The last three are not printed when 0.
+
+    `untimely` and `over_quota` are among the `rejected`, and `without_facts` among the `saved`.
+    """
 
     saved: int
     late: int
     rejected: int
     untimely: int = 0
     over_quota: int = 0
+    without_facts: int = 0
 
     def add(self, receipt: Receipt) -> None:
         """All but its rejected lines, which are counted where they are reported."""
@@ -39,6 +43,7 @@ class Sent(msgspec.Struct, omit_defaults=True):
         self.late += receipt.late
         self.untimely += receipt.untimely
         self.over_quota += receipt.over_quota
+        self.without_facts += receipt.without_facts
 
 
 async def send_chunks(

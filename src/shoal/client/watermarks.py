@@ -68,7 +68,7 @@ class Voucher:
         return None
 
     async def say(self, watermarks: Sequence[Watermark], timeout_s: float = PATIENCE_S) -> bool:
-        """Whether the cluster took them. A node of release 0.4.0 takes none, and one of 0.5.0 none with a source."""
+        """Whether the cluster took them."""
         fit = [each for each in watermarks if len(each.relay) <= LONGEST_RELAY]
         started = self._feed_started() if self._feed_started else self._started
         with contextlib.suppress(CommandError, msgspec.DecodeError, UnicodeError):
@@ -79,9 +79,7 @@ class Voucher:
                     if refusal.status == HTTPStatus.FORBIDDEN and refusal.reason != self._last_refusal:
                         note(f"warning: the cluster has refused a watermark: {refusal.reason}")
                         self._last_refusal = refusal.reason
-                    if refusal.status != HTTPStatus.BAD_REQUEST or "source" not in refusal.reason:
-                        raise
-                    await self._post(Watermarks([msgspec.structs.replace(it, source="") for it in some]), timeout_s)
+                    raise
             return True
         return False
 

@@ -8,6 +8,7 @@ import zstandard
 from msgspec.msgpack import Ext
 
 from shoal.collectives import packing
+from shoal.runtime import timeline
 
 FORMAT = b"\x06"
 _ARRAY, _SCALAR, _TUPLE, _LONG, _PACKED = range(5)
@@ -23,14 +24,16 @@ def encode(value: object, *, packed: bool = True) -> bytes:
 
     Arrays are better not `packed` in a payload that will be squeezed, since packing hides their repeats.
     """
-    return FORMAT + msgspec.msgpack.encode(_extended(value, packed))
+    with timeline.sending():
+        return FORMAT + msgspec.msgpack.encode(_extended(value, packed))
 
 
 def decode(payload: bytes) -> Any:
     if payload[:1] != FORMAT:
         raise MalformedPayload("A seat sent a payload in an unknown format.")
     try:
-        return _unpack(memoryview(payload)[1:])
+        with timeline.sending():
+            return _unpack(memoryview(payload)[1:])
     except (
         ValueError,
         IndexError,

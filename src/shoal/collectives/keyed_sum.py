@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import pairwise
 from typing import Any, Generic, Protocol, TypeVar
 
@@ -99,24 +100,83 @@ class Ask:
         return self.finish(np.concatenate([self.answer(self.keys[at], self.totals[at].astype(wide)) for at in spans]))
 
 
+@dataclass(frozen=True)
+class AskWithSum:
+    """An ask whose answer needs a small sum over the whole team, and takes it as its first argument.
+
+    Each seat's `part` of that sum goes along with its keys to every owner, so it needs no round of its own.
+    """
+
+    ask: Ask
+    part: Array
+    answer: Callable[[Array, Keys, Array], Array]
+
+    @classmethod
+    def of(
+        cls, keys: Keys, values: Array, part: Array, answer: Callable[[Array, Keys, Array], Array], route_shift: int = 0
+    ) -> "AskWithSum":
+        """As `Ask.of`. The `part` has integers, so that its sum is the same in any order."""
+        return cls(Ask.of(keys, values, partial(answer, part), route_shift), part, answer)
+
+    def pieces(self, starts: Keys) -> list[Piece]:
+        return [[*piece, self.part] for piece in self.ask.pieces(starts)]
+
+    def merged(self, pieces: Sequence[Piece]) -> tuple["AskWithSum", Reply]:
+        ask, reply = self.ask.merged([piece[:-1] for piece in pieces])
+        part = np.sum([piece[-1] for piece in pieces], axis=0)
+        return AskWithSum(replace(ask, answer=partial(self.answer, part)), part, self.answer), reply
+
+    def result(self, replies: Sequence[Array]) -> Array:
+        return self.ask.result(replies)
+
+    def answered(self) -> Array:
+        return self.ask.answered()
+
+
 class AllReduce(Generic[T]):
-    """Does what `Team.agree` does, on the way of other requests. Afterwards, `whole` is all seats' parts merged."""
+    """Does what `Team.agree` does, on the way of other requests. Afterwards, `whole` is all seats' parts merged.
+
+    The parts go to the owner of the lowest keys, and the whole is passed back unopened.
+    """
 
     def __init__(self, part: T, merge: Callable[[list[T]], T]) -> None:
         self.whole, self._merge = merge([part]), merge
 
     def pieces(self, starts: Keys) -> list[Piece]:
-        return [[codec.encode(self.whole, packed=False)]] * (len(starts) + 1)
+        return _Gathered([self.whole], self._merge).pieces(starts)
 
-    def merged(self, pieces: Sequence[Piece]) -> tuple["AllReduce[T]", Reply]:
-        self.whole, askers = self._merge([codec.decode(part) for [part] in pieces]), len(pieces)
-        return self, lambda nothing: [nothing] * askers
+    def merged(self, pieces: Sequence[Piece]) -> tuple[KeyedRequest, Reply]:
+        return _Gathered([], self._merge).merged(pieces)
 
-    def result(self, replies: Sequence[Array]) -> Array:
-        return replies[0]
+    def result(self, replies: Sequence[Any]) -> Array:
+        self.whole = self._merge([codec.decode(replies[0])])
+        return self.answered()
 
     def answered(self) -> Array:
         return np.zeros(0, np.uint8)
+
+
+@dataclass(frozen=True)
+class _Gathered(Generic[T]):
+    """An `AllReduce` on its way. Only the members on the way to its owner have any `part`."""
+
+    part: list[T]
+    merge: Callable[[list[T]], T]
+
+    def pieces(self, starts: Keys) -> list[Piece]:
+        return [self.part, *([] for _ in starts)]
+
+    def merged(self, pieces: Sequence[Piece]) -> tuple[KeyedRequest, Callable[[Any], list[Any]]]:
+        parts = [part for piece in pieces for part in piece]
+        whole = _Gathered([self.merge(parts)] if parts else [], self.merge)
+        askers = len(pieces)
+        return whole, lambda encoded: [encoded] * askers
+
+    def result(self, replies: Sequence[Any]) -> Any:
+        return replies[0]
+
+    def answered(self) -> Any:
+        return codec.encode(self.part[0]) if self.part else None
 
 
 def merge_runs(keys: Keys, ends: Array, values: Array) -> tuple[Keys, Array, Array]:

@@ -2,6 +2,7 @@
 
 import functools
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar, cast, overload
@@ -11,12 +12,12 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.ordering import Keys
 from shoal.collectives import codec
-from shoal.collectives.all_to_all import AllToAll
+from shoal.collectives.all_to_all import AllToAll, Split
 from shoal.collectives.keyed_sum import Answer, Ask, KeyedRequest
-from shoal.collectives.shares import Split, shared
-from shoal.collectives.tree import Branch
-from shoal.collectives.wire import Kind, Post, Wire
-from shoal.runtime.grid import Grid
+from shoal.collectives.passenger import Asks, Passenger, Shared
+from shoal.collectives.star import Star
+from shoal.collectives.wire import Diverged, Kind, Post, Wire, is_balanced
+from shoal.runtime import timeline
 
 __all__ = ["Kind", "LaneError", "Post", "Team", "add"]
 
@@ -24,7 +25,9 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 DIRECT_FROM_KEYS = 10_000
-"""With this many keys from each seat to each other, merging them at a corner costs more than the payloads it saves."""
+"""With this many keys from each seat to each reducer, merging them in a row costs more than the payloads it saves."""
+MOST_SHARES = 128
+"""Each further share thins the work of finishing a sum, but gives every seat one more answer to open."""
 MOST_UNMERGED_BYTES = 16 << 20
 """Arrays are merged as soon as so many wait, so that the root's memory does not grow with its number of children."""
 
@@ -36,25 +39,37 @@ class LaneError(RuntimeError):
 class Team:
     """One seat's view of the team. `lanes` gives the seat of each lane; a seat may hold several or none.
 
-    Each `cores` members in a row are processes of one machine, and have one place on the grid. The root is the first
-    of its machine. The grid is near-square, unless its `width` is given.
+    Each `cores` members in a row are processes of one machine, and have one place in the `star`. The root is the first
+    of its machine. Without a star, all seats reduce.
     """
 
     pools_rows = False
     """Whether Tucker3 is run on the users' own rows, as it is in a central run, and not on their summaries."""
 
     def __init__(
-        self, post: Post, seat: int, lanes: Sequence[int], size: int, root: int, width: int = 0, cores: int = 1
+        self,
+        post: Post,
+        seat: int,
+        lanes: Sequence[int],
+        size: int,
+        root: int,
+        star: Star | None = None,
+        cores: int = 1,
     ) -> None:
         if not all(0 <= member < size for member in (seat, root, *lanes)):
             raise ValueError(f"The seat, the root and every lane's seat must be within the team of {size}.")
         self.seat, self.lanes, self.size, self.root = seat, tuple(lanes), size, root
         self.is_root = seat == root
         self.seconds: dict[str, float] = {}
-        grid = Grid.of(size // cores, width)
-        self._wire = Wire(post, seat, cores)
-        self._grid, self._branch = grid, Branch.of_process(grid, cores, root, seat)
-        self._hops = AllToAll(self._wire, grid)
+        self.skipped = Counter[str]()
+        """How much work each of the job's bounds has left out."""
+        self.passenger: Passenger[Any] | None = None
+        """It rides in the next rounds that suit it."""
+        self._wire, self._star = Wire(post, seat, cores), star or Star.of(size // cores)
+        self._branch, self._hops = self._star.branch(root, seat, cores), AllToAll(self._wire, self._star)
+        self._heads = AllToAll(self._wire, self._star.narrowed(1))
+        homes, children = self._star.homes, self._star.branch(root, root, cores).children
+        self._helpers = [each for each in children if each // cores in (homes[each // cores], root // cores)]
         self._own_lanes = np.flatnonzero(np.array(self.lanes) == seat).astype(np.int32)
 
     @classmethod
@@ -69,8 +84,8 @@ class Team:
 
     @property
     def helpers(self) -> int:
-        """On the root: itself, and the seats of its row and column."""
-        return 1 + len(self._branch.children)
+        """The root, its siblings, and the reducers of its row and column."""
+        return 1 + len(self._helpers)
 
     @property
     def hops(self) -> int:
@@ -80,7 +95,7 @@ class Team:
     @property
     def ownership(self) -> tuple[int, ...]:
         """All that decides which keys this seat owns."""
-        return self.seat, self.size, self._grid.size, self._grid.width
+        return self.seat, self.size, len(self._star.rows), *self._star.reducers
 
     def seat_of(self, name_hash: int) -> int:
         return self.lanes[int(name_hash) % len(self.lanes)]
@@ -94,27 +109,36 @@ class Team:
         outer, self._wire.kind = self._wire.kind, kind
         start = time.perf_counter()
         try:
-            yield
+            with timeline.phase(name):
+                yield
         finally:
             self.seconds[name] = self.seconds.get(name, 0.0) + time.perf_counter() - start
             self._wire.kind = outer
 
-    def collect(self, part: T, merge: Callable[[list[T]], T]) -> T | None:
-        """Merge the seats' parts up the tree, in a fixed order, for the root only. `merge` may get a single part."""
+    def collect(self, part: T, merge: Callable[[list[T]], T], *, is_exact: bool = True) -> T | None:
+        """Merge the seats' parts up the tree, in a fixed order, for the root only. `merge` may get a single part.
+
+        On the root, it also shows that all that has gone before is one run, whichever replicas took part.
+        Unless the merge `is_exact`, its last bits may depend on the processor.
+        """
         self._wire.next_step()
-        parts, their_lanes, unmerged = [part], [self._own_lanes], 0
-        for child in self._branch.children:
+        parts, their_lanes, balance, unmerged = [part], [self._own_lanes], self._wire.balance, 0
+        for payload in self._wire.receive(self._branch.children):
             if unmerged > MOST_UNMERGED_BYTES:
                 parts, unmerged = [merge(parts)], 0
-            lanes, theirs = codec.decode(self._wire.receive(child))
+            lanes, their_balance, theirs = codec.decode(payload)
             their_lanes.append(lanes)
             parts.append(theirs)
+            balance += their_balance
             unmerged += _bytes_of_columns(theirs)
-        merged, lanes = merge(parts), np.concatenate(their_lanes)
-        if self._branch.parent is None:
+        lanes, parent = np.concatenate(their_lanes), self._branch.parent
+        if parent is None:
+            if not is_balanced(balance):
+                raise Diverged("the seats took payloads from replicas that differ")
             self._check_each_once(lanes)
-            return merged
-        self._wire.send(self._branch.parent, self._wire.encode_for(self._branch.parent, [lanes, merged]))
+            return merge(parts)
+        made_of = None if is_exact else codec.encode([balance, part], packed=False)
+        self._wire.send(parent, self._wire.encode_for(parent, [lanes, balance, merge(parts)]), made_of)
         self._wire.flush()
         return None
 
@@ -140,7 +164,7 @@ class Team:
         parent = self._branch.parent
         if self.size == 1:
             return cast(T, value)
-        payload = codec.encode(value) if parent is None else self._wire.receive(parent)
+        payload = codec.encode(value) if parent is None else next(self._wire.receive([parent]))
         for child in reversed(self._branch.children):
             self._wire.send(child, payload)
         self._wire.flush()
@@ -148,7 +172,7 @@ class Team:
 
     def delegate(self, shares: Sequence[T], work: Callable[[T], R]) -> list[R]:
         """`work` on each of the root's shares, one for each of its `helpers`, in two hops. Others get nothing."""
-        helpers, is_helper = self._branch.children, self._branch.parent == self.root
+        helpers, is_helper = self._helpers, self.seat in self._helpers
         if self.is_root:
             own, *theirs = shares
             self._wire.swap(helpers, theirs, ())
@@ -159,13 +183,22 @@ class Team:
 
     def shared(self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R]) -> list[R]:
         """Like `combine`, but the whole is `split` among several seats to finish. Everyone gets each one's answer."""
-        return shared(self._wire, self._grid, part, merge, split, finish)
+        if self.passenger and (ride := self.passenger.boarding(Shared)):
+            ours, theirs = zip(*Shared(part, merge, split, finish).beside(ride).alone(self), strict=True)
+            self.passenger.deliver(list(theirs))
+            return list(ours)
+        return self._sharers.shared(part, merge, split, finish) if self.size > 1 else [finish(merge([part]))]
+
+    @functools.cached_property
+    def _sharers(self) -> AllToAll:
+        width = max(MOST_SHARES // (len(self._star.rows) * self._wire.cores), 1)
+        return AllToAll(self._wire, self._star.narrowed(width))
 
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.
 
         Keys may repeat. `values` has a number or a row for each, and integers widen.
-        Keys with equal `key >> route_shift` meet in one call. Every seat runs `answer`, perhaps on no keys.
+        Keys with equal `key >> route_shift` meet in one call. Each reducer runs `answer`, perhaps on no keys.
         """
         return self.ask(Ask.scrambled(keys, values, answer, route_shift))[0]
 
@@ -174,21 +207,25 @@ class Team:
 
         `in_all` is about how many keys the seats hold between them, and must be the same on each.
         """
-        return self._hops.keyed(asks, is_direct=in_all >= DIRECT_FROM_KEYS * self.size * self._grid.size)
+        if self.passenger and (ride := self.passenger.boarding(Asks)):
+            results = self.ask(*asks, *ride.requests, in_all=in_all)
+            self.passenger.deliver(results[len(asks) :])
+            return results[: len(asks)]
+        return self._hops.keyed(asks, is_direct=in_all >= DIRECT_FROM_KEYS * len(self._star.homes) * self._hops.owners)
 
     def exchange(self, items: Mapping[int, list[T]]) -> list[T]:
         """Hand each list to its seat, and return the items handed to us, in the order of their senders."""
-        return self._hops.exchange(items, False, any)[0]
+        return self._heads.exchange(items, False, any)[0]
 
     def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
-        """Like `combine` in half the hops, for small parts. All seats merge, so `merge` must be exact in any order."""
-        return self._hops.agree(part, merge)
+        """Like `combine` in fewer hops, for small parts. Many seats merge, so `merge` must be exact in any order."""
+        return self._heads.agree(part, merge)
 
     def exchange_and_agree(
         self, items: Mapping[int, list[T]], part: R, merge: Callable[[list[R]], R]
     ) -> tuple[list[T], R]:
         """Both, for the hops and payloads of one."""
-        return self._hops.exchange(items, part, merge)
+        return self._heads.exchange(items, part, merge)
 
     def _check_each_once(self, lanes: Array) -> None:
         times = np.bincount(lanes, minlength=len(self.lanes))

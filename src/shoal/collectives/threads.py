@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from shoal.collectives.star import Star
 from shoal.collectives.team import Post, Team
 
 T = TypeVar("T")
@@ -50,7 +51,7 @@ def run_team(
     work: Callable[[Team], T],
     lanes: Sequence[int] | None = None,
     root: int = 0,
-    width: int = 0,
+    star: Star | None = None,
     cores: int = 1,
 ) -> list[T]:
     """Each seat's answer, with one lane a seat unless `lanes` says otherwise. A seat's error is raised here."""
@@ -60,7 +61,7 @@ def run_team(
     def sit(seat: int) -> T:
         post = _ThreadPost(seat, mailboxes, ended)
         try:
-            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root, width, cores))
+            return work(Team(post, seat, range(size) if lanes is None else lanes, size, root, star, cores))
         finally:
             post.end()
 

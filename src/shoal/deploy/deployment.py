@@ -32,7 +32,7 @@ ORIGIN_FILE = "origin.json"
 class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """All that a new host's folder is made from. `nodes` are today's, and `names_used` counts every one ever made.
 
-    Release 0.1.0 wrote `tokens` and `peer_token` in place of `first_tokens`.
+    An old file has `tokens` and `peer_token` in place of `first_tokens`.
     """
 
     format: Literal[1] = 1

@@ -5,6 +5,7 @@ import contextlib
 import re
 import ssl
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
@@ -14,9 +15,12 @@ from yarl import URL
 
 from shoal.access.revoked import refusing
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
-from shoal.ledger.etcd.gateway import HEADERS
+from shoal.ledger.etcd.checksums import without_checksum
+from shoal.ledger.etcd.gateway import HEADERS, RECOVERY_KEY
 from shoal.ledger.etcd.restart import Report, Waiting
+from shoal.ledger.recovery import LedgerRecovered, Recovery
 from shoal.node.tls import client_context, server_context
+from shoal.runtime.tasks import together
 
 T = TypeVar("T")
 
@@ -36,6 +40,14 @@ class Listed(msgspec.Struct):
 
 class Listing(msgspec.Struct):
     members: list[Listed] = []
+
+
+class _Value(msgspec.Struct):
+    value: bytes
+
+
+class _Values(msgspec.Struct):
+    kvs: list[_Value] = []
 
 
 class LogSyncs(NamedTuple):
@@ -83,10 +95,14 @@ async def reporting(config: EtcdConfig, report: Callable[[], Waiting]) -> AsyncI
 
 
 class Peers:
-    """`barred` has the serial numbers of revoked certificates. A member that shows one is taken to be silent."""
+    """`barred` has the serial numbers of revoked certificates. A member that shows one is taken to be silent.
+
+    This member's ledger is from the `recovery`. A member that has an earlier one is taken to be blank.
+    """
 
     def __init__(self, config: EtcdConfig) -> None:
         self._config, self.barred = config, set[str]()
+        self.recovery = Recovery.kept_in(Path(config.dir))
         self.context = refusing(client_context(config.tls), self.barred)
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.context, force_close=True),
@@ -94,6 +110,28 @@ class Peers:
             timeout=aiohttp.ClientTimeout(total=ANSWER_S),
         )
         self.kept_session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.context), headers=HEADERS)
+
+    async def __aenter__(self) -> "Peers":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.session.close()
+        await self.kept_session.close()
+
+    async def has_same_ledger(self, member: EtcdMember) -> bool:
+        """Raises LedgerRecovered if that member has a later one. It needs a quorum to say."""
+        answer = await self.call_often(member, "kv/range", RECOVERY_KEY, _Values)
+        recovery = Recovery.of(without_checksum(answer.kvs[0].value) if answer.kvs else None)
+        if recovery.number > self.recovery.number:
+            raise LedgerRecovered(recovery)
+        return recovery.number == self.recovery.number
+
+    async def look_for_recovery(self) -> None:
+        async def ask(member: EtcdMember) -> None:
+            with contextlib.suppress(*TROUBLE):
+                await self.has_same_ledger(member)
+
+        await together(map(ask, self._config.others))
 
     async def reports(self) -> dict[str, Report]:
         reports = await asyncio.gather(*map(self.report, self._config.others))
@@ -141,10 +179,18 @@ class Peers:
         try:
             async with self.session.get(member.peer_url + REPORT_PATH) as response:
                 if response.status == 404:  # etcd's own answer
-                    return "running"
-                return msgspec.json.decode(await response.read(), type=Waiting)
+                    return Waiting(None) if await self._runs_replaced_ledger(member) else "running"
+                report = msgspec.json.decode(await response.read(), type=Waiting)
         except TROUBLE:
             return "silent"
+        return report if report.blank or report.recovery >= self.recovery.number else Waiting(None)
+
+    async def _runs_replaced_ledger(self, member: EtcdMember) -> bool:
+        """It names its cluster even if it has no quorum."""
+        if not self.recovery.replaces:
+            return False
+        async with self.session.get(f"{member.peer_url}/members") as response:
+            return int(response.headers.get("X-Etcd-Cluster-ID", "0"), 16) in self.recovery.replaces
 
     async def call(
         self, member: EtcdMember, path: str, request: dict[str, Any], answer: type[T], within_s: float = ANSWER_S

@@ -18,6 +18,7 @@ from shoal.deploy.certificates import LIFETIME
 from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
 from shoal.deploy.etcd_peers import TROUBLE, Peers
 from shoal.ledger.etcd.ledger import EtcdLedger
+from shoal.ledger.guard import Guard
 from shoal.node.tls import serial_of
 from shoal.runtime.tasks import PASSING
 
@@ -52,7 +53,8 @@ class EtcdRevocations:
 
     @contextlib.asynccontextmanager
     async def _ledger_of(self, sources: Sequence[EtcdMember]) -> AsyncIterator[EtcdLedger]:
-        ledger = EtcdLedger([member.client_url for member in sources], self._peers.context)
+        guard = Guard(recovery=self._peers.recovery.number)
+        ledger = EtcdLedger([member.client_url for member in sources], self._peers.context, guard)
         try:
             yield ledger
         finally:

@@ -16,10 +16,12 @@ from shoal.deploy.etcd_integrity import Integrity
 from shoal.deploy.etcd_last_copy import LastCopy
 from shoal.deploy.etcd_leadership import Leadership
 from shoal.deploy.etcd_peers import ANSWER_S, TROUBLE, Peers, reporting
+from shoal.deploy.etcd_recovery import ALONE_FILE, finish_replacing, follow_recovery, forget_recovery
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
 from shoal.ledger.etcd.wal import Position, commit_through, log_position
+from shoal.ledger.recovery import LedgerRecovered, Recovery
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
@@ -28,6 +30,7 @@ from shoal.runtime.syncing import make_folder
 from shoal.runtime.tasks import first_done, first_value
 
 POLL_S = 0.1
+LOOK_EVERY_S, FIRST_LOOK_S = 1.0, 1.0  # for a recovery
 RESTART_S = 1.0
 STOP_GRACE_S = 3.0
 START_S = 15.0
@@ -40,16 +43,21 @@ log = logging.getLogger("shoal.etcd")
 
 def run_member(config: EtcdConfig, trust_disk: bool) -> bool:
     """True if a signal ends it, and False if the member's certificate is revoked."""
+    prepare_to_run_etcd()
+    make_folder(Path(config.dir))
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
+        finish_replacing(Path(config.dir))
+        children = Children()
+        stack.callback(children.close, STOP_GRACE_S)
+        return asyncio.run(_until_stopped(config, children, trust_disk))
+
+
+def prepare_to_run_etcd() -> None:
     etcd_program()
     raise_open_file_limit()
     for variable in list(filter(_would_mislead_etcd, os.environ)):
         del os.environ[variable]
-    make_folder(Path(config.dir))
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(sole_use(Path(config.dir), CommandError(f"the member in {config.dir} is already running")))
-        children = Children()
-        stack.callback(children.close, STOP_GRACE_S)
-        return asyncio.run(_until_stopped(config, children, trust_disk))
 
 
 def _would_mislead_etcd(variable: str) -> bool:
@@ -58,8 +66,7 @@ def _would_mislead_etcd(variable: str) -> bool:
 
 
 async def _until_stopped(config: EtcdConfig, children: Children, trust_disk: bool) -> bool:
-    peers = Peers(config)
-    async with peers.session, peers.kept_session:
+    async with Peers(config) as peers:
         supervising = asyncio.create_task(Supervisor(config, peers, children, trust_disk).supervise())
         for number in STOP_SIGNALS:
             asyncio.get_running_loop().add_signal_handler(number, supervising.cancel)
@@ -76,20 +83,45 @@ class Supervisor:
         self._peers = peers
         self._children = children
         self._trust_disk = trust_disk
-        self._state = Waiting(None)
+        self._state, self._alone = Waiting(None), Path(config.dir, ALONE_FILE)
+        self._process: subprocess.Popen[bytes] | None = None
         self._said, self._has_served = "", asyncio.Event()
         self._stalls, self._serve_by, self._called = 0, 0.0, asyncio.Event()
         self._space, self._integrity = Space(config, peers), Integrity(config, peers)
         self._revocations, self._last_copy = EtcdRevocations(config, peers), LastCopy(config, peers)
 
     async def supervise(self) -> None:
-        await first_done(self._keep_running(), self._revocations.follow())
-        self._say("stopping: this member's certificate has been revoked")
+        while True:
+            try:
+                await first_done(self._peers.look_for_recovery(), timeout_s=FIRST_LOOK_S)
+                await first_done(self._keep_running(), self._revocations.follow(), self._keep_looking_for_recovery())
+                return self._say("stopping: this member's certificate has been revoked")
+            except LedgerRecovered as error:
+                await self._follow(error.recovery)
+
+    async def _keep_looking_for_recovery(self) -> NoReturn:
+        """Members that a recovery has passed over may have a quorum of their own, so it looks even while they serve."""
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            await self._peers.look_for_recovery()
+            if self._alone.exists() and self._has_served.is_set():
+                with contextlib.suppress(*TROUBLE):
+                    if len(await self._peers.voters(self._config.me)) > 1:
+                        self._alone.unlink()
+
+    async def _follow(self, recovery: Recovery) -> None:
+        if self._process and self._process.poll() is None:
+            self._process.kill()
+            await self._until_ended(self._process)
+        await asyncio.sleep(POLL_S)  # for the work that was cancelled to let go of the peer port
+        if aside := follow_recovery(Path(self._config.dir), recovery):
+            self._say(f"the ledger has been recovered without this member, so its own is set aside in {aside}")
+        self._peers.recovery, self._stalls = recovery, 0
 
     async def _keep_running(self) -> None:
         failures, pause_s = 0, 0.0
         while True:
-            self._state = Waiting(await self._position(), failures)
+            self._state = Waiting(await self._position(), failures, recovery=self._peers.recovery.number)
             async with reporting(self._config, lambda: self._state) as self._called:
                 await asyncio.sleep(pause_s)  # long enough for the others to hear of a failure
                 while not (argv := await self._prepare()):
@@ -166,7 +198,8 @@ class Supervisor:
         self._revocations.starting()
         self._integrity.starting()
         self._allow_time()
-        return self._children.start(argv, None)
+        self._process = self._children.start(argv, None)
+        return self._process
 
     def _allow_time(self) -> None:
         turn = self._config.members.index(self._config.me)
@@ -190,13 +223,17 @@ class Supervisor:
         if all_blank(reports):
             reports[self._config.name] = self._state = Waiting(self._state.position, saw_all_blank=True)
         step, reason = without_quorum(self._config.name, reports)
-        if self._trust_disk and not self._state.blank and "silent" in reports.values():
+        if self._alone.exists() and not self._state.blank:
+            step, reason = Step.RESUME, "this member has been recovered, and is the ledger's only one"
+        elif self._trust_disk and not self._state.blank and "silent" in reports.values():
             step, reason = Step.RESUME, "the operator vouches for this disk"
         self._say(f"{'waiting' if step is Step.WAIT else 'starting'}: {reason}")
         if step is Step.WAIT:
             return None
         if step is Step.FOUND:
             self._wipe()
+            forget_recovery(Path(self._config.dir))
+            self._peers.recovery = Recovery()
         return self._argv("new" if step is Step.FOUND else "existing")
 
     def _argv(self, state: Literal["new", "existing"]) -> list[str]:
@@ -214,6 +251,9 @@ class Supervisor:
     async def _join(self, through: EtcdMember) -> list[str] | None:
         await self._revocations.learn([through])
         try:
+            if not await self._peers.has_same_ledger(through):
+                self._say(f"waiting: {through.name} has a ledger that has been replaced by a recovered one")
+                return None
             if await self._may_run_elsewhere(through):
                 self._say("waiting: the others have not called this machine, so its address may lead to another")
                 return None

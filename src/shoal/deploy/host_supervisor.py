@@ -13,7 +13,7 @@ from shoal.deploy.etcd_config import etcd_program
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.heartbeat import DUMP_STACKS, HeartbeatPipe
-from shoal.runtime.signals import FINISH_WITHIN_S, Stopped, stop_on_signals
+from shoal.runtime.signals import FINISH_WITHIN_S, Stopped, stop_on_signals, uninterrupted
 from shoal.runtime.terminal import note
 
 FIRST_PAUSE_S = 1.0
@@ -43,6 +43,7 @@ class Service:
         self.process = children.start([*argv, *(f"--heartbeat={pipe}" for pipe in pipes)], None, pipes)
         self.start_at, self.once = time.monotonic(), ()
 
+    @uninterrupted()
     def kill_if_hung(self) -> None:
         if self.process and self.heartbeat and self.heartbeat.silent_looks() == round(HUNG_AFTER_S / LOOK_EVERY_S):
             note(f"shoal {self.command} has not run its event loop for {HUNG_AFTER_S:.0f} s. Its stacks follow.")

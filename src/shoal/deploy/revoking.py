@@ -6,16 +6,16 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 from yarl import URL
 
 from shoal.access.calls import ListedToken, Revocation
 from shoal.client.cluster import Cluster
 from shoal.client.manifest import FILE_NAME, read_manifest, write_private
+from shoal.deploy import migrations
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_revoked
 from shoal.deploy.deployment import ETCD_FILE, HOSTS, NODE_FILE, ORIGIN_FILE, editing
-from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, read_etcd_config
+from shoal.deploy.etcd_config import EtcdMember, read_etcd_config
 from shoal.deploy.hosts import Host
 from shoal.ledger.etcd.gateway import SURVEY_LASTS_S
 from shoal.ledger.etcd.restart import quorum
@@ -177,13 +177,13 @@ def _leavers_folders(directory: Path, staying: Iterable[Member], is_meant: Calla
 
 def warn_of_exposed(tokens: Iterable[ListedToken]) -> None:
     if exposed := [token.name for token in tokens if token.exposed]:
-        note(f"Every host's folder from release 0.1.0 holds these tokens. Replace and revoke: {', '.join(exposed)}")
+        note(f"The first hosts' folders hold these tokens in the clear. Replace and revoke: {', '.join(exposed)}")
 
 
 async def _retire_member(
     directory: Path, cluster: Cluster, folder: Path, member: EtcdMember, authority: Authority
 ) -> None:
-    _give_member_own_files(folder)
+    migrations.give_member_own_files(folder)
     await _replace_certificates(
         directory, cluster, folder, [MEMBER_FILES], address := address_of(member.client_url), authority
     )
@@ -203,16 +203,6 @@ def _retire(folder: Path) -> None:
 
 
 def remove_node(folder: Path) -> None:
-    _give_member_own_files(folder)
+    migrations.give_member_own_files(folder)
     for name in (FILES.key, FILES.cert, ORIGIN_FILE, NODE_FILE):
         (folder / name).unlink(missing_ok=True)
-
-
-def _give_member_own_files(folder: Path) -> None:
-    """In a folder from 0.1.0, a member shares its node's certificate. The member keeps it."""
-    if (folder / ETCD_FILE).exists():
-        config = read_config(folder / ETCD_FILE, EtcdConfig, "an etcd member's configuration")
-        if config.tls == FILES:
-            shutil.copy(folder / FILES.cert, folder / MEMBER_FILES.cert)
-            shutil.copy(folder / FILES.key, folder / MEMBER_FILES.key)
-            write_private(folder / ETCD_FILE, replace(config, tls=MEMBER_FILES))

@@ -6,6 +6,7 @@ from shoal.runtime.errors import CommandError
 from shoal.windows.settings import LEAST_LANES, Settings
 
 DEFAULT_NODES = 3  # of a cluster on one machine
+QUICK_S = 30  # the time between quick results
 SETTING_FLAGS = {
     "window_s": "--window",
     "every_s": "--every",
@@ -14,8 +15,10 @@ SETTING_FLAGS = {
     "retain_s": "--retain",
     "long_every_s": "--long-every",
     "long_horizon_s": "--long-horizon",
+    "lone_rooms": "--lone-rooms",
     "clock": "--clock",
     "lanes": "--lanes",
+    "exact_ids": "--exact-ids",
 }
 
 

@@ -1,5 +1,6 @@
 """The search for coordinated groups: screen, propose, confirm and judge."""
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -7,29 +8,27 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
-from shoal.detector.chance import sigmas
-from shoal.detector.confirm.bystanders import AddedWords, without_bystanders, without_quoters
+from shoal.detector.confirm.bystanders import AddedWords, near_acts, without_bystanders, without_quoters
 from shoal.detector.confirm.choose import accepted_among, campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
-from shoal.detector.confirm.learn import FEWEST_SAYERS, LEAST_SIGMAS, signatures_of
+from shoal.detector.confirm.learn import signatures_of
+from shoal.detector.confirm.marks import with_marks_only
 from shoal.detector.confirm.match import MatchedMessages, Matcher
-from shoal.detector.confirm.profile import ALONE, FEWEST_MEMBERS, Profile
-from shoal.detector.confirm.rounds import NO_RIDER, Rider, confirm
+from shoal.detector.confirm.raids import LinePosts, Lines, Raid
+from shoal.detector.confirm.rounds import NO_RIDER, Cleared, Rider, matched, verdicts_of
 from shoal.detector.confirm.signature import Signature, Signatures
-from shoal.detector.confirm.split import parts_of
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Found, Verdict
-from shoal.detector.index.tokens import Index, is_address
-from shoal.detector.judge.features import FEATURES, measure
+from shoal.detector.cover import covered, displaced
+from shoal.detector.index.tokens import Index
 from shoal.detector.judge.model import Judge
-from shoal.detector.propose import propose
-from shoal.detector.screen.entries import Entries, screen
+from shoal.detector.judge.verdicts import profile_of, verdicts_on
+from shoal.detector.propose import Seed, propose
+from shoal.detector.screen.entries import Entries, Screened, screen
 from shoal.detector.timing.moments import FEWEST_WAVES
 from shoal.detector.timing.rhythm import Rhythms
 from shoal.detector.timing.tours import Tours
 
-LEAST_TIMING_SCORE = 20.0
-"""Moments are chosen to fit their people, and the score does not pay for that."""
 SHOWN_REJECTIONS = 20
 """So many of the likeliest rejected candidates are kept, and so many of the most conspicuous."""
 NEGLIGIBLE = 0.01
@@ -43,20 +42,54 @@ class Judged(NamedTuple):
     matches: MatchedMessages
     fit: float
     added: AddedWords
+    signatures: Signatures
+    """Those that the candidates were last matched by."""
+    raids: list[Raid]
+    """The further candidates that those are the lines of."""
+
+
+class Candidates(NamedTuple):
+    """The groups, the rejections to show, the model's fit, and the messages that quote a raid."""
+
+    found: list[Found]
+    rejected: list[Found]
+    fit: float
+    quotations: Array = np.zeros(0, np.int64)
+
+
+class Posts(NamedTuple):
+    """This seat's messages that may yet be acts. Once they are known, nobody matters but their senders."""
+
+    marked: MatchedMessages
+    near: Array
+    """As `near_acts` gives them. Each is an act in some candidate."""
+    of_lines: LinePosts
 
 
 class Campaigns:
     """Candidates that are known by their words, and beside them those that are known by their moments or stops."""
 
-    def __init__(self, index: Index, entries: Entries, talk: Array, model: Judge) -> None:
-        self.index, self.rhythms, self._tours = index, Rhythms(index), Tours(index)
-        self._matcher, self._counter, self._judge = Matcher(index, talk), Counter(index, entries), model
-        self.added = AddedWords()
+    def __init__(
+        self, index: Index, entries: Entries, talk: Array, model: Judge, raids: list[Raid] | None = None
+    ) -> None:
+        """Unless the `raids` are given, they are sought among the last signatures."""
+        self.index, self.entries, self.rhythms, self._talk = index, entries, Rhythms(index), talk
+        self._counter, self._judge = Counter(index, entries), model
+        self.added, self.final = AddedWords(), Signatures.of([], len(index.bins))
+        self.raids = raids
 
-    def rider(self, entries: Entries) -> Rider:
+    @cached_property
+    def _matcher(self) -> Matcher:
+        return Matcher(self.index, self._talk)
+
+    @cached_property
+    def _tours(self) -> Tours:
+        return Tours(self.index)
+
+    def rider(self) -> Rider:
         if not self.index.seeks_moments:
             return NO_RIDER
-        moments = self.rhythms.rider(explained=_in_waves(self.index, entries))
+        moments = self.rhythms.rider(explained=_in_waves(self.index, self.entries))
         return moments._replace(routes=self._tours.routes(), casts=self._tours.casts)
 
     def match(self, signatures: Signatures) -> MatchedMessages:
@@ -69,9 +102,25 @@ class Campaigns:
         toured = self._tours.match(signatures.take(by_stops))
         return MatchedMessages.joined([(by_words, worded), (by_ticks, timed), (by_stops, toured)])
 
-    def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages:
-        matches, self.added = without_quoters(self.index, matches, signatures, self._matcher, team)
-        return matches
+    def match_words(self, signatures: Signatures) -> MatchedMessages:
+        """The same, but nobody matches a candidate that has no words."""
+        by_words, others = np.flatnonzero(~signatures.by_ticks), np.flatnonzero(signatures.by_ticks)
+        nobody = MatchedMessages.of([others[:0]] * len(others))
+        return MatchedMessages.joined([(by_words, self._matcher.match(signatures.take(by_words))), (others, nobody)])
+
+    def posts(self, matches: MatchedMessages, signatures: Signatures) -> Posts:
+        marked = with_marks_only(self.index, matches, signatures)
+        near = near_acts(self.index, marked, signatures, self._matcher)
+        return Posts(marked, near, LinePosts.of(self.index, signatures, self._matcher))
+
+    def cleared(self, posts: Posts, signatures: Signatures, team: Team) -> Cleared:
+        """The candidates to judge: these without their bystanders, and after them the raids that they are lines of."""
+        lines = Lines(self.index, signatures, posts.of_lines)
+        matches, self.added = without_quoters(self.index, posts.marked, signatures, posts.near, team, lines.sums)
+        self.final, self.raids = signatures, lines.raids() if self.raids is None else self.raids
+        count, raiders = len(signatures.key), lines.acts_of(self.raids, matches, self.added.originals)
+        every = MatchedMessages.joined([(np.arange(count), matches), (count + np.arange(len(self.raids)), raiders)])
+        return every, signatures.with_raids([raid.size for raid in self.raids])
 
     def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""
@@ -92,63 +141,47 @@ class Campaigns:
         """People who were found by their moments may turn out to have words of their own."""
         if counts.on_tour:
             return [self._tours.signature(counts.trait_words, counts.sums.members)]
-        by_words = signatures_of(self._profile(counts), rounds_left) if rounds_left or not counts.by_ticks else []
+        has_words = rounds_left or not counts.by_ticks
+        by_words = signatures_of(profile_of(counts, self.index, learning=True), rounds_left) if has_words else []
         return by_words + (self.rhythms.signatures(counts, last=not rounds_left) if counts.by_ticks else [])
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
-        large = (one for one in tallies if one.sums.members >= FEWEST_MEMBERS and one.sums.sampled_members)
-        profiles = [one for one in map(self._profile, large) if _beats_chance(one)]
-        features = np.array([measure(one) for one in profiles], np.float32).reshape(len(profiles), len(FEATURES))
-        probabilities = self._judge.probabilities(features).tolist()
-        return list(map(self._verdict, profiles, probabilities, features))
-
-    def _verdict(self, profile: Profile, probability: float, features: Array) -> Verdict:
-        if probability < self._judge.threshold:
-            return Verdict.of(profile, _pattern(profile), probability, features, divisible=False).abridged()
-        divisible = not profile.tally.by_ticks and len(parts_of(profile)) > 1
-        return Verdict.of(profile, _pattern(profile), probability, features, divisible=divisible).accepted(profile)
-
-    def _profile(self, counts: Tally) -> Profile:
-        return Profile.of(counts, self.index, FEWEST_SAYERS, LEAST_SIGMAS)
+        raids = dict(enumerate(self.raids or (), len(self.final.key)))
+        worth_judging = [one for one in tallies if not one.is_raid or raids[one.candidate].is_more_than_a_line(one)]
+        verdicts = verdicts_on(worth_judging, self.index, self._judge)
+        return [one._replace(is_one_crew=one.is_raid and raids[one.candidate].is_one_crew) for one in verdicts]
 
 
-def _beats_chance(profile: Profile) -> bool:
-    if profile.tally.on_tour and len(profile.tally.texts.text) < FEWEST_MEMBERS:  # notices, or a crowd's greetings
-        return False
-    if profile.tally.by_ticks:
-        return profile.score >= LEAST_TIMING_SCORE
-    return bool(len(profile.words) and profile.score > 0) and not _repeat_by_chance(profile)
+class LastMatching(NamedTuple):
+    """The candidates before they are judged, and the fit of the model that proposed them."""
+
+    candidates: Campaigns
+    posts: Posts
+    signatures: Signatures
+    fit: float
+
+    def judged(self, team: Team) -> Judged:
+        candidates, verdicts, matches = self.candidates, list[Verdict](), self.posts.marked
+        if len(self.signatures.key):
+            with team.phase("confirm", "evidence"):
+                matches, signatures = candidates.cleared(self.posts, self.signatures, team)
+                verdicts = verdicts_of(candidates, matches, signatures, team)
+        return Judged(verdicts, matches, self.fit, candidates.added, candidates.final, candidates.raids or [])
 
 
-def _repeat_by_chance(profile: Profile) -> bool:
-    """Whether the members are only those of a crowd who happen to have said its one plain word again.
-
-    If all its uses fell on users at random, a known number of pairs of them would fall on the same user.
-    """
-    sums = profile.tally.sums
-    if profile.own_words >= ALONE or is_address(profile.words).any() or sums.others < sums.acts:
-        return False
-    pairs = sums.acts * (sums.acts / sums.members - 1) / 2
-    by_chance = sigmas(pairs, (sums.acts + sums.others) ** 2 / 2, 1 / profile.index.totals.users) < LEAST_SIGMAS
-    return bool(profile.tally.typical_acts >= 2 and by_chance)
-
-
-def _pattern(profile: Profile) -> str:
-    if profile.tally.by_ticks:
-        return "timing"
-    if profile.copied and (profile.brief or profile.tally.typical_acts < 2):
-        return "flood"
-    return "lockstep" if profile.recurs else "steady"
+def last_matching(index: Index, model: Judge, team: Team, screened: Screened | None = None) -> LastMatching:
+    with team.phase("screen", "counts"):
+        entries, talk, scripts = screened or screen(index, team)
+    seeds, fit = propose(index, entries, team)
+    seeds += [Seed(script.messages, script.accounts) for script in scripts]
+    with team.phase("confirm", "evidence"):
+        candidates = Campaigns(index, entries, talk, model)
+        matches, signatures = matched(candidates, seeds, team, candidates.rider())
+        return LastMatching(candidates, candidates.posts(matches, signatures), signatures, fit)
 
 
 def judged(index: Index, model: Judge, team: Team) -> Judged:
-    with team.phase("screen", "counts"):
-        entries, talk = screen(index, team)
-    seeds, fit = propose(index, entries, team)
-    with team.phase("confirm", "evidence"):
-        candidates = Campaigns(index, entries, talk, model)
-        verdicts, matches = confirm(candidates, seeds, team, candidates.rider(entries))
-        return Judged(verdicts, matches, fit, candidates.added)
+    return last_matching(index, model, team).judged(team)
 
 
 def _in_waves(index: Index, entries: Entries) -> Array:
@@ -162,25 +195,30 @@ def _nearness(verdict: Verdict) -> tuple[float, float]:
     return max(verdict.probability, NEGLIGIBLE), verdict.score / verdict.size
 
 
-def campaigns(
-    index: Index, verdicts: list[Verdict], matches: MatchedMessages, added: AddedWords, threshold: float
-) -> tuple[list[Found], list[Found]]:
-    """The groups, and the rejected candidates that are `worth_showing`."""
-    accepted = campaigns_of(accepted_among(verdicts, threshold))
-    doubted = sorted((one for one in verdicts if one.probability < threshold), key=_nearness, reverse=True)
-    rejected = distinct_groups(doubted, before=[part for parts in accepted for part in parts])
+def campaigns(index: Index, judged: Judged, threshold: float, team: Team, left_out: int = 0) -> Candidates:
+    """A collective operation. The groups with their figures, and the rejected candidates that are `worth_showing`.
+
+    A thinned search has `left_out` so many users, whom the matches have and the verdicts' sizes lack.
+    """
+    verdicts, matches, added = judged.verdicts, judged.matches, judged.added
 
     def acts_of(verdict: Verdict) -> Array:
         acts = matches.acts_of(verdict.candidate)
-        for other in verdict.without:
-            acts = acts[~np.isin(index.user[acts], index.user[matches.acts_of(other)])]
-        if verdict.rejected:
-            return acts
         return added.with_padded(verdict.candidate, without_bystanders(index, verdict, acts))
 
-    groups = accepted + [[rejected[at]] for at in worth_showing(rejected)]
-    each = [found(parts, list(map(acts_of, parts))) for parts in groups]
-    return each[: len(accepted)], each[len(accepted) :]
+    accepted = accepted_among(verdicts, threshold)
+    chosen = [found(parts, list(map(acts_of, parts))) for parts in campaigns_of(accepted)]
+    sizes = np.array([one.verdict.size for one in chosen], np.int64)
+    sizes += sizes * left_out // max(sizes.sum(), 1)
+    with team.phase("describe", "evidence"):
+        wholes = [(one, acts_of(one)) for one in displaced(accepted, chosen)]
+        groups = covered(index, chosen, sizes, wholes, matches, team)
+    doubted = (one for one in verdicts if one.probability < threshold and not one.is_raid)
+    rejected = distinct_groups(
+        sorted(doubted, key=_nearness, reverse=True), before=[part for group in groups for part in group.parts]
+    )
+    shown = [found([rejected[at]], [matches.acts_of(rejected[at].candidate)]) for at in worth_showing(rejected)]
+    return Candidates(groups, shown, judged.fit, added.quotations)
 
 
 def worth_showing(rejected: list[Verdict]) -> list[int]:

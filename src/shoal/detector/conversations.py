@@ -9,14 +9,14 @@ from dataclasses import replace
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, firsts
+from shoal.arrays.runs import distinct, firsts, ranges
 from shoal.collectives.team import Team
 from shoal.detector.confirm.choose import best_first, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.learn import key_of
 from shoal.detector.confirm.match import MatchedMessages, fixed
 from shoal.detector.confirm.profile import COSTLY_WORDS, RAREST, WORD_COST, Profile
-from shoal.detector.confirm.rounds import confirm
+from shoal.detector.confirm.rounds import matched, verdicts_of
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.confirm.tally import Tally
 from shoal.detector.confirm.verdict import Found, Verdict
@@ -71,17 +71,13 @@ class _Conversations:
         ]
         return MatchedMessages.of([acts for acts, _ in each], [evidence for _, evidence in each])
 
-    def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages:
-        """Whoever answers a conversation is part of it."""
-        return matches
-
     def _match(self, words: Array, weights: Array, base: float, least: float) -> tuple[Array, int]:
         index, users = self.index, len(self.index.activity)
         at, lengths = index.find(words)
         user = index.user[message_of(index.tokens[at])]
         evidence = np.bincount(user, np.repeat(weights, lengths), users) + base * index.activity
         member = (evidence > least) & (np.bincount(user, minlength=users) >= 2)
-        return np.flatnonzero(member[index.user]), int(fixed(evidence[member]).sum())
+        return _messages_of(index, np.flatnonzero(member)), int(fixed(evidence[member]).sum())
 
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]:
         return [
@@ -108,16 +104,18 @@ def conversations(index: Index, question: Question, team: Team) -> tuple[list[Fo
     draw = mixed(index.table.id[index.row] + index.table.text[index.row]) % index.activity[index.user].astype(np.uint64)
     with team.phase("index", "counts"):
         sample = Index.of(index.table.take(index.row[kept := np.flatnonzero(draw < SAMPLED_OF_A_USER)]), question, team)
+    team.skipped["conversation_messages"] += index.totals.messages - sample.totals.messages
     subgroups, fit = _subgroups(sample, team)
-    theirs = (np.isin(index.user, distinct(index.user[kept[sample.row[one.acts]]])) for one in subgroups)
-    return [replace(one, acts=np.flatnonzero(acts)) for one, acts in zip(subgroups, theirs, strict=True)], fit
+    members = (distinct(index.user[kept[sample.row[one.acts]]]) for one in subgroups)
+    return [replace(one, acts=_messages_of(index, users)) for one, users in zip(subgroups, members, strict=True)], fit
 
 
 def _subgroups(index: Index, team: Team) -> tuple[list[Found], float]:
     entries = _distinctive(index)
     seeds, fit = propose(index, entries, team, FAINT)
     with team.phase("confirm", "evidence"):
-        verdicts, matches = confirm(_Conversations(index, entries), [_whole(index, seed) for seed in seeds], team)
+        matches, signatures = matched(model := _Conversations(index, entries), [_whole(index, e) for e in seeds], team)
+        verdicts = verdicts_of(model, matches, signatures, team) if len(signatures.key) else []
     return [found([one], [matches.acts_of(one.candidate)]) for one in distinct_groups(best_first(verdicts))], fit
 
 
@@ -138,4 +136,9 @@ def _distinctive(index: Index) -> Entries:
 
 def _whole(index: Index, seed: Seed) -> Seed:
     """All the messages of the seed's users."""
-    return Seed(np.flatnonzero(np.isin(index.user, distinct(index.user[seed.messages]))), seed.size)
+    return Seed(_messages_of(index, distinct(index.user[seed.messages])), seed.size)
+
+
+def _messages_of(index: Index, users: Array) -> Array:
+    """The users must ascend. A busy room has thousands of candidates, so this must not go over all messages."""
+    return ranges(index.user.searchsorted(users.astype(index.user.dtype)), index.activity[users])

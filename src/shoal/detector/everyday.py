@@ -42,13 +42,30 @@ GRAMMAR = frozenset(
 
 
 def is_everyday(words: Array) -> Array:
-    known = _listed()
+    return _is_among(_listed("everyday.txt"), words)
+
+
+def is_plain(words: Array) -> Array:
+    """Whether each is everyday, or else in a small dictionary, as "pancake" is. Anybody might say such a word."""
+    return np.asarray(is_everyday(words) | _is_among(_listed("dictionary.txt"), words))
+
+
+def _is_among(known: Array, words: Array) -> Array:
     return np.asarray(known.take(np.searchsorted(known, words), mode="clip") == words)
 
 
+def plain_hashes() -> Array:
+    """The keyword hashes of the dictionary's words, in no order."""
+    return _hashes("dictionary.txt")
+
+
 @functools.cache
-def _listed() -> Array:
-    lines = resources.files(__package__).joinpath("everyday.txt").read_text().splitlines()
+def _listed(file: str) -> Array:
+    return np.sort(word_of(_hashes(file)))
+
+
+def _hashes(file: str) -> Array:
+    lines = resources.files(__package__).joinpath(file).read_text().splitlines()
     english = (word for line in lines if not line.startswith("#") for word in line.split())
     words = chain(english, OF_CHAT, HOSTS, map(str, _NUMBERS), map(chr, _EMOJI))
-    return np.sort(word_of(np.fromiter(map(keyword_hash, words), np.uint64)))
+    return np.fromiter(map(keyword_hash, words), np.uint64)

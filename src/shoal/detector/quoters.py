@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.collectives.keyed_sum import KeyedRequest
 from shoal.collectives.team import Team
 from shoal.detector.confirm.profile import ALIKE, FEWEST_MEMBERS, LONG_TEXT, MINORITY
 from shoal.detector.confirm.tally import FEW_LINES
@@ -32,11 +33,16 @@ class Quoters(NamedTuple):
     is_quotation: Array
     is_prompt: Array
     is_padder: Array
+    is_author: Array
+    """Whether they wrote the line that the others replay."""
 
 
-def quoters(posts: ActorPosts, team: Team) -> Quoters:
-    """A collective operation. Whoever posted seldom is out if their words or talk set them apart from the core."""
-    script, of_actor, of_post = script_of(posts, team), posts.candidate, posts.candidate[posts.actor]
+def quoters(posts: ActorPosts, team: Team, *riders: KeyedRequest) -> Quoters:
+    """A collective operation. Whoever posted seldom is out if their words or talk set them apart from the core.
+
+    The `riders` are other sums, which travel with its first.
+    """
+    script, of_actor, of_post = script_of(posts, team, *riders), posts.candidate, posts.candidate[posts.actor]
     core, is_silent = RaidCore.of(posts, script, team), posts.other_talk == 0
     has_script = script.held >= np.maximum(LONG_TEXT, ALIKE * core.held / np.maximum(core.read, 1))[of_post]
     adds = script.added > (_most_words(core.added) + core.is_varied)[of_post]
@@ -62,7 +68,7 @@ def quoters(posts: ActorPosts, team: Team) -> Quoters:
     is_prompt = posts.at_home & (posts.last_second <= core.last_second[of_actor] + PROMPT_S)
     is_author = (2 * core.replayers > core.everybody)[of_actor] & (posts.posts == 1) & posts.has_one_room
     is_out = answers | is_talker & ~is_padder | is_late | is_author
-    return Quoters(is_out, is_quotation, is_quotation & is_prompt, is_padder)
+    return Quoters(is_out, is_quotation, is_quotation & is_prompt, is_padder, is_author)
 
 
 def _is_unlike_repeaters(posts: ActorPosts, has_own_text: Array, repeaters: Array) -> Array:

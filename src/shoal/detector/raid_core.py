@@ -9,7 +9,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts
-from shoal.collectives.keyed_sum import AllReduce, Ask
+from shoal.collectives.keyed_sum import AllReduce, Ask, KeyedRequest
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, MINORITY, MOST
 from shoal.detector.confirm.tally import FEW_LINES, keys_of
@@ -147,7 +147,7 @@ class RaidCore(NamedTuple):
         return np.asarray(self.added[1:].any(0))
 
 
-def script_of(posts: ActorPosts, team: Team) -> RaidText:
+def script_of(posts: ActorPosts, team: Team, *riders: KeyedRequest) -> RaidText:
     """The core is those who post nothing but what nearly everybody's post holds. Failing five of them, it is those who
     post again and again, then those who say nothing else, and at last everybody.
     """
@@ -158,7 +158,8 @@ def script_of(posts: ActorPosts, team: Team) -> RaidText:
     sizes = AllReduce(posts.of_actors(*kinds), add)
     said = kinds.T[actor] & (firsts(word) | firsts(actor))[:, None]
     words, pasting = keys_of(of_token, word), Pasting(posts.tokens, posts.second[posts.actor])
-    voices, sources, _ = team.ask(Ask.scrambled(words, said, _whole), pasting.sources(words, said[:, 0]), sizes)
+    asks = Ask.scrambled(words, said, _whole), pasting.sources(words, said[:, 0])
+    voices, sources, *_ = team.ask(*asks, sizes, *riders)
     by_all, by_copiers, by_repeaters, by_silent, by_visitors = voices.T
     actors, copiers, repeaters, silent, visitors = sizes.whole
 

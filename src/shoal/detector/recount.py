@@ -9,7 +9,7 @@ import numpy as np
 import scipy.sparse
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, matches
+from shoal.arrays.runs import distinct, is_in, matches
 from shoal.collectives.team import Team, add
 from shoal.detector.describe import rates_of
 from shoal.detector.figures import figures_of
@@ -71,7 +71,7 @@ class Recount:
         self._by_everyone += np.bincount(word, minlength=width)
 
         names = stable_hashes(table.names)
-        is_members = np.isin(names, self._people)[table.user]
+        is_members = is_in(names, self._people)[table.user]
         theirs = np.flatnonzero(is_members[row])
         person = np.searchsorted(self._people, names)[table.user[row[theirs]]]
         self._by_members += self._belongs @ _marked(person, word[theirs], (len(self._people), width))
@@ -91,7 +91,7 @@ class Recount:
         """These members' acts in these finds, each once."""
         acts = Acts(*map(np.concatenate, zip(*(self._acts[at] for at in finds), strict=True)))
         once = np.unique(acts.message, return_index=True)[1]
-        once = once[np.isin(acts.person[once], members)]
+        once = once[is_in(acts.person[once], members)]
         return Acts(*(column[once] for column in acts))
 
     def groups(self, start: int, end: int) -> list[Group]:

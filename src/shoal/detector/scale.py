@@ -1,5 +1,6 @@
 """From screened entries to the tensor that Tucker3 sees."""
 
+import math
 from functools import partial
 from typing import NamedTuple
 
@@ -10,15 +11,16 @@ from shoal.arrays.runs import firsts, runs
 from shoal.collectives.keyed_sum import Ask
 from shoal.collectives.team import Team
 from shoal.detector.company import in_company
+from shoal.detector.confirm.signature import FLOOD
 from shoal.detector.index.bins import BIN_BITS, FINEST_S
 from shoal.detector.index.tokens import Index
 from shoal.detector.screen.entries import FULL_WEIGHT, Entries
 from shoal.detector.screen.marks import FEWEST_USERS
 from shoal.tucker.tensor import Sparse
 
-_ENTRY = 16 * FULL_WEIGHT
+ENTRY = 16 * FULL_WEIGHT
 """The mass of one entry of full weight."""
-USER_FLOOR, CELL_FLOOR = 2 * _ENTRY, 6 * _ENTRY
+USER_FLOOR, CELL_FLOOR = 2 * ENTRY, 6 * ENTRY
 """Added to a user's and a cell's mass before scaling, so that a few stray entries make a weak component."""
 
 MOST_REPEATS = 2
@@ -26,7 +28,7 @@ MOST_REPEATS = 2
 SLOW_REPEATS = 4
 """The same for entries in no burst, in a range of wider bins than the finest: they are all that a slow campaign has.
 A shorter range would only gain thousands of people's subjects as seeds."""
-FULL_CELL = 256 * _ENTRY
+FULL_CELL = 256 * ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
 _UNIT = 1024
@@ -35,16 +37,17 @@ _IN_COMPANY, _ALONE = 1, 2
 
 class Floors(NamedTuple):
     """The least energy of a component, in all and beside its strongest keyword; and what a keyword must promise, with
-    other keywords and without.
+    other keywords and without. A component with as many users as a `flood` is not sliced by smaller ones.
     """
 
     component: float
     breadth: float
     keyword: float
     lone_keyword: float
+    flood: float = math.inf
 
 
-CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08)
+CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08, flood=FLOOD)
 """For screened entries. A tight group's component has up to 1, and a minority of one room's regulars about 0.04."""
 FAINT = Floors(component=0.00351, breadth=0.00121, keyword=0.002, lone_keyword=0.003)
 """For unscreened entries, where a subject is a small part of what its people say, and has several words."""
@@ -76,10 +79,10 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     times = np.diff(pairs, append=len(word)).astype(np.int32)
     repeats, most = _repeats(pairs, times, bin_), np.full(len(word), SLOW_REPEATS if long_range else MOST_REPEATS, "u1")
     most[timed] = MOST_REPEATS
-    mass = np.floor(_ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * entries.weight / repeats) + 1
+    mass = np.floor(ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * entries.weight / repeats) + 1
     of_pair = np.add.reduceat(mass, pairs)
     own = np.bincount(user[pairs], of_pair, len(index.activity))
-    user_total = np.repeat((own + _ENTRY * np.sqrt(index.activity) + USER_FLOOR)[user[pairs]], times)
+    user_total = np.repeat((own + ENTRY * np.sqrt(index.activity) + USER_FLOOR)[user[pairs]], times)
     weight = entries.weight / FULL_WEIGHT
     filled = mass * weight**2 / user_total
     columns = mass, filled * np.repeat(own[user[pairs]], times), filled * np.repeat(of_pair, times), new_user

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec import UNSET
 
 from shoal.arrays import Array
 from shoal.detector.confirm.profile import LONG_TEXT, PHRASE, RARE, SAME_SCRIPT
@@ -165,15 +166,16 @@ def _group(campaign: _Stitched) -> Group:
     clearest = max(sides[0] or sides[1], key=lambda group: (patterns[group.pattern], group.score))
     return msgspec.structs.replace(
         clearest,
-        reasons=[f"{_extent(clearest)}: {reason}" for reason in clearest.reasons],
+        reasons=[f"{extent_of(clearest)}: {reason}" for reason in clearest.reasons],
         members=sorted(campaign.members),
         keywords=_keywords(groups),
+        run_on_links=sorted({link for group in groups for link in group.run_on_links or ()}) or UNSET,
         rooms=[room for room, _ in rooms.most_common(SHOWN_ROOMS)],
         score=round(sum(group.score for group in groups), 1),
     )
 
 
-def _extent(find: Group) -> str:
+def extent_of(find: Group) -> str:
     """What one find's reasons are true of."""
     return f"Where it is clearest, with {len(find.members):,} members and {find.messages:,} messages"
 

@@ -86,7 +86,8 @@ class SuspectNotes:
         lot = (mixed(stable_hashes(self._numbers)) % np.uint64(_LOTS)).view(np.int64)
         rank = (_GRADES - 1 - grade) * (_LOTS // _GRADES) + lot % (_LOTS // _GRADES)
         suspects, left = fitting(rank, grade > 0, SUSPECTS_SHARE * most_weight)
-        others, _ = fitting(lot, ~suspects, round(left + (1 - SUSPECTS_SHARE) * most_weight))
+        others, unused = fitting(lot, ~suspects, round(left + (1 - SUSPECTS_SHARE) * most_weight))
+        team.skipped["slow_messages"] += whole - most_weight + int(unused) if whole > most_weight else 0
         return frozenset(compress(self._numbers, (suspects | others).tolist()))
 
     def _graded(self, notes: Array, share: Array, strangers_share: float, team: Team) -> tuple[Array, Array]:

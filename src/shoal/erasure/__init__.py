@@ -1,1 +1,1 @@
-"""Erasing one person from a running cluster. docs/erasing.md says what changes, and why each step is safe."""
+"""Erasing one person from a running cluster. docs/internals/erasure.md says what changes."""

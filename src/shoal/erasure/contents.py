@@ -11,19 +11,20 @@ from shoal.casework.case_json import case_from
 from shoal.casework.case_store import packed_case
 from shoal.casework.erasing import case_without
 from shoal.casework.member_list import MemberList
+from shoal.casework.verdicts.entries import decode_segment
 from shoal.native import blobs
 from shoal.refresh.archive.entries import Published
 from shoal.refresh.archive.erasing import ResealedWindows, published_without
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.result import Result
 from shoal.windows.erasures import Erased
-from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, rows_of, tags_of
+from shoal.windows.rows import are_sent, rows_of, tags_of
 from shoal.windows.seal.contents import records_in, stored
 from shoal.windows.settings import Window
 
 
 class Thinned(NamedTuple):
-    """A window's object, and how many messages or aliases it has lost."""
+    """A window's object, and how many messages, joins, parts or aliases it has lost."""
 
     blob: bytes
     lost: int
@@ -38,8 +39,7 @@ def of_window(blob: bytes, window: Window, erased: Erased) -> Thinned | None:
 
 
 def _counted(records: bytes) -> int:
-    tags = tags_of(records, rows_of(records))
-    return int(((tags == MESSAGE_TAG) | (tags == ALIAS_TAG)).sum())
+    return int(are_sent(tags_of(records, rows_of(records))).sum())
 
 
 def of_result(blob: bytes, erased: Erased, resealed: ResealedWindows) -> bytes | None:
@@ -52,7 +52,7 @@ def predates(blob: bytes, erased: Erased) -> bool:
     published = msgspec.json.decode(zstandard.decompress(blob), type=Published)
     result = msgspec.json.decode(published.result, type=Result)
     named = [(each.user, result.end) for each in result.capped.loudest]
-    named += [(name, result.end) for group in result.groups for name in group.members]
+    named += [(name, result.end) for name in result.members]
     named += [(name, result.start) for track in result.tracking.values() for name in track.left]
     for known in msgspec.json.decode(published.memory, type=Memory).groups:
         named += [(name, seen.end) for seen in known.appearances for name in known.roster(seen)]
@@ -67,6 +67,11 @@ def of_audit(blob: bytes, erased: Erased) -> bytes | None:
 def of_member_list(blob: bytes, number: int, erased: Erased) -> bytes | None:
     member_list = msgspec.json.decode(zstandard.decompress(blob), type=MemberList)
     return None if (left := member_list.without(erased)) == member_list else packed_case(left, number)
+
+
+def of_segment(blob: bytes, number: int, erased: Erased) -> bytes | None:
+    segment = decode_segment(zstandard.decompress(blob))
+    return None if (left := segment.without(erased)) == segment else left.packed(number)
 
 
 def of_case(

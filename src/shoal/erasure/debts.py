@@ -20,7 +20,6 @@ from shoal.windows.keeper import Keeper
 from shoal.windows.store.lost import LOST
 
 DEBTS = "owed/"
-DEBTS_LEVEL = 6  # a node of release 0.5.0 would pay none
 LOOK_EVERY_S, LONGEST_PAUSE_S = 5.0, 3600.0
 
 

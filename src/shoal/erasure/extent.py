@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from shoal.casework.speakers import WhoSpoke, message_count
 from shoal.identity.clocks import AGREE_S
-from shoal.identity.events import SAME_EVENT_S
 from shoal.identity.holders import Identity
-from shoal.identity.names import former_holder
+from shoal.identity.names import SAME_EVENT_S, former_holder
 from shoal.records.lifetime import Lifetime
-from shoal.records.record import Alias, stable_hash
+from shoal.records.record import Alias, fold, stable_hash
 from shoal.windows.erasures import FAR, Erasure, Stretch
 
 
@@ -42,7 +41,7 @@ def extent_of(
     times = [max(each.ts, each.saved_at) for each in said] + [each.ts for each in copies]
     times += [each.ts for each in holders.aliases if each.user in names]
     shown = {holders.shown(who), *([former_holder(who.name, who.until)] if who.until < math.inf else [])} - {who.name}
-    words = names | also | {each.nick for each in said if each.nick}
+    words = set(map(fold, names | also | {each.nick for each in said if each.nick}))
     of_shared = [*(each for each in aliases if each.user not in own), *copies]
     erasure = Erasure(
         number=number,
@@ -58,6 +57,7 @@ def extent_of(
         shown=frozenset(map(stable_hash, shown)),
         words=frozenset(map(stable_hash, words)),
         lengths=frozenset(map(len, words)),
+        folded_names=frozenset(stable_hash(fold(name)) for name in names if fold(name) != name),
         sightings={},
     )
     theirs = {each.hashed for each in said}  # by whole seconds, since only a second's first copy may have been read
@@ -70,9 +70,9 @@ def extent_of(
 
 
 def of_nobody(number: int, now: float) -> Erasure:
-    """No name has a capital."""
+    """No name has both a capital and a space at its end."""
     return replace(
-        extent_of(Identity("Nobody"), WhoSpoke([], [], Lifetime(0), 0), set(), number, now), found_nobody=True
+        extent_of(Identity("Nobody "), WhoSpoke([], [], Lifetime(0), 0), set(), number, now), found_nobody=True
     )
 
 
@@ -101,6 +101,7 @@ def joined(first: Erasure, more: Erasure, until: float) -> Erasure:
         shown=first.shown | more.shown,
         words=first.words | more.words,
         lengths=first.lengths | more.lengths,
+        folded_names=first.folded_names | more.folded_names,
         unlisted=first.unlisted | (more.unlisted - more.still_listed),
         also=first.also | more.also,
         but=first.but | more.but,

@@ -18,9 +18,9 @@ from shoal.erasure.extent import joined
 from shoal.erasure.mentions import MentionReader
 from shoal.erasure.people import People
 from shoal.identity.holders import Identity
-from shoal.identity.names import as_shown, founding_name, held_until
+from shoal.identity.names import founding_name, held_until
 from shoal.ledger.interface import Ledger
-from shoal.records.record import Alias, stable_hash, stable_hashes
+from shoal.records.record import Alias, fold, stable_hash, stable_hashes
 from shoal.refresh.archive.freed import freeings_of
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.tables import TooLarge
@@ -36,14 +36,13 @@ class InDoubt(Exception):
 
 
 class Request(NamedTuple):
-    """Whoever held the folded name `at` that time, or else its only holder."""
+    """Whoever held the name `at` that time, or else its only holder."""
 
     name: str
     at: float | None
 
     @classmethod
-    def of(cls, typed: str, at: float | None) -> "Request":
-        shown = as_shown(typed)
+    def of(cls, shown: str, at: float | None) -> "Request":
         return cls(founding_name(shown), held_until(shown) if at is None else at)
 
     @property
@@ -100,12 +99,12 @@ class Finder:
 
     async def find(self, asked: Request, number: int, now: float) -> Subject:
         """Raises InDoubt, or RetryLater if something that may name them cannot be read."""
-        search = _Search(self.new_survey(), MentionReader(self._archive, self._casework.cases), self._ledger)
+        search = _Search(self.new_survey(), MentionReader(self._archive, self._casework), self._ledger)
         request = asked.hashed
         if (bare := asked.name.strip()) not in ("", asked.name) and not (await search.about({asked.name})).named(
             asked.name
         ):
-            asked = asked._replace(name=bare)  # as it was saved; only releases up to 0.4.0 kept the spaces
+            asked = asked._replace(name=bare)  # as it was saved; only old records have the spaces
         who, spared = await self._meant(asked, search)
         people, aliases_since = await search.all_of(who), search.survey.aliases_since
         noted = await freeings_of(self._ledger, [who.name])
@@ -116,7 +115,8 @@ class Finder:
         if is_old and (doubt or not self._has_aliases_from(asked.at or 0, people)):
             search.survey.learn([Alias(who.name, aliases_since, who.name)])  # it may have changed hands since
             people = await search.all_of(who := who._replace(until=aliases_since))
-        allowlist = await self._casework.decisions.allowlist()
+        last_move = max((search.survey.last_moves.get(name, 0.0) for name in people.holders.names_of(who)), default=0.0)
+        now, allowlist = max(now, math.nextafter(last_move, math.inf)), await self._casework.decisions.allowlist()
         erasure = await asyncio.to_thread(people.erasure_of, who, asked.name, number, now, allowlist.accounts)
         names, said = people.holders.names_of(who), await asyncio.to_thread(people.holders.said_by, who)
         newest = sorted(said, key=lambda each: each.ts)[-MOST_SIGHTED:]
@@ -140,7 +140,7 @@ class Finder:
         A name may have changed hands between the backup's last alias and the first that the erasure knew. So if that
         found somebody, one name in common is too little. Status then tells of what is left.
         """
-        survey, reader = self.new_survey(), MentionReader(self._archive, self._casework.cases)
+        survey, reader = self.new_survey(), MentionReader(self._archive, self._casework)
         names = await survey.spelt(hashes := set(erasure.names)) | await reader.spelt(hashes)
         people = await _Search(survey, reader, self._ledger).about(names)
         backup_end = (await LastRestore(self._ledger).read()).closed_through
@@ -151,7 +151,7 @@ class Finder:
                     return joined(erasure, more, backup_end)
                 who = people.holders.at(asked.name, asked.at or 0.0)
                 erasure = _doubting(erasure, (await survey.all_of(who)).said_by(who))
-        is_one_word = not erasure.messages and erasure.words == {erasure.founder}
+        is_one_word = not erasure.messages and len(erasure.words) == 1
         return await self._by_nick(erasure, names) if is_one_word and not any(map(people.named, names)) else erasure
 
     async def _by_nick(self, erasure: Erasure, in_results: set[str]) -> Erasure:
@@ -160,7 +160,7 @@ class Finder:
         If a time was given too, only its hash is left, and it may have meant somebody who came after the backup.
         """
         survey = self.new_survey()
-        holders = await survey.including(await self._casework.nicks.names_showing(erasure.founder))
+        holders = await survey.including(await self._casework.nicks.names_showing(min(erasure.words)))
         for nick in in_results | {each.nick for each in holders.said if stable_hash(each.nick) == erasure.founder}:
             if erasure.found_nobody and erasure.asked == (asked := Request(nick, None)).hashed:
                 with contextlib.suppress(InDoubt, TooLarge):
@@ -204,7 +204,9 @@ class Finder:
     def _shared_with_erased(self, word: str, who: Identity, had_it_at: float, is_name: bool) -> bool:
         """Whether the word was in doubt before an erasure took its other holder, who may well be meant again."""
         earlier = (each for each in self._calendar.erased.each if had_it_at < each.until)
-        is_theirs = any(stable_hash(word) in (each.shared if is_name else each.words) for each in earlier)
+        is_theirs = any(
+            stable_hash(word) in each.shared if is_name else stable_hash(fold(word)) in each.words for each in earlier
+        )
         return is_theirs and not is_stand_in(who.name)
 
     async def _stand_in_of(self, name: str, search: _Search) -> Identity | None:
@@ -226,7 +228,7 @@ class Finder:
             is_same = erasure.asked == asked.hashed
             if at is None and erasure.number > after and (is_same or name in erasure.own):
                 return erasure
-            is_theirs = at is not None and not erasure.asked and erasure.held(name, at)  # as release 0.3.0 recorded it
+            is_theirs = at is not None and not erasure.asked and erasure.held(name, at)  # its entry lacks the request
             if at is not None and at < erasure.until and (is_same or is_theirs):
                 return erasure
         return None
@@ -247,7 +249,7 @@ class Finder:
             return "some of their messages"
         if any(map(erasure.made, survey.aliases)):
             return "some of their aliases"
-        mentions = await MentionReader(self._archive, self._casework.cases).including(found.names)
+        mentions = await MentionReader(self._archive, self._casework).including(found.names)
         for member, place in mentions.under(found.names):
             if place.end <= erasure.until and erasure.is_member(member.label, place.end):
                 return f"their name in version {place.version} or a kept case"

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -17,6 +16,13 @@ from shoal.windows.erasures import STEPS, Erased
 
 PATIENCE_S = 2.0
 BEHIND_FOR_S = 10.0  # then a node is asked again
+CLEARED_FILE = "erased"
+
+
+def cleared_step(file: Path) -> int:
+    with contextlib.suppress(OSError, ValueError):
+        return int(file.read_text())
+    return 0
 
 
 class ErasureFollower:
@@ -37,9 +43,7 @@ class ErasureFollower:
         self.handlers: Handlers = {HasFollowed: self._has_followed}
         self._name, self._calendar, self._network, self._file = name, calendar, network, file
         self._clear_memory, self._clear_disk, self._followed = clear_memory, clear_disk, Signal()
-        self._cleared = 0
-        with contextlib.suppress(OSError, ValueError):
-            self._cleared = int(file.read_text())
+        self._cleared = cleared_step(file)
         if self._cleared > calendar.page.erasure_step:  # the ledger is a restored one
             self._cleared = 0
         self.step = self._forgotten = self._cleared
@@ -52,14 +56,14 @@ class ErasureFollower:
 
         Raises RetryLater if it is at work on that.
         """
-        step = self._calendar.page.erasure_step // STEPS * STEPS
-        if self._has_cleared.get(name, 0) < step and time.monotonic() >= self._behind_until.get(name, 0):
+        step, now = self._calendar.page.erasure_step // STEPS * STEPS, asyncio.get_running_loop().time
+        if self._has_cleared.get(name, 0) < step and now() >= self._behind_until.get(name, 0):
             if followed := await or_none(self._network.call(name, HasFollowed(Route.from_root([name], 0), step))):
                 self._has_cleared[name] = step
             elif followed is not None:
                 if name not in self._calendar.page.unusable:
                     raise RetryLater(f"{name} is still erasing its disk")
-                self._behind_until[name] = time.monotonic() + BEHIND_FOR_S
+                self._behind_until[name] = now() + BEHIND_FOR_S
         return self._has_cleared.get(name, 0) >= step
 
     def require_caught_up(self) -> None:

@@ -13,24 +13,22 @@ from typing import TypeVar
 import msgspec
 
 from shoal.access.audit import LOOSE, Batch, lost_events
-from shoal.casework.decisions import VERDICTS
 from shoal.ledger.cipher import LedgerKey
 from shoal.ledger.encrypted import IRREPLACEABLE, KEY_IN_USE, KeyInUse, KeyLacked, encrypted, lost_among
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.refresh.everyone import Route, ask_the_rest
-from shoal.refresh.groups.markers import unfiled_marker
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Once, first_answer, first_done, keep_trying, or_none
 from shoal.windows.calendar import Calendar
 
 T = TypeVar("T")
 
-LEVEL, COVERS_ALL_LEVEL = 5, 6
 CHECK_EVERY_S, ASK_FOR_LOST_S = 60.0, 5.0
 PEER_PATIENCE_S = 0.5
 WENT_WITH_KEY = (
-    "no node had the ledger's key, so the last audit events before this, and unsent webhook events, are gone"
+    "no node had the ledger's key, so the last audit events before this, and unsent webhook events, are gone; "
+    "records of erased people are no longer refused"
 )
 
 log = logging.getLogger(__name__)
@@ -65,14 +63,6 @@ class Keyring:
         self._name, self._calendar, self._network = name, calendar, network
         self._joined.set()
 
-    def may_cover_all(self) -> bool:
-        return self._calendar.page.level >= COVERS_ALL_LEVEL
-
-    async def covers_too_little(self) -> bool:
-        """Whether values are still written plain that the format level no longer allows."""
-        in_use = await self._read()
-        return in_use is not None and self.may_cover_all() and not in_use.covers_all
-
     def usable(self) -> Mapping[bytes, LedgerKey]:
         ids = (self.in_use.id, *self.in_use.lost) if self.in_use else ()
         return {id: key for id, key in self.file.keys.items() if id in ids}
@@ -95,9 +85,6 @@ class Keyring:
         """Deletes those entries, and counts them. A peer may have just come back with their key."""
         await self._follow()
         for key in (keys := await self.unreadable()):
-            if key.startswith(VERDICTS):  # the marker stays for as long as the verdict cannot be read
-                marker = unfiled_marker(key.removeprefix(VERDICTS), b"given up")
-                await self._ledger.swap(next(iter(marker)), 0, b"1", marker)
             await self._ledger.delete(key, key + "\0")
         return len(keys)
 
@@ -106,11 +93,9 @@ class Keyring:
         while (in_use := await self._read()) and in_use.id not in self.file.keys:
             await self._once.run(in_use.id, partial(self._obtain, in_use, self.revision))
 
-    async def for_writing(self) -> tuple[LedgerKey | None, int]:
+    async def for_writing(self) -> tuple[LedgerKey, int]:
         await self._joined.wait()
         while not ((in_use := self.in_use) and in_use.is_shared and in_use.id in self.file.keys):
-            if not in_use and self._calendar.page.level < LEVEL:
-                return None, 0
             await self._once.run(None, self._establish)
         return self.file.keys[in_use.id].at(in_use.generation), self.revision
 
@@ -165,7 +150,7 @@ class Keyring:
         await self.file.add(key)
         if len(self._calendar.urls) > 1:
             await self._ask_peers(KeepKey(key))
-        new = KeyInUse(key.id, lost=lost, covers_all=self.in_use.covers_all if self.in_use else self.may_cover_all())
+        new = KeyInUse(key.id, lost=lost, covers_all=True, covers_hashes=not self._calendar.page.is_upgrading)
         notice = {f"{LOOSE}{key.id.hex()}/0": msgspec.json.encode(Batch([lost_events(time.time(), WENT_WITH_KEY)]))}
         await self._ledger.swap(
             KEY_IN_USE, revision, msgspec.json.encode(new), encrypted(notice, key, new) if lost else None

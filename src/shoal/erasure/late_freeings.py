@@ -14,7 +14,7 @@ from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
 from shoal.records.record import Alias, stable_hash
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import LATE_RENAMES_LEVEL, Erasure
+from shoal.windows.erasures import Erasure
 
 _decode_times = msgspec.json.Decoder(dict[int, float]).decode
 
@@ -43,8 +43,6 @@ async def free_for_next_holders(calendar: Calendar, ledger: Ledger, erasure: Era
 
     That cannot be undone, since the message is then acknowledged. So it waits for one: the name may yet be taken back.
     """
-    if calendar.page.level < LATE_RENAMES_LEVEL:
-        return
     is_own = np.isin(parsed.name_hash, np.array(list(erasure.own), np.uint64))
     places = np.flatnonzero(is_own & parsed.is_message & (parsed.ts < erasure.until))
     said = zip(parsed.name_hash[places].tolist(), parsed.ts[places].tolist(), strict=True)

@@ -18,7 +18,7 @@ from shoal.casework.survey import Survey
 from shoal.erasure.late_freeings import free_for_next_holders, next_holders_aliases
 from shoal.ledger.interface import Ledger
 from shoal.records.parse import Parsed
-from shoal.records.record import Alias, Message, decode_message, encode, stable_hash
+from shoal.records.record import Alias, Message, Presence, encode, stable_hash
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased, Erasure, aliases_in
@@ -28,6 +28,7 @@ LATE_NAMES = "late-names/"
 MOST_NAMES = 20_000  # for one erasure, in 420 kB; the messages under any more are saved as the stand-in's
 PATIENCE_S = 10.0
 
+_decode_line = msgspec.msgpack.Decoder(Message | Presence).decode
 _decode_names = msgspec.json.Decoder(set[int]).decode
 
 
@@ -62,8 +63,8 @@ class LateNames:
         names = np.array(list(await self._listed(erased, aliases)), np.uint64)
         is_old = parsed.ts < max(each.until for each in erased.each)
         is_in_doubt = (np.isin(~parsed.name_hash, names) & is_old & parsed.is_message).any()
-        places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & parsed.is_message)
-        if said := dict(zip(places.tolist(), map(decode_message, parsed.only(places).records), strict=True)):
+        places = np.flatnonzero(np.isin(parsed.name_hash, names) & is_old & ~parsed.is_alias)
+        if said := dict(zip(places.tolist(), map(_decode_line, parsed.only(places).records), strict=True)):
             with contextlib.suppress(RetryLater, TimeoutError):
                 async with asyncio.timeout(PATIENCE_S):
                     survey = await self._survey(aliases, erased)
@@ -71,7 +72,7 @@ class LateNames:
                 others.update(place for place, each in said.items() if _is_erased(each, holders, erased))
                 said = {}
         if said or is_in_doubt:
-            await self._listed(erased, [], {stable_hash(f"S{self._calendar.page.closed}")})  # no name has a capital
+            await self._listed(erased, [], {stable_hash(f"S{self._calendar.page.closed} ")})  # no name ends so
         return [*others]
 
     async def _listed(self, erased: Erased, aliases: list[Alias], marks: Set[int] = frozenset()) -> set[int]:
@@ -111,7 +112,7 @@ class LateNames:
         return survey
 
 
-def _is_erased(record: Message | Alias, holders: WhoSpoke, erased: Erased) -> bool:
+def _is_erased(record: Message | Presence | Alias, holders: WhoSpoke, erased: Erased) -> bool:
     return any(each.is_person(*holders.at(record.user, record.ts)) for each in erased.after(record.ts).each)
 
 
@@ -134,6 +135,6 @@ def _given(aliases: Iterable[Alias], listed: Set[int], erased: Erased) -> set[in
         if is_linked and alias.ts < until:
             new.add(stable_hash(alias.user))
         elif alias.user != alias.same_as and any(each.is_news(alias) for each in erased.each):
-            new.add(stable_hash(f"T{alias.ts} {alias.user}"))  # no name has a capital
+            new.add(stable_hash(f"T{alias.ts} {alias.user} "))  # no name ends so
             new.add(int(~np.uint64(stable_hash(alias.user))))
     return new - listed

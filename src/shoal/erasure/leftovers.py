@@ -14,7 +14,7 @@ from shoal.erasure.late_names import read_late_names
 from shoal.identity.holders import Identity
 from shoal.ledger.interface import Ledger
 from shoal.windows.calendar import Calendar
-from shoal.windows.erasures import DUE, LATE_RENAMES_LEVEL
+from shoal.windows.erasures import DUE
 
 LEFTOVERS = "leftovers"
 
@@ -52,7 +52,7 @@ class LeftoverSearch:
     async def look(self) -> None:
         """Whenever the late names or the erasures change, and then ever more seldom, since it reads whole lanes."""
         page = self._calendar.page
-        if not self._calendar.erased or page.level < LATE_RENAMES_LEVEL:
+        if not self._calendar.erased:
             return
         late = frozenset(await read_late_names(self._ledger))
         if (state := (late, page.erasure_step)) != self._state:

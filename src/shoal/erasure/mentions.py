@@ -9,10 +9,12 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.casework.case import CaseFile
-from shoal.casework.case_store import CasePointer, CaseStore
+from shoal.casework.case_store import CasePointer
 from shoal.casework.member_list import Label
+from shoal.casework.service import Casework
+from shoal.casework.verdicts.people import NamedPerson
 from shoal.identity.names import founding_name, held_until
-from shoal.records.record import Alias, fold, stable_hash
+from shoal.records.record import Alias, stable_hash
 from shoal.refresh.archive.entries import Pointer, Published
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -21,7 +23,6 @@ from shoal.runtime.tasks import in_thread_if_large, or_none, paced, together
 from shoal.windows.store.lost import LOST
 
 READS_AT_ONCE = 4
-OLDER_RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
 LISTED = -1  # in place of the version, where only a member list is left. That knows only the range's end
 
 Trail = list[tuple[str, int]]  # one person's labels, each with its range's end
@@ -67,7 +68,7 @@ class Mentions:
 
     def add(self, result: Result, members: Iterable[Mentioned]) -> None:
         self._freeings.update((founding_name(label), ts) for label, ts in result.held_since.items() if ts)
-        if result.release in OLDER_RELEASES:
+        if result.predates_kept_aliases:
             self.older_until = max(self.older_until, result.end)
         for member in members:
             self._add(member, Place(result.start, result.end, result.version or 0))
@@ -133,14 +134,16 @@ class Mentions:
 
 
 def members_in(result: Result, case: CaseFile | None = None) -> list[Mentioned]:
-    labels = {name for group in result.groups for name in group.members} | {each.user for each in result.capped.loudest}
-    nicks = defaultdict[str, set[str]](set, {label: set(map(fold, some)) for label, some in result.nicks.items()})
+    labels = result.members | {each.user for each in result.capped.loudest}
+    nicks = defaultdict[str, set[str]](
+        set, {label: set(map(result.name_key, some)) for label, some in result.nicks.items()}
+    )
     names = defaultdict[str, set[str]](set)
     if case:
         labels.update(name for each in case.report.hidden or () for name in each.members)
         for said in case.messages or ():
             names[said.user].add(said.name)
-            nicks[said.user].update([fold(said.nick)] if said.nick else ())
+            nicks[said.user].update([result.name_key(said.nick)] if said.nick else ())
     for label in result.other_names:
         names[label] |= set(result.spoken_names(label)) - (set() if label in result.nicks else nicks[label])
     return [
@@ -149,10 +152,15 @@ def members_in(result: Result, case: CaseFile | None = None) -> list[Mentioned]:
 
 
 class MentionReader:
-    """Reads every kept case and member list, and those versions that the index says may have a word."""
+    """Reads every kept case, the table of people, and those versions that the index says may have a word."""
 
-    def __init__(self, archive: Archive, cases: CaseStore) -> None:
-        self._archive, self._cases, self.mentions = archive, cases, Mentions()
+    def __init__(self, archive: Archive, casework: Casework) -> None:
+        self._archive, self._cases, self._verdicts, self.mentions = (
+            archive,
+            casework.cases,
+            casework.verdicts,
+            Mentions(),
+        )
         self._words, self._versions, self._has_cases = set[int](), set[int](), False
         self._unread_cases = dict[int, str]()  # each one's group, by its number
 
@@ -171,6 +179,7 @@ class MentionReader:
             pointers = await archive.pointers_of([each for each in naming if each not in self._versions])
             reads += (partial(self._read_version, each) for each in pointers if each.digest != LOST)
         if not self._has_cases:
+            await self._verdicts.read(lambda book, _: self._add_people(book.people))
             kept = await self._cases.with_member_lists()
             reads += (partial(self._read_case, each, case.group) for each, case in kept if each.digest != LOST)
 
@@ -184,6 +193,10 @@ class MentionReader:
             raise RetryLater(f"a kept case of group {unread[min(needed)]} cannot be read, and may name the person")
         self._words, self._has_cases = self._words | new, True
         return self.mentions
+
+    def _add_people(self, people: Iterable[NamedPerson]) -> None:
+        for person in people:
+            self.mentions.add_followed(person.every_label)
 
     async def _read_version(self, pointer: Pointer) -> None:
         if published := await or_none(self._archive.load(pointer.copies[0], pointer.holders)):

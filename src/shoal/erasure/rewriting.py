@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from shoal.access.audit_parts import Part
 from shoal.casework.case_store import CasePointer
 from shoal.erasure import contents
-from shoal.erasure.debts import DEBTS_LEVEL, Debt, owe, read_debts, settle
+from shoal.erasure.debts import Debt, owe, read_debts, settle
 from shoal.erasure.room import ErasureRoom
 from shoal.erasure.suspects import Suspects
 from shoal.ledger.interface import Ledger
@@ -30,7 +30,7 @@ from shoal.windows.erasures import STEPS, Erased, Erasure
 from shoal.windows.placement import quorum
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import digest_of
-from shoal.windows.seal.manifests import MANIFESTS_LEVEL, Manifest, ManifestList
+from shoal.windows.seal.manifests import Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
 from shoal.windows.seal.seals import Seal, Seals, Stored, fold
 from shoal.windows.settings import Window
@@ -43,7 +43,6 @@ from shoal.windows.store.objects import Objects
 
 T = TypeVar("T")
 
-BEFORE_LEVEL = 6  # a node of release 0.5.0 refuses a call that says what a window was before
 NICENESS = 15
 GIVE_WAY_S = 0.25
 
@@ -138,8 +137,8 @@ class Rewriter:
         page, seals = self._calendar.page, self._seals
         retained = range(page.alias_floor, page.closed + 1)
         if call.step % STEPS == 1:
-            if page.level >= MANIFESTS_LEVEL:  # so that no manifest is listed whose seals were read before this
-                await seals.change_list(call.lane, lambda now: now.with_manifests([], now.generation + 1))
+            # No manifest may be listed whose seals were read before this.
+            await seals.change_list(call.lane, lambda now: now.with_manifests([], now.generation + 1))
             history = await seals.history(call.lane, retained, afresh=True)
             just_sealed = [await self._sealer.settled(Window(call.lane, slot)) for slot in history.unsealed]
             suspects = await self._suspects.objects(call.lane, retained, erasure)
@@ -152,7 +151,7 @@ class Rewriter:
         for manifest in (each for each in manifests if each.erasure == erasure.number):
             found += (seal for seal in await seals.unfold(manifest) if seal.erasure)
         return [
-            (seal.lane, seal.slot * page.settings.window_s, _as_resealed(seal, page.level))
+            (seal.lane, seal.slot * page.settings.window_s, _as_resealed(seal))
             for seal in found
             if seal.erasure == erasure.number and seal.slot >= page.lost_before  # a restore has emptied earlier ones
         ]
@@ -245,8 +244,6 @@ class Rewriter:
                     if (paid := await self._paid(item, debts.get(item.key, []))) and is_due:
                         await self._rewrite_item(paid, erased, resealed)
                 except NoNodeHasIt:
-                    if self._calendar.page.level < DEBTS_LEVEL:
-                        raise
                     if is_due:
                         await owe(self._ledger, item.key, erased.each[0], {} if isinstance(item, Part) else resealed)
         return []
@@ -269,9 +266,8 @@ class Rewriter:
             if not item.holders:  # it is being made, and will be made again
                 await self._replace(item, replace(item, case=None), [])
             elif item.member_list:
-                if blob := await self._changed(
-                    item, copy, partial(contents.of_member_list, number=item.number, erased=erased)
-                ):
+                of_people = contents.of_segment if item.is_segment else contents.of_member_list
+                if blob := await self._changed(item, copy, partial(of_people, number=item.number, erased=erased)):
                     await self._replace(item, replace(item, digest=digest_of(blob)), [blob])
             elif left := await self._changed(item, copy, work):
                 new = replace(item, digest=digest_of(left[0]), case=left[1]) if left[1] else replace(item, case=None)
@@ -335,9 +331,8 @@ def _of_windows(blobs: dict[Copy, bytes], erased: Erased) -> dict[Copy, contents
     return {copy: each for copy, each in thinned.items() if each}
 
 
-def _as_resealed(seal: Seal, level: int) -> Resealed:
-    before = seal.before_erasure if level >= BEFORE_LEVEL else None
-    return Resealed(seal.digest, seal.records, sorted(seal.holders), before or None)
+def _as_resealed(seal: Seal) -> Resealed:
+    return Resealed(seal.digest, seal.records, sorted(seal.holders), seal.before_erasure or None)
 
 
 def _resealed(seal: Seal, left: Mapping[str, _Left], erased: Erased) -> Seal:

@@ -93,9 +93,7 @@ class ErasureRoom:
         if behind := self._calendar.urls.keys() - {*current, *self._calendar.page.away}:
             spent.hopeless = await self._with_less(lane, spent.nbytes)
             if not self._can_do_without(lane, spent.hopeless):
-                raise RetryLater(
-                    f"it needs room on the disks, and can free none until {min(behind)} is up and upgraded"
-                )
+                raise RetryLater(f"it needs room on the disks, and can free none until {min(behind)} is up")
             return
         while True:
             with contextlib.suppress(Replaced):  # another lane may be making room too

@@ -5,21 +5,20 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from shoal.access.audit import Audit
 from shoal.access.audit_parts import PARTS
 from shoal.casework.service import Casework
+from shoal.erasure.answer import ErasedPerson
 from shoal.erasure.contents import predates
 from shoal.erasure.debts import keep_collecting, read_debts
 from shoal.erasure.finding import Finder, InDoubt, Request, Subject
-from shoal.erasure.following import ErasureFollower
+from shoal.erasure.following import CLEARED_FILE, ErasureFollower
 from shoal.erasure.keyring import Keyring
 from shoal.erasure.late_names import LateNames
 from shoal.erasure.leftovers import LeftoverSearch
 from shoal.erasure.rewriting import Rewriter
 from shoal.erasure.room import ErasureRoom
-from shoal.erasure.steps import POLL_S, Steps
+from shoal.erasure.steps import Steps
 from shoal.erasure.suspects import Suspects
 from shoal.erasure.withdrawn import keep_withdrawn_file
 from shoal.ledger.calls import MOST_BYTES
@@ -33,38 +32,11 @@ from shoal.windows.store.disk import Store
 
 ANSWER_WITHIN_S = 120.0
 LONGEST_PAUSE_S = 60.0
-MOST_ENTRY_BYTES = MOST_BYTES * 2 // 3  # it is written with the calendar
+MOST_ENTRY_BYTES = MOST_BYTES * 2 // 3  # it is written with the calendar, and is hardly larger once it is sealed
 
 
 class CannotErase(Exception):
     pass
-
-
-class ErasedPerson(msgspec.Struct):
-    """`messages` counts the retained messages that were theirs, and `names` the names that they had.
-
-    Others have also held `shared_names` of those, and keep what they said under them. Records from before `until` are
-    refused from now on. The nodes that are `away` erase their disks when they return, before they answer any call.
-    If the name had been erased already, `spared` counts the people who show it as a nick, and were left alone.
-    `nicks_unlisted` counts the nicks of theirs that have left the allowlist, where one may have meant a silent account.
-    `still_listed` counts their names and nicks that stay there, because they were listed before they were theirs.
-    `ended` has the ids of the rules and watches that were about them. Those that are `left_alone` have one of their
-    names or nicks too, but are about something else.
-    `awaits_upgrade` is always false.
-    """
-
-    erasure: int
-    until: float
-    messages: int
-    names: int
-    shared_names: int
-    away: list[str]
-    spared: int = 0
-    nicks_unlisted: int = 0
-    still_listed: int = 0
-    ended: list[str] = []
-    left_alone: list[str] = []
-    awaits_upgrade: bool = False  # the command of release 0.4.0 takes its absence for true
 
 
 class Eraser:
@@ -86,11 +58,9 @@ class Eraser:
         keeper.intake.under_late_names = LateNames(calendar, ledger, self._finder.new_survey).among
         self._leftovers = LeftoverSearch(calendar, ledger, self._finder.new_survey)
         self._beginning = Once[Request, Subject | CannotErase]()
-        self._steps = Steps(
-            name, calendar, ledger, network, refresher.archive, keyring, self._rewrite_ledger, self._find_again
-        )
+        self._steps = Steps(name, calendar, ledger, network, refresher.archive, self._rewrite_ledger, self._find_again)
         self.follower = ErasureFollower(
-            name, calendar, network, folder / "erased", self._clear_memory, self._clear_disk
+            name, calendar, network, folder / CLEARED_FILE, self._clear_memory, self._clear_disk
         )
         stored = keeper.objects, keeper.seals, keeper.sealer, keeper.storage.catalogs
         room = ErasureRoom(keeper, store, self._clear_memory, self._steps.outlast_lead)
@@ -136,7 +106,7 @@ class Eraser:
                 await on_begun(found.erasure.number)
             return found
 
-        asked = Request.of(name, at)
+        asked = Request.of(self._calendar.settings.as_shown(name), at)
         try:
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 if isinstance(found := await asyncio.shield(spawn(begin())), CannotErase):
@@ -147,7 +117,7 @@ class Eraser:
                 "the erasure is still under way; ask again to wait for it, and see `shoal status`"
             ) from None
         if left := await self._finder.what_is_left(found):
-            raise CannotErase(f"erasure {erasure.number} has left {left}; see `shoal upgrade`, then erase them again")
+            raise CannotErase(f"erasure {erasure.number} has left {left}; erase them again")
         for entry, debts in (await read_debts(self._keeper.ledger)).items():
             if entry.startswith(PARTS) and any(each.erasure.number == erasure.number for each in debts):
                 raise CannotErase(
@@ -165,14 +135,8 @@ class Eraser:
         ended = [each.id for each in orders if each.erasure == erasure.number]
         return ended, [each.id for each in orders if each.id not in ended and any(map(erased.words_in, each.all_words))]
 
-    async def until_purged(self) -> None:
-        """Raises RetryLater if it takes long. It goes on all the same."""
-        try:
-            async with asyncio.timeout(ANSWER_WITHIN_S):
-                while await self._steps.is_unpurged():
-                    await asyncio.sleep(POLL_S)
-        except TimeoutError:
-            raise RetryLater("names are still being taken out of the ledger's files; ask again") from None
+    async def purge_ledger(self) -> None:
+        await self._steps.purge()
 
     async def _begin(self, asked: Request) -> Subject | CannotErase:
         """Erasures take turns, since each is worked out from what the last has left.
@@ -242,6 +206,7 @@ class Eraser:
     async def _clear_disk(self, erased: Erased) -> None:
         # An erasure may be narrowed meanwhile, and a record that it then spares be appended.
         await self._store.rewrite_batches(lambda batch: self._calendar.erased.from_batch(batch))
+        await self._keeper.objects.finish_outdated_writes()
         await self._drop_unpublished(erased)
         await self.keyring.refresh()  # without the key, the cases would be passed over
         self._casework.catalog.expect(await self._casework.cases.last_number())  # or the newest would be passed over

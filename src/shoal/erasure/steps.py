@@ -5,11 +5,8 @@ import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
-from shoal.erasure import keyring
-from shoal.erasure.debts import DEBTS_LEVEL
 from shoal.erasure.late_freeings import late_freeings_key
 from shoal.erasure.late_names import late_names_key
 from shoal.erasure.rewriting import CheckWindows, RewriteRest, RewriteWindows, WindowNow
@@ -25,7 +22,6 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
 
 LANE = 3  # its crew's first member does this; the audit log, the webhooks and the cases have the lanes before it
-PURGED = "purged"  # is there once no erasure of release 0.3.0 has names left in etcd's write-ahead log
 LANES_AT_ONCE = 16
 CREW_PATIENCE_S = 600.0
 POLL_S, RETRY_S = 0.25, 1.0
@@ -52,13 +48,12 @@ class Steps:
         ledger: Ledger,
         network: Messenger,
         archive: Archive,
-        keys: keyring.Keyring,
         rewrite_ledger: Callable[[Erased], Awaitable[object]],
         find_again: Callable[[Erasure], Awaitable[Erasure]],
     ) -> None:
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._archive, self._rewrite_ledger, self._oldest_kept = archive, rewrite_ledger, 1
-        self._keys, self._find_again, self._settled_step, self._purged_level = keys, find_again, 0, 0
+        self._find_again, self._settled_step = find_again, 0
 
     @property
     def is_ours(self) -> bool:
@@ -78,7 +73,7 @@ class Steps:
                     if self._calendar.page.is_erasing:
                         await self._take_step()
                     else:
-                        await (self._begin_next() if self._calendar.page.erasure_step < due_step else self._tidy())
+                        await (self._begin_next() if self._calendar.page.erasure_step < due_step else self._expire())
                 streak.end()
                 await self._calendar.changed.after(seen)
             except (*PASSING, Replaced) as error:
@@ -104,8 +99,7 @@ class Steps:
 
     async def require_readable(self, erasure: Erasure) -> None:
         """One that could not get past its first step must not begin, since all later ones would wait for it."""
-        if self._calendar.page.level >= DEBTS_LEVEL:
-            await self._on_every_lane(partial(CheckWindows, erasure=replace(erasure, sightings={}, counted={}).encoded))
+        await self._on_every_lane(partial(CheckWindows, erasure=replace(erasure, sightings={}, counted={}).encoded))
 
     async def _take_step(self) -> None:
         step, erased = self._calendar.page.erasure_step, Erased(self._calendar.erased.each[-1:])
@@ -117,35 +111,20 @@ class Steps:
         if step % STEPS == 2:
             await self._rewrite_ledger(erased)
             await self._on_every_lane(partial(RewriteRest, step=step, resealed=resealed))
-            await self._purge()
+            await self.purge()
         await self._calendar.update(lambda page: replace(page, erasure_step=max(page.erasure_step, step + 1)))
         log.info("Erasure %d has %s.", number_at(step), "left the windows" if step % STEPS == 1 else "ended")
 
-    async def is_unpurged(self) -> bool:
-        """Whether the ledger's files may have names that its format level no longer allows there."""
-        if self._purged_level == (page := self._calendar.page).level:
-            return False
-        if page.level >= keyring.LEVEL:
-            is_unpurged = await self._keys.covers_too_little() or await self._ledger.get(PLAIN_HISTORY) is not None
-        else:
-            is_unpurged = page.erasure_step > 0 and await self._ledger.get(PURGED) is None
-        self._purged_level = 0 if is_unpurged else page.level
-        return is_unpurged
-
-    async def _purge(self) -> None:
-        if self._calendar.page.level < keyring.LEVEL or await self.is_unpurged():
+    async def purge(self) -> None:
+        """Makes the replaced values in the ledger's files unreadable."""
+        if await self._ledger.get(PLAIN_HISTORY):
             await self._until_between_refreshes()
         await self._ledger.drop_history()
-        await self._ledger.swap(PURGED, 0, b"1")
 
     async def _begin_next(self) -> None:
-        if entry := await self._ledger.get(erasure_key(number_at(self._calendar.page.erasure_step) + 1)):
-            await self._calendar.begin_erasure(await self._find_again(msgspec.json.decode(entry.value, type=Erasure)))
-
-    async def _tidy(self) -> None:
-        if await self.is_unpurged():
-            await self._purge()
-        await self._expire()
+        number = number_at(self._calendar.page.erasure_step) + 1
+        for erasure in await self._calendar.stored_erasures(number, number):
+            await self._calendar.begin_erasure(await self._find_again(erasure))
 
     async def _on_every_lane(self, call_for: Callable[[int], Call[list[WindowNow]]]) -> list[WindowNow]:
         room = asyncio.Semaphore(LANES_AT_ONCE)
@@ -159,9 +138,13 @@ class Steps:
         return [each for some in await together(map(on, range(self._calendar.settings.lanes))) for each in some]
 
     async def outlast_lead(self) -> None:
-        """The lead's seats may have begun before this step. It is replaced, but not while it makes a first result."""
-        term = (head := await self._archive.fresh_head()).term
-        while head.term == term and head.claimed_for > head.done:
+        """The lead's seats may have begun before this step. It is replaced, once it has published its first result.
+
+        One that is far behind begins the next at once, in the same term. That is not waited for.
+        """
+        head = await self._archive.fresh_head()
+        term, done = head.term, head.done
+        while (head.term, head.done) == (term, done) and head.claimed_for > done:
             await self._archive.changed.after(self._archive.changed.count, RETRY_S)
             head = await self._archive.fresh_head()
         if head.term == term:

@@ -8,7 +8,7 @@ import numpy as np
 
 from shoal.refresh.archive.entries import Pointer
 from shoal.refresh.archive.erasing import ResealedWindows
-from shoal.refresh.archive.head import is_long
+from shoal.refresh.result import is_long
 from shoal.refresh.service import Refresher
 from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erasure

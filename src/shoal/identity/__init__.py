@@ -1,4 +1,4 @@
-"""Turns saved records into counted messages, by the five rules of docs/counting.md.
+"""Turns saved records into counted messages, by the five rules of docs/internals/counting.md.
 
 | Rule | Module |
 |---|---|
@@ -8,7 +8,7 @@
 | 4. Choose the person | `seat_rows` and `borderline`, by `aliases` |
 | 5. Find far copies by key | `twins` |
 
-`people.counted` applies them, for every reader. `older` says what a record from before format level 5 still shows.
+`people.counted` applies them, for every reader. `older` says what an old record without sightings still shows.
 
 Reports of aliases become `events` by `unnamed`, `repeats` and `agreed`. A `name_table` has those in each `checkpoint`.
 `aliases` looks names up in their `timeline` and follows their `chains`, and `holders` does that for a look-up.

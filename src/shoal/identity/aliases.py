@@ -5,7 +5,7 @@ An alias of a name to itself frees it. Whoever holds the name after that is a ne
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, matches
 from shoal.collectives.team import Team
-from shoal.identity.chains import Chains, Holder, ends_of, onward_from
+from shoal.identity.chains import Chains, Holder, Walks, onward_from
 from shoal.identity.events import Hashes, NameLink, Places, Times
 from shoal.identity.name_table import NameHistory
 from shoal.identity.names import former_holder, held_until
@@ -62,6 +62,14 @@ class Aliases:
         last = [NameLink(name, math.inf, name, math.inf) for name in owners[len(real) :]]
         return [*_links(timeline, owners, real), *last], which[1:] - 1
 
+    def apply_to(self, names: Hashes, ts: Times) -> NDArray[np.bool_]:
+        """Whether `applying` would have a link for a record of each name's hash and time."""
+        if not (len(names) and self._history.size):
+            return np.zeros(len(names), np.bool_)
+        hashes, places = np.unique(names, return_inverse=True)
+        timeline = self._timeline(hashes)
+        return np.asarray((timeline.applying(hashes, places, ts) != NONE) | timeline.were_freed(hashes)[places])
+
     def behind(self, names: Sequence[str], ts: Times) -> list[str]:
         """Who spoke under each name at its time. This seat must have all the aliases that they lead to."""
         links, places = self.applying(names, np.arange(len(names), dtype=np.int32), ts)
@@ -74,17 +82,37 @@ class Aliases:
         rows, places = matches(timeline.events.name[:-1], hashes)
         return _links(timeline, [names[place] for place in places.tolist()], rows)
 
+    def in_force(self, name: str, ts: float) -> NameLink | None:
+        """The giving that another alias of this time finds."""
+        timeline = self._timeline(hashes := stable_hashes([name]))
+        rows = timeline.in_force(hashes, np.array([ts]))
+        return None if rows[0] == NONE else _links(timeline, [name], rows)[0]
+
     def people(self, links: Sequence[NameLink], team: Team) -> list[Holder]:
         """The person at the end of each link's chain. A collective operation.
 
         Afterwards, the seat of the name that each began under can say how they are `shown`.
         """
-        starts = [Holder(each.same_as, each.at) for each in links if not each.frees]
+        walks = self._walks(links, team)
+        walks.begin(_start_of(each) for each in links if not each.frees)
+        walks.run()
+        return [_start_of(each) if each.frees else self._ends[_start_of(each)] for each in links]
+
+    def carriers(self, links: Sequence[NameLink], team: Team, pack: Callable[[list[int]], list[bytes]]) -> Walks:
+        """They take a load for each link to its person's seat, which can say how they are `shown` once it is idle."""
+        walks = self._walks(links, team, pack)
+        for number, link in enumerate(links):
+            walks.carry(number, _start_of(link), link.frees)
+        return walks
+
+    def _walks(
+        self, links: Sequence[NameLink], team: Team, pack: Callable[[list[int]], list[bytes]] | None = None
+    ) -> Walks:
+        walks = Walks(Chains(self._history.size, self._timeline, self._retakings, self._history.is_void), team, pack)
+        walks.ends = self._ends
         if len(freed := stable_hashes([each.user for each in links if each.frees])):
-            starts += self._retakings(self._timeline(freed), freed)
-        chains = Chains(self._history.size, self._timeline, self._retakings, self._history.is_void)
-        self._ends |= ends_of(starts, chains, team)
-        return [Holder(each.user, each.ts) if each.frees else self._ends[Holder(*each[2:])] for each in links]
+            walks.begin(self._retakings(self._timeline(freed), freed))
+        return walks
 
     def _retakings(self, timeline: NameTimeline, names: Hashes | None) -> list[Holder]:
         """Where the links lead by which any of these names may be back with a former holder at the end."""
@@ -122,6 +150,11 @@ class Aliases:
         return people
 
 
+def _start_of(link: NameLink) -> Holder:
+    """A freeing's chain ends there too."""
+    return Holder(link.user, link.ts) if link.frees else Holder(link.same_as, link.at)
+
+
 def _ranked(numbers: Array) -> tuple[Places, Places]:
     """The distinct ones in order, and each one's place among those. They are small, so nothing need be sorted."""
     is_there = np.bincount(numbers) > 0
@@ -136,7 +169,8 @@ def _tenures(timeline: NameTimeline, holders: Sequence[Holder]) -> list[Tenure]:
 
 def _links(timeline: NameTimeline, names: Iterable[str], rows: Places) -> list[NameLink]:
     onward, frees = iter(onward_from(timeline, rows[~timeline.frees[rows]])), timeline.frees[rows].tolist()
+    times, renewed = timeline.events.ts[rows].tolist(), timeline.events.until[rows].tolist()
     return [
-        NameLink(name, ts, *((name, ts) if is_freeing else next(onward)))
-        for name, ts, is_freeing in zip(names, timeline.events.ts[rows].tolist(), frees, strict=False)
+        NameLink(name, ts, name, ts) if is_freeing else NameLink(name, ts, *next(onward), until)
+        for name, ts, until, is_freeing in zip(names, times, renewed, frees, strict=False)
     ]

@@ -3,13 +3,15 @@
 Most chains are short, so a walk just goes from seat to seat, a link a round, and reads only the names that it meets.
 Once that has cost as much as following every alias would, all of them find their ends together by pointer jumping,
 which takes log(length) rounds. When few pointers are left, the root finishes them.
+
+A walk may carry a name's records, which are then where they belong as soon as it ends.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import count
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -27,6 +29,9 @@ LEAST_ROUNDS = 4
 ROUND_COST, WALK_COST = 2_000, 20
 MOST_AT_ROOT = 50_000  # pointers, which take the root about as long as a round takes a large team
 
+Exchange = Callable[[Mapping[int, list[Any]], Any, Callable[[list[Any]], Any]], tuple[list[Any], Any]]
+"""As `Team.exchange_and_agree`. A caller that has an exchange of its own to make can spare a round with it."""
+
 _Pointers = NDArray[np.int64]
 """Each is a node's address: its row times the team's size, plus its seat. That of a chain's last node is inverted."""
 
@@ -39,7 +44,7 @@ class Holder(NamedTuple):
 
 
 class Chains(NamedTuple):
-    """One seat's part of them, which has about `size` aliases.
+    """One seat's part of them, of about `size` aliases. That depends on its node's checkpoints, so it never travels.
 
     `timeline` has at least the names that it is given, or all. `further` gives more starts for those who turn out to
     have begun under these names, or under any. If any seat's part `is_void`, every seat's walk raises VoidChains.
@@ -55,62 +60,125 @@ class VoidChains(Exception):
     pass
 
 
-class _Walk(msgspec.Struct, array_like=True, gc=False):
+class _Walk(msgspec.Struct, array_like=True, gc=False, order=True):
     """A seat's walk from its start of this number has reached `name` at `ts`."""
 
-    seat: int
-    number: int
-    is_further: bool
     name: str
     ts: float
+    seat: int
+    number: int
+    is_further: bool = False
     is_over: bool = False
+    load: bytes | None = None
+    """With one, it stays where it ends, and otherwise it goes back. A load is empty until it leaves its first seat."""
 
 
-def ends_of(starts: Iterable[Holder], chains: Chains, team: Team) -> dict[Holder, Holder]:
-    """The end of the chain from each start, and from each further one. A collective operation."""
-    begun, ends, spent = dict[Holder, int](), dict[int, Holder](), 0.0
+class LastWord(NamedTuple):
+    """What the seats must tell each other once all walks are over. It travels in the round that shows that they are."""
 
-    def begin(some: Iterable[Holder], is_further: bool) -> list[_Walk]:
-        return [_Walk(team.seat, begun.setdefault(at, len(begun)), is_further, *at) for at in some if at not in begun]
-
-    walks = begin(starts, is_further=False)
-    for rounds in count(1):
-        counts = np.array([sum(not walk.is_over for walk in walks), chains.size, chains.is_void])
-        arrived, (left, size, voids) = team.exchange_and_agree(_by_next_seat(walks, team), counts, add)
-        if voids:
-            raise VoidChains
-        walks = msgspec.convert(arrived, list[_Walk])
-        ends |= {walk.number: Holder(walk.name, walk.ts) for walk in walks if walk.is_over}
-        spent += ROUND_COST * team.size**1.5 + WALK_COST * left
-        if not left or (rounds >= LEAST_ROUNDS and spent > size):
-            break
-        walks = [walk for walk in walks if not walk.is_over]
-        walks += begin(_step(walks, chains), is_further=True) if walks else ()
-    found = {start: ends[number] for start, number in begun.items() if number in ends}
-    if left:
-        timeline = chains.timeline(None)
-        rest = [start for start in dict.fromkeys([*begun, *chains.further(timeline, None)]) if start not in found]
-        found.update(zip(rest, _Forest(timeline, rest, team).ends(), strict=True))
-    return found
+    say: Callable[[], Any]
+    merge: Callable[[list[Any]], Any]
+    exchange: Exchange
 
 
-def _by_next_seat(walks: list[_Walk], team: Team) -> dict[int, list[_Walk]]:
-    going, seats = defaultdict[int, list[_Walk]](list), team.seats_of(stable_hashes([walk.name for walk in walks]))
-    for seat, walk in zip(seats.tolist(), walks, strict=True):
-        going[walk.seat if walk.is_over else seat].append(walk)
-    return going
+class Walks:
+    """One seat's part in everybody's. `pack` makes the loads with these numbers."""
 
+    def __init__(self, chains: Chains, team: Team, pack: Callable[[list[int]], list[bytes]] | None = None) -> None:
+        self._chains, self._team, self._pack = chains, team, pack
+        self._walks, self._begun = list[_Walk](), dict[Holder, int]()
+        self._awaited, self._delivered = dict[int, Holder](), list[_Walk]()
+        self.ends = dict[Holder, Holder]()
+        """Of the chain from each start that was begun, and from each further one."""
 
-def _step(walks: list[_Walk], chains: Chains) -> list[Holder]:
-    """Takes each walk over one link, or ends it. Returns the further starts."""
-    timeline = chains.timeline(names := stable_hashes([walk.name for walk in walks]))
-    rows = timeline.in_force(names, np.array([walk.ts for walk in walks], np.float64))
-    onward, over = np.flatnonzero(rows != NONE), np.flatnonzero(rows == NONE).tolist()
-    for place, (name, ts) in zip(onward.tolist(), onward_from(timeline, rows[onward]), strict=True):
-        walks[place].name, walks[place].ts = name, ts
-    for place in over:
-        walks[place].is_over = True
-    return chains.further(timeline, names[[place for place in over if not walks[place].is_further]])
+    def begin(self, starts: Iterable[Holder], is_further: bool = False) -> None:
+        for start in sorted(set(starts) - self._begun.keys()):
+            self._awaited[number := self._begun.setdefault(start, len(self._begun))] = start
+            self._walks.append(_Walk(*start, self._team.seat, number, is_further))
+
+    def carry(self, number: int, start: Holder, is_over: bool) -> None:
+        """Takes the load with this number to the end of the chain."""
+        self._walks.append(_Walk(*start, self._team.seat, number, is_over=is_over, load=b""))
+
+    def delivered(self) -> tuple[dict[int, Holder], list[tuple[Holder, bytes]]]:
+        """The loads whose chains have ended here since the last call: our own that never left, and the others."""
+        walks, self._delivered = self._delivered, []
+        own = {walk.number: Holder(walk.name, walk.ts) for walk in walks if not walk.load}
+        return own, [(Holder(walk.name, walk.ts), walk.load) for walk in walks if walk.load]
+
+    def run(self, last: LastWord | None = None) -> Any:
+        """A collective operation, which returns the team's `last` word.
+
+        A seat with no walk left gives its word in each round. So when all have given theirs, nothing is under way.
+        """
+        chains, team, spent = self._chains, self._team, 0.0
+        exchange = last.exchange if last else team.exchange_and_agree
+
+        def merge(parts: list[Any]) -> tuple[Array, list[Any]]:
+            counts, words = zip(*parts, strict=True)
+            return add(list(counts)), [last.merge([word for [word] in words])] if last and all(words) else []
+
+        for rounds in count(1):
+            spent += ROUND_COST * team.size**1.5
+            may_be_last = not (self._walks or self._awaited)
+            would_walk_on = rounds < LEAST_ROUNDS or spent <= chains.size * team.size
+            counts = np.array([sum(not walk.is_over for walk in self._walks), would_walk_on, chains.is_void])
+            own = counts, [last.say()] if last and may_be_last else []
+            arrived, ((left, walkers, voids), word) = exchange(self._by_next_seat(), own, merge)
+            if voids:
+                raise VoidChains
+            self._take(msgspec.convert(arrived, list[_Walk]))
+            spent += WALK_COST * left
+            is_jumping = left and not walkers
+            self._jump() if is_jumping else self._step()
+            if word or (not last and (not left or (is_jumping and not self._pack))):
+                break
+        return word[0] if word else None
+
+    def _by_next_seat(self) -> dict[int, list[_Walk]]:
+        """In an order that does not depend on how this seat has numbered its loads."""
+        walks, own, going = self._walks, self._team.seat, defaultdict[int, list[_Walk]](list)
+        seats = self._team.seats_of(stable_hashes([walk.name for walk in walks])).tolist()
+        leaving = [walk for walk, seat in zip(walks, seats, strict=True) if walk.load == b"" and seat != own]
+        if self._pack and leaving:
+            for walk, load in zip(leaving, self._pack([walk.number for walk in leaving]), strict=True):
+                walk.load, walk.number = load, -1
+        for seat, walk in zip(seats, walks, strict=True):
+            going[walk.seat if walk.is_over and walk.load is None else seat].append(walk)
+        return {seat: some if seat == own else sorted(some) for seat, some in sorted(going.items())}
+
+    def _take(self, arrived: list[_Walk]) -> None:
+        self._walks = [walk for walk in arrived if not walk.is_over]
+        for walk in (each for each in arrived if each.is_over):
+            if walk.load is None:
+                self.ends[self._awaited.pop(walk.number)] = Holder(walk.name, walk.ts)
+            else:
+                self._delivered.append(walk)
+
+    def _step(self) -> None:
+        """Takes each walk over one link, or ends it."""
+        if not (walks := self._walks):
+            return
+        timeline = self._chains.timeline(names := stable_hashes([walk.name for walk in walks]))
+        rows = timeline.in_force(names, np.array([walk.ts for walk in walks], np.float64))
+        onward, over = np.flatnonzero(rows != NONE), np.flatnonzero(rows == NONE).tolist()
+        for place, (name, ts) in zip(onward.tolist(), onward_from(timeline, rows[onward]), strict=True):
+            walks[place].name, walks[place].ts = name, ts
+        for place in over:
+            walks[place].is_over = True
+        self._delivered += [walk for walk in walks if walk.is_over and walk.load is not None]
+        self._walks = [walk for walk in walks if not walk.is_over or walk.load is None]
+        self.begin(self._chains.further(timeline, names[[n for n in over if not walks[n].is_further]]), True)
+
+    def _jump(self) -> None:
+        """Ends every walk. Those with a load have yet to take it there."""
+        timeline, loaded = self._chains.timeline(None), [walk for walk in self._walks if walk.load is not None]
+        wanted = {*self._awaited.values(), *self._chains.further(timeline, None)} - self.ends.keys()
+        starts = sorted(wanted.union(Holder(walk.name, walk.ts) for walk in loaded))
+        self.ends.update(zip(starts, _Forest(timeline, starts, self._team).ends(), strict=True))
+        for walk in loaded:
+            (walk.name, walk.ts), walk.is_over = self.ends[Holder(walk.name, walk.ts)], True
+        self._walks, self._awaited = loaded, {}
 
 
 def onward_from(timeline: NameTimeline, givings: Places) -> list[Holder]:

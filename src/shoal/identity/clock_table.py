@@ -22,7 +22,9 @@ class Measured(NamedTuple):
     wrong: list[WrongClock]
 
 
-def updated(table: Clocks, measured: Mapping[int, Measured], start: int, end: int, lead_in_s: int) -> Clocks:
+def updated(
+    table: Clocks, measured: Mapping[int, Measured], start: int, end: int, lead_in_s: int, takes_off: bool = False
+) -> Clocks:
     """The table with these relays' measurements, by mark, in place of what it had for the same times.
 
     A clock that is newly wrong at the start is taken to have been so for `lead_in_s`, until that time is measured.
@@ -31,7 +33,7 @@ def updated(table: Clocks, measured: Mapping[int, Measured], start: int, end: in
     entries = by_mark(table)
     for mark, found in measured.items():
         if not any(each.is_merged and each.since < end and start < each.until for each in entries.get(mark, ())):
-            entries[mark] = _replaced(entries.get(mark, []), found, start, end, lead_in_s)
+            entries[mark] = _replaced(entries.get(mark, []), found, start, end, lead_in_s, takes_off)
     return _fitting(list(chain.from_iterable(entries.values())), table)
 
 
@@ -39,9 +41,13 @@ def added(table: Clocks, entries: Iterable[WrongClock]) -> Clocks:
     return _fitting(_joined([*table, *entries]), table)
 
 
-def _replaced(stored: list[WrongClock], found: Measured, start: int, end: int, lead_in_s: int) -> list[WrongClock]:
+def _replaced(
+    stored: list[WrongClock], found: Measured, start: int, end: int, lead_in_s: int, takes_off: bool
+) -> list[WrongClock]:
     new = [_as_stored(each, stored) for each in found.wrong]
-    new = [each for each in new if not _is_mere_lag(each, lead_in_s)]
+    new = [
+        replace(each, is_taken_off=takes_off and each.is_no_lag) for each in new if not _is_mere_lag(each, lead_in_s)
+    ]
     before = [
         replace(each, until=min(each.holds_until, found.since), stands=False)
         for each in stored
@@ -116,7 +122,12 @@ def with_room(table: Clocks, now: int) -> Clocks:
         return table
     kept, lags = list[WrongClock](), defaultdict[tuple[str, bool], list[WrongClock]](list)
     for each in table:
-        is_old_lag = each.least > 0 and each.holds_until <= now - EXACT_FOR_S and each.relay != ANY_RELAY
+        is_old_lag = (
+            not each.is_taken_off
+            and each.least > 0
+            and each.holds_until <= now - EXACT_FOR_S
+            and each.relay != ANY_RELAY
+        )
         (lags[each.relay, not each.against] if is_old_lag else kept).append(each)
     kept += (replace(spanning(own), at_times=True, is_merged=True) if own[1:] else own[0] for own in lags.values())
     return tuple(sorted(kept))

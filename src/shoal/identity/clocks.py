@@ -5,82 +5,25 @@ disagree on whose message a disputed one is. A relay that the table does not lis
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.identity.wrong_clock import AGREE_S as AGREE_S
+from shoal.identity.wrong_clock import FOREVER as FOREVER
+from shoal.identity.wrong_clock import LEAST_ZONE_S as LEAST_ZONE_S
+from shoal.identity.wrong_clock import ZONE_S as ZONE_S
+from shoal.identity.wrong_clock import Clocks as Clocks
+from shoal.identity.wrong_clock import Spans as Spans
+from shoal.identity.wrong_clock import WrongClock as WrongClock
+from shoal.identity.wrong_clock import from_errors as from_errors
 from shoal.records.marks import mark_for
 
-AGREE_S = 2.0  # times this close differ by rounding and by the way to the relay, not by a wrong clock
-FOREVER = 1 << 40
 ANY_RELAY = ""  # in the one entry that stands for all those which found no room
 _NAMELESS = "\0"  # and then the mark, for a relay whose name was not recorded
-
-Spans = tuple[tuple[int, int], ...]
-"""Stretches of time, each from its start to just before its end."""
-
-
-class WrongClock(msgspec.Struct, frozen=True, order=True):
-    """A relay whose times from `since` to `until` may be `least` to `most` seconds ahead. A slow clock's are negative.
-
-    If no majority shows which of two relays is wrong, one is ahead `against` the other, and neither is blamed.
-    An entry that `stands` is the relay's last measurement, and so holds for later times too.
-    The relay `alters` texts if some of its mistimed ones were cut or restyled, and errs only `at_times` if most of its
-    sightings were in time, or too few show the gap. Its times then still count.
-    One that `is_merged` stands for several old ones, for want of room.
-    """
-
-    relay: str
-    least: int
-    most: int
-    since: int = 0
-    until: int = FOREVER
-    alters: bool = False
-    against: str = ""
-    at_times: bool = False
-    stands: bool = False
-    is_merged: bool = False
-
-    @property
-    def holds_until(self) -> int:
-        return FOREVER if self.stands else self.until
-
-    @property
-    def is_steady(self) -> bool:
-        return self.most - self.least <= 2 * AGREE_S
-
-    @property
-    def middle(self) -> float:
-        return (self.least + self.most) / 2
-
-    @property
-    def likely(self) -> tuple[int, int]:
-        """The errors to allow for. One that varies was measured only at moments, and may be as far again outside."""
-        spread = 0 if self.is_steady else self.most - self.least
-        least, most = self.least - spread, self.most + spread
-        return (least, min(most, 0)) if self.most < 0 else (max(least, min(self.least, 0)), most)
-
-    def explains(self, ts: float, true_ts: float) -> bool:
-        """Whether this clock may have given `ts` to what the others stamped `true_ts`."""
-        error = ts - true_ts
-        is_as_found = self.least - AGREE_S <= error <= self.most + AGREE_S
-        return is_as_found and abs(error) > AGREE_S and self.since <= ts < self.holds_until
-
-    def is_near(self, other: "WrongClock") -> bool:
-        """Whether both may be one error."""
-        gap = max(self.least - other.most, other.least - self.most)
-        return (self.most < 0) == (other.most < 0) and gap <= 2 * AGREE_S
-
-    def touches(self, start: int, end: int) -> bool:
-        """Whether the range may hold the measured copies, or the others' copies of the same messages."""
-        earliest, latest = self.since - self.most - AGREE_S, self.until - self.least + AGREE_S
-        return (self.since < end and start < self.until) or (earliest < end and start < latest)
-
-
-Clocks = tuple[WrongClock, ...]
 
 
 def nameless(mark: int) -> str:
@@ -129,6 +72,7 @@ class KnownClocks:
         self._left_out = [each for each in clocks if each.relay == ANY_RELAY]
         self._is_plain = not any(each.against for each in clocks)  # an error then changes only at an entry's edge
         self._found = dict[tuple[int, int], list[WrongClock]]()
+        self.taken_off = [each for each in clocks if each.is_taken_off]
 
     def __bool__(self) -> bool:
         return bool(self.table)
@@ -182,7 +126,22 @@ class KnownClocks:
         def usual(mark: int, ts: float) -> float:
             return np.nan if all(each.at_times for each in self.of(mark, ts)) else self.error(mark, ts)
 
-        errors, listed = np.full(len(mark), np.nan), np.flatnonzero(self.lists(mark))
+        return self._for_each(usual, mark, ts, np.nan)
+
+    def corrections(self, mark: NDArray[np.uint32], ts: NDArray[np.float64]) -> NDArray[np.float64]:
+        """`error` of each sighting, but 0 unless that is to be taken off a message's time."""
+
+        def taken_off(mark: int, ts: float) -> float:
+            usual = [each for each in self.of(mark, ts) if not each.at_times]
+            is_sure = usual and all(each.is_taken_off for each in usual) and spanning(usual).is_steady
+            return self.error(mark, ts) if is_sure else 0.0
+
+        return self._for_each(taken_off, mark, ts, 0.0) if self.taken_off else np.zeros(len(mark))
+
+    def _for_each(
+        self, usual: Callable[[int, float], float], mark: NDArray[np.uint32], ts: NDArray[np.float64], unlisted: float
+    ) -> NDArray[np.float64]:
+        errors, listed = np.full(len(mark), unlisted), np.flatnonzero(self.lists(mark))
         edges = np.array(sorted({-FOREVER, *(edge for each in self.table for edge in (each.since, each.holds_until))}))
         since = edges[np.searchsorted(edges, ts[listed], "right") - 1] if self._is_plain else np.floor(ts[listed])
         seconds, places = np.unique(mark[listed] + 1j * since, return_inverse=True)
@@ -201,6 +160,13 @@ class KnownClocks:
         return tuple(map(spanning, bands))
 
 
+def true_spans(start: float, end: float, clocks: Iterable[WrongClock]) -> Iterator[tuple[float, float]]:
+    """Where the messages that were stamped from `start` to `end` may count, once an error is taken off."""
+    for each in clocks:
+        if each.is_taken_off and (since := max(start, each.since)) < (until := min(end, each.holds_until)):
+            yield since - each.most, until - each.least
+
+
 def errors_in(clocks: Clocks, start: int, end: int, heard: Iterable[int] = ()) -> dict[str, list[int]]:
     """For each relay that may be wrong in the range, the least and the most of each run of its errors.
 
@@ -215,8 +181,3 @@ def errors_in(clocks: Clocks, start: int, end: int, heard: Iterable[int] = ()) -
             else:
                 own.append([each.least, each.most])
     return {relay: sorted({error for span in own for error in span}) for relay, own in errors.items()}
-
-
-def from_errors(errors: Mapping[str, Sequence[int]]) -> Clocks:
-    """The table behind a result of release 0.3.0 or earlier, which listed only errors."""
-    return tuple(WrongClock(relay, error, error, alters=True) for relay, own in errors.items() for error in own)

@@ -3,6 +3,7 @@
 Texts that read the same are copies, and edits.py decides about the others. A message's time goes by the lower median
 of its relays, of which wrong clocks abstain unless nobody else saw it. It is that of the earliest whole copy within 2 s
 of the median, or else of the earliest cut one. Sightings that name no relay are one voter between them.
+If only wrong clocks saw it, an error that no lag explains is taken off.
 
 Most rows need none of this: they are alone under their id, and their relays agree.
 """
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import firsts, runs
+from shoal.arrays.runs import distinct, firsts, runs
 from shoal.identity import older, texts, twins
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.edits import Altered, Sighting, Sorted
@@ -37,7 +38,7 @@ class Messages(NamedTuple):
     It is `joined` if it took in a text that may have been an edit, `repeated` if one relay gave it two times, and
     `disputed` if any gave it another than its own.
     For each of the rows, `of_row` has its message or -1, and `is_sure` that the row is not the same thing said again.
-    `copies` pairs messages with the rows that have any of their sightings.
+    `ts` has had the `correction` taken off. `copies` pairs messages with the rows that have any of their sightings.
     """
 
     row: Rows
@@ -49,6 +50,7 @@ class Messages(NamedTuple):
     of_row: Rows
     is_sure: NDArray[np.bool_]
     copies: tuple[Rows, Rows]
+    correction: NDArray[np.float64]
 
 
 class _Related(NamedTuple):
@@ -82,8 +84,7 @@ class Copies:
         order = order[_grouping(text[row[order]])]
         self._row, self._mark, self._ts, self._is_partial = row[order], mark[order], ts[order], is_partial[order]
         self._text, self._is_unmeasured = text[self._row], (is_far | is_unmeasured)[self._row]
-        self._rank = np.empty(len(messages), np.int64)
-        self._rank[sorted(range(len(messages)), key=lambda at: _preference(messages[at]))] = np.arange(len(messages))
+        self._rank = _ranks(messages, text, rivals)
         self._related, self._by_relays = list[_Related](), self._text.copy()
         self._message, self._is_whole = self._text.copy(), np.ones(len(self._text), np.bool_)
         self._has_vote = (self._mark != NO_RELAY) & ~self._is_partial
@@ -161,7 +162,10 @@ class Copies:
         errors = _errors(message, mark, ts, is_partial, known)
         first = _first_of_each(message, mark)
         is_voter = np.bincount(first, ~is_partial, len(first))[first] > 0  # a relay may have an older record too
-        median, error = _medians(message, np.where(is_voter, mark, NO_RELAY), ts, errors)
+        median, lone = _medians(message, np.where(is_voter, mark, NO_RELAY), ts, errors)
+        error, correction = np.zeros((2, len(median)))
+        error[message[lone]] = errors[lone]
+        correction[message[lone]] = known.corrections(mark[lone], ts[lone]) * ~is_partial[lone]
 
         is_whole, is_in_time, rank = is_whole[order], np.abs(ts - median[message]) <= AGREE_S, self._rank[row]
         timing = _earliest(message, ts, rank, is_in_time & is_whole, is_in_time)
@@ -175,13 +179,23 @@ class Copies:
         of_row[row[ts == earliest[row]]] = message[ts == earliest[row]]
         is_sure[row[is_in_time | is_anothers | ~np.isnan(errors)]] = True
         joined, again, disputed = (np.bincount(message, e, len(median)) > 0 for e in (is_joined, is_again, ~is_in_time))
-        times = ts[timing], ts[_earliest(message, ts, rank, is_in_time)] - error
-        return Messages(row[wording], *times, joined, again, disputed, of_row, is_sure, (message, row))
+        times = ts[timing] - correction, ts[_earliest(message, ts, rank, is_in_time)] - error
+        return Messages(row[wording], *times, joined, again, disputed, of_row, is_sure, (message, row), correction)
 
 
-def _preference(each: Message) -> tuple[bool, str, str, str]:
-    """Between copies of one time."""
-    return not each.nick, each.text, each.user, each.nick
+def _ranks(messages: Sequence[Message], text: Rows, rivals: list[dict[int, texts.Wording]]) -> Rows:
+    """By preference, and then place. Only rows under one id are ever compared, and nearly all of those are alike."""
+    pairs = ((number, each, messages[number]) for number, each in zip(text.tolist(), messages, strict=True))
+    unlike = [number for number, a, b in pairs if a.shown != b.shown or a.text != b.text or a.user != b.user]
+    unlike += (number for some in rivals for number in some)
+    rows, rank = np.flatnonzero(np.isin(text, unlike)).tolist(), np.arange(len(text))
+    rank[sorted(rows, key=lambda at: _preference(messages[at]))] = np.arange(len(rows))
+    return rank
+
+
+def _preference(each: Message) -> tuple[bool, str, str, str, str, int, str]:
+    """Between copies of one time. Of those that differ only in their facts, it is the one with the most."""
+    return not each.nick, each.text, each.user, each.nick, each.sent_as, -len(each.shown), each.shown
 
 
 def _numbered(user: Sequence[int], messages: Sequence[Message]) -> tuple[Rows, list[dict[int, texts.Wording]]]:
@@ -261,13 +275,13 @@ def _errors(
 
 def _medians(
     message: Rows, voter: Array, ts: NDArray[np.float64], errors: NDArray[np.float64]
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Each message's, and its error. If only wrong clocks saw a message, it goes by the one that is least wrong.
+) -> tuple[NDArray[np.float64], Rows]:
+    """Each message's. If only wrong clocks saw one, it goes by the least wrong, and the places of those come second.
 
     A fast clock cannot make a message too early, so it votes where it has the earliest time.
     """
     starts, is_right = np.flatnonzero(firsts(message)), np.isnan(errors)
-    median, error = np.full(len(starts), np.nan), np.zeros(len(starts))
+    median = np.full(len(starts), np.nan)
     is_slow, has_right = errors < 0, np.logical_or.reduceat(is_right, starts)[message]
     voting = np.flatnonzero(is_right | (has_right & ~is_slow & (ts - ts[starts][message] <= AGREE_S)))
     voting = voting[_first_of_each(message[voting], voter[voting]) == np.arange(len(voting))]
@@ -277,8 +291,8 @@ def _medians(
     wrong, badness = np.flatnonzero(~has_right), np.abs(errors) * np.logical_or.reduceat(is_slow, starts)[message]
     wrong = wrong[np.lexsort((errors[wrong], ts[wrong], badness[wrong], message[wrong]))]
     wrong = wrong[firsts(message[wrong])]
-    median[message[wrong]], error[message[wrong]] = ts[wrong], errors[wrong]
-    return median, error
+    median[message[wrong]] = ts[wrong]
+    return median, wrong
 
 
 def _earliest(message: Rows, ts: NDArray[np.float64], rank: Array, *choices: NDArray[np.bool_]) -> Rows:
@@ -301,10 +315,16 @@ def message_keys(user: NDArray[np.int32], id_: NDArray[np.uint64]) -> NDArray[np
 
 
 def in_turns(rows: Rows, keys: NDArray[np.uint64]) -> Iterator[Rows]:
-    """A few of the rows at a time, in their order. Those with one key come together."""
-    turns = len(rows) // DECODED_AT_ONCE + 1
-    turn_of = keys[rows] % np.uint64(turns)
-    return (rows[turn_of == turn] for turn in range(turns if len(rows) else 0))
+    """A few of the rows at a time, in their order. Those with one key come together, in the turn of their first.
+
+    So a turn's records are mostly neighbours, which matters where they are compressed in blocks.
+    """
+    if len(rows) <= DECODED_AT_ONCE:
+        return iter([rows] if len(rows) else [])
+    _, first, key = np.unique(keys[rows], return_index=True, return_inverse=True)
+    sizes = np.bincount(leader := first[key])
+    turn_of = (np.cumsum(sizes) - sizes)[leader] // DECODED_AT_ONCE
+    return (rows[turn_of == turn] for turn in distinct(turn_of))
 
 
 def sharing(keys: NDArray[np.uint64]) -> tuple[Rows, NDArray[np.bool_]]:

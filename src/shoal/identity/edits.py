@@ -25,7 +25,7 @@ MOST_COMPARED = 64  # of a longer text's sightings, so that one that is said aga
 
 
 class Sighting(NamedTuple):
-    """It `is_partial` if other relays may have reported the same, as with a record from before format level 5.
+    """It `is_partial` if other relays may have reported the same, as with an old record.
 
     It `is_unmeasured` if its clock may be wrong though the table does not say so yet. Such a one proves no edit.
     """

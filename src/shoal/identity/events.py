@@ -8,13 +8,15 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from shoal.arrays.runs import ranges
 from shoal.identity.clocks import AGREE_S
+from shoal.identity.names import SAME_EVENT_S
+from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias, stable_hashes
-
-SAME_EVENT_S = 1.0  # as whole-second stamps may differ; a later one may well be a new holder's, and so is kept
+from shoal.records.renewals import Renewal, sent_by_relays
 
 Hashes = NDArray[np.uint64]
 Times = NDArray[np.float64]
@@ -24,20 +26,27 @@ _decode_repeats = msgspec.msgpack.Decoder(dict[float, bool]).decode
 
 
 class NameLink(NamedTuple):
-    """From `ts` on, `user` belongs to whoever held `same_as` at the time `at`. If the two are equal, it is free."""
+    """From `ts` on, `user` belongs to whoever held `same_as` at the time `at`. If the two are equal, it is free.
+
+    A renewal has made it last `until` then, unless that is 0.
+    """
 
     user: str
     ts: float
     same_as: str
     at: float
+    until: float = 0.0
 
     @property
     def frees(self) -> bool:
         return self.user == self.same_as
 
+    def lapses_at(self, life: Lifetime) -> float:
+        return self.until or life.end_of(self.ts)
+
 
 class NameEvent(NamedTuple):
-    """A freeing's `repeats` are the times of those that were dropped for it. See `events_of`."""
+    """A freeing's `repeats` are the times of those that were dropped for it. See `_sent_events`."""
 
     link: NameLink
     repeats: dict[float, bool]
@@ -47,12 +56,19 @@ class NameEvent(NamedTuple):
 def contested(aliases: Iterable[Alias]) -> set[str]:
     """The names that are both freed and given at some instant. Their messages decide who was who."""
     freed, given = set[tuple[str, float]](), list[tuple[str, float]]()
-    for alias in aliases:
+    for alias in sent_by_relays(aliases):
         (freed.add if alias.user == alias.same_as else given.append)((alias.user, alias.ts))
     return {name for name, _ in freed.intersection(given)}
 
 
 def events_of(aliases: list[Alias]) -> list[NameEvent]:
+    """Of one name's standing aliases and renewals."""
+    renewed = [NameEvent(NameLink(*astuple(each)), {}, False) for each in aliases if isinstance(each, Renewal)]
+    sent = [each for each in aliases if not isinstance(each, Renewal)] if renewed else aliases
+    return [*(_sent_events(sent) if sent else ()), *renewed]
+
+
+def _sent_events(aliases: list[Alias]) -> list[NameEvent]:
     """One name's aliases as they take effect. Of a tie, a freeing is first and the smallest name last.
 
     An alias that repeats the one before it, as soon as relays' clocks may differ, is dropped. If others came between,
@@ -95,6 +111,7 @@ class NameEvents(NamedTuple):
     ts: Times
     to: Hashes
     at: Times
+    until: Times
     is_contested: NDArray[np.bool_]
     start: NDArray[np.uint32]
     size: NDArray[np.uint32]
@@ -110,6 +127,7 @@ class NameEvents(NamedTuple):
             np.array([each.ts for each in links], np.float64),
             stable_hashes([each.same_as for each in links]),
             np.array([max(each.repeats) if each.repeats else each.link.at for each in events], np.float64),
+            np.array([each.until for each in links], np.float64),
             np.array([each.is_contested for each in events], np.bool_),
             size.cumsum(dtype=np.uint32) - size,
             size,
@@ -133,6 +151,11 @@ class NameEvents(NamedTuple):
         size = taken.size
         notes = np.frombuffer(self.notes, np.uint8)[ranges(taken.start.astype(np.intp), size.astype(np.intp))]
         return taken._replace(start=size.cumsum(dtype=np.uint32) - size, notes=notes.tobytes())
+
+    def go_by_speech(self, life: Lifetime, since: float, end: float) -> NDArray[np.bool_]:
+        """Which events only their names' lines can explain, in a range that reads those from `since` to `end`."""
+        may_lapse = life.follows_speech & (self.name != self.to) & (self.ts + life.seconds < end)
+        return np.asarray(may_lapse | (self.is_contested & (self.ts >= since)))
 
     def same_as(self, givings: Places) -> list[str]:
         spans = zip(self.start[givings].tolist(), self.size[givings].tolist(), strict=True)

@@ -11,12 +11,13 @@ from typing import NamedTuple
 from shoal.collectives.team import Team
 from shoal.identity.aliases import Aliases
 from shoal.identity.clocks import KnownClocks
-from shoal.identity.events import SAME_EVENT_S, NameLink
+from shoal.identity.events import NameLink
 from shoal.identity.name_table import Bounds, NameHistory, NameTable
-from shoal.identity.names import founding_name, held_until
+from shoal.identity.names import SAME_EVENT_S, founding_name, held_until
 from shoal.identity.timeline import NOTHING_KNOWN, Spoken
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias
+from shoal.records.renewals import Renewal
 
 
 class Identity(NamedTuple):
@@ -47,7 +48,11 @@ class NameHolders:
         links = [*known.links_of(names), *(NameLink(name, math.inf, name, math.inf) for name in names)]
         holders = known.people(links, Team.solo())
         people = [Identity(each.name, *tenure) for each, tenure in zip(holders, known.tenures(holders), strict=True)]
-        self._life, self._shown = life, dict(zip(people, known.shown(holders), strict=True))
+        self.in_force, self._life, self._shown = (
+            known.in_force,
+            life,
+            dict(zip(people, known.shown(holders), strict=True)),
+        )
         self._links, self._spells = (
             defaultdict[str, list[tuple[NameLink, Identity]]](list),
             dict[str, list[NameSpell]](),
@@ -58,8 +63,12 @@ class NameHolders:
             self._founders[link.user] += [who] * link.frees
         self._givings, latest = defaultdict[Identity, list[Alias]](list), dict[tuple[str, str], Identity]()
         in_effect = {Alias(*link[:3]): who for link, who in zip(links, people, strict=True)}
+        given = {link[:2]: who for link, who in zip(links, people, strict=True) if not link.frees}
         for alias in sorted((each for each in aliases if each.user != each.same_as), key=lambda each: each.ts):
-            who = latest[alias.user, alias.same_as] = in_effect.get(alias) or latest[alias.user, alias.same_as]
+            if isinstance(alias, Renewal):
+                who = given[alias.user, alias.ts]
+            else:
+                who = latest[alias.user, alias.same_as] = in_effect.get(alias) or latest[alias.user, alias.same_as]
             self._givings[who].append(alias)
 
     def givings_to(self, who: Identity) -> list[Alias]:
@@ -87,7 +96,7 @@ class NameHolders:
     def _find_spells(self, name: str) -> Iterator[NameSpell]:
         first, last = ((NameLink(name, ts, name, ts), Identity(name)) for ts in (-math.inf, math.inf))
         for (link, who), (following, _) in pairwise([first, *self.links(name), last]):
-            lent_until = link.ts if link.frees else min(self._life.end_of(link.ts), following.ts)
+            lent_until = link.ts if link.frees else min(link.lapses_at(self._life), following.ts)
             if link.ts < lent_until:
                 yield NameSpell(link.ts, lent_until, who)
             if lent_until < following.ts:

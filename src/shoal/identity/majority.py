@@ -71,7 +71,8 @@ class Majorities:
         row = (found["row"] - np.cumsum(self._lengths * ~self._is_taken))[taken]
         never, always = np.zeros(len(ts), np.bool_), np.ones(len(message), np.bool_)
         is_disputed = found["strays"][taken] > 0
-        return Messages(row, ts, ts, never, never, is_disputed, message, always, (message, np.arange(len(message))))
+        copies = message, np.arange(len(message))
+        return Messages(row, ts, ts, never, never, is_disputed, message, always, copies, np.zeros(len(ts)))
 
     @cached_property
     def _message(self) -> Rows:

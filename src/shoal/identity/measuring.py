@@ -28,6 +28,8 @@ from shoal.records.sightings import Sightings, names_by_mark, summed_by_mark
 
 RECOUNTS = 2
 MOST_SHARED = 5000  # close votes, which take every seat about as long to count as a round would
+LARGE_TEAM = 50  # lanes. A larger one shares more in proportion, since its rounds wait for the slowest of more machines
+MOST_UNJOINED = 64  # parts of a seat's readings. Joining each as it comes would cost the square of the slots.
 MOST_PARTNERS = 8  # a relay that has agreed with so many is as well supported as any
 TRUSTED_SHARE = 0.7  # a relay that is in time so often has its full weight
 DISTRUSTED_SHARE = 0.3  # and one that is so less often sets no message's time
@@ -36,13 +38,17 @@ _EVERYONE, _WEIGHT_STEPS = np.uint64(2**64 - 1), 1000
 
 
 class Measuring(NamedTuple):
-    """The times to measure. Unless it `adopts` what it finds, a range only says which relays could be compared."""
+    """The times to measure. Unless it `adopts` what it finds, a range only says which relays could be compared.
+
+    If it `takes_off` errors, those that no lag explains will correct messages' times.
+    """
 
     start: int
     end: int
     window_s: int
     horizon_s: int
     adopts: bool = True
+    takes_off: bool = True
 
     def slots(self, ts: NDArray[np.float64]) -> NDArray[np.int64]:
         """Numbered from 1, with 0 for the times outside."""
@@ -80,19 +86,20 @@ class FirstWord(NamedTuple):
 
 
 class SharedReadings(NamedTuple):
-    """The rows of the tally of clear votes, the relays that were heard, and the close votes.
+    """The columns of the tally of clear votes, the relays that were heard, and the close votes.
 
     If they travel with the first word, every seat can count the votes again and again by itself.
     """
 
-    settled: Array
+    settled: list[Array]
     relays: list[str]
     close: AlikeVotes
 
     @classmethod
-    def joined(cls, parts: Sequence[Any]) -> "SharedReadings | None":
-        """None if any part is, or if the close votes have become too many."""
-        if not all(parts) or len((close := AlikeVotes.joined(each[2] for each in parts)).ts) > MOST_SHARED:
+    def joined(cls, parts: Sequence[Any], lanes: int) -> "SharedReadings | None":
+        """None if any part is, or if the close votes have become too many for a team with so many lanes."""
+        most = MOST_SHARED * max(1, lanes / LARGE_TEAM)
+        if not all(parts) or len((close := AlikeVotes.joined(each[2] for each in parts)).ts) > most:
             return None
         return cls(*_joined([each[:2] for each in parts]), close)
 
@@ -105,9 +112,20 @@ class ClockReadings:
     """What one seat, or one reader of many lanes, has seen of clocks. Only the close votes are kept whole."""
 
     def __init__(self, measuring: Measuring, relays: Iterable[str] = ()) -> None:
-        self.measuring, self.relays, self.first_word = measuring, set(relays), FirstWord()
-        self._settled, self._close = VoteTally.joined([]), list[AlikeVotes]()
+        self.measuring, self.relays = measuring, set(relays)
+        self.clear()
+
+    def clear(self) -> None:
+        self._parts, self._close = [(VoteTally.joined([]), FirstWord())], list[AlikeVotes]()
         self._leads = set[EarlySighting]()
+
+    @property
+    def first_word(self) -> FirstWord:
+        return self._join()[1]
+
+    @property
+    def _settled(self) -> VoteTally:
+        return self._join()[0]
 
     def add_many(self, mark: Array, slot: int, count: Array) -> None:
         """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree. Its counts add up."""
@@ -129,6 +147,7 @@ class ClockReadings:
 
     def add(self, votes: Votes) -> None:
         if len(votes.ts):
+            votes = votes.with_ties_by_mark()
             kinds = AlikeVotes(*votes, self.measuring.slots(votes.ts), np.ones(len(votes.ts), np.int64)).merged()
             outcome = outcome_of(kinds.votes, np.ones(len(kinds.ts), np.int64))
             self.add_counted(kinds.votes, outcome, kinds.times)
@@ -146,14 +165,18 @@ class ClockReadings:
         """Only their slots and whole seconds are kept."""
         window_s = self.measuring.window_s
         self._leads.update(each._replace(ts=each.ts // window_s * window_s, error=round(each.error)) for each in leads)
-        led = FirstWord(led=np.array([each.mark for each in leads], np.uint32))
-        self.first_word = FirstWord.joined([self.first_word, led])
+        self._add(VoteTally.joined([]), FirstWord(led=np.array([each.mark for each in leads], np.uint32)))
 
     def _add(self, tally: VoteTally, word: FirstWord) -> None:
-        self._settled, self.first_word = (
-            VoteTally.joined([self._settled, tally]),
-            FirstWord.joined([self.first_word, word]),
-        )
+        self._parts.append((tally, word))
+        if len(self._parts) > MOST_UNJOINED:
+            self._join()
+
+    def _join(self) -> tuple[VoteTally, FirstWord]:
+        if self._parts[1:]:
+            tallies, words = zip(*self._parts, strict=True)
+            self._parts = [(VoteTally.joined(tallies), FirstWord.joined(words))]
+        return self._parts[0]
 
     def shared(self, stored: Clocks) -> SharedReadings | None:
         """All that the team needs of this seat's, if a wrong clock is expected and its close votes are few."""
@@ -161,7 +184,10 @@ class ClockReadings:
         size = len(self.relays) + sum(len(each.ts) for each in self._close)
         if not (self.measuring.adopts and is_expected and size <= MOST_SHARED):
             return None
-        return SharedReadings(self._settled.rows, sorted(self.relays), AlikeVotes.joined(self._close))
+        return self.whole()
+
+    def whole(self) -> SharedReadings:
+        return SharedReadings(self._settled.columns, sorted(self.relays), AlikeVotes.joined(self._close))
 
     def table(self, stored: Clocks, word: FirstWord, team: Team, shared: SharedReadings | None = None) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
@@ -174,7 +200,7 @@ class ClockReadings:
         return self._with_unsampled(table, unsampled, team) if unsampled else table
 
     def _with_unsampled(self, table: Clocks, unsampled: set[int], team: Team) -> Clocks:
-        """Below format level 5, the sample can miss a small relay. If it leads by another's steady error, it has that.
+        """Among old records, the sample can miss a small relay. If it leads by another's steady error, it has that.
 
         No majority has shown it, so it is not blamed.
         """
@@ -188,13 +214,19 @@ class ClockReadings:
             if each.explains(lead.ts, lead.ts - lead.error)
         ]
         named = [(relay, mark) for mark, own in names_by_mark(self.relays).items() for relay in own]
-        sharing, named = team.agree((sharing, named), _united) if slow else ([], [])
+        sharing, named = team.agree(_united([(sharing, named)]), _united) if slow else ([], [])
         names = {mark: relay for relay, mark in named}
         entries = dict[tuple[int, int], WrongClock]()
         for mark, since, place, other in sharing:
             relay, against = (names.get(each) or nameless(each) for each in (mark, other))
             entry = replace(
-                slow[place], relay=relay, since=since, until=since + window_s, against=against, stands=False
+                slow[place],
+                relay=relay,
+                since=since,
+                until=since + window_s,
+                against=against,
+                stands=False,
+                is_taken_off=False,
             )
             entries.setdefault((mark, since), entry)
         return added(table, entries.values())
@@ -203,27 +235,33 @@ class ClockReadings:
         listed = np.intersect1d(np.fromiter(by_mark(stored), np.uint32), word.compared)
         if not (self.measuring.adopts and len(suspects := distinct(np.concatenate([word.off, word.close, listed])))):
             return stored
-        settled, close = (VoteTally(shared.settled), [shared.close]) if shared else (self._settled, self._close)
+        settled = VoteTally.of_columns([shared.settled]) if shared else self._settled
+        close = [shared.close] if shared else self._close
         settled, tally, wanted = settled.of_relays(suspects), VoteTally.joined([]), set(suspects.tolist())
         heard = names_by_mark(shared.relays if shared else self.relays)
-        relays = [relay for mark, own in heard.items() if mark in wanted for relay in own]
+        relays = sorted(relay for mark, own in heard.items() if mark in wanted for relay in own)
         holding = (each for each in blaming(stored) if each.since < self.measuring.start <= each.holds_until)
         before = KnownClocks(tuple(replace(each, since=0, stands=True) for each in holding if each.is_steady))
         for _ in range(1 + RECOUNTS * bool(len(word.close))):
             own = VoteTally.joined([settled, *(self._weighed(e, word, tally, before) for e in close if len(e.ts))])
-            rows, relays = (own.rows, relays) if shared else team.agree((own.rows, relays), _joined)
-            tally = VoteTally(rows)
+            if shared:
+                tally = own
+            else:
+                columns, relays = team.agree((own.columns, relays), _joined)
+                tally = VoteTally.of_columns([columns])
         names = names_by_mark([*relays, *(each.relay for each in stored if is_named(each.relay))])
 
         def name_of(mark: int) -> str:
             return names[mark][0] if len(names.get(mark, ())) == 1 else nameless(mark)
 
         in_league, measuring = _in_league(tally, word), self.measuring
-        in_range = groupby((each for each in tally.entries() if each.slot), attrgetter("mark"))
+        # A verdict on any other relay would add no entry and end none. In a large team, nearly all have a close vote.
+        judged = tally.of_relays(np.append(tally.marks[tally.is_off], listed))
+        in_range = groupby((each for each in judged.entries() if each.slot), attrgetter("mark"))
         kept = ((mark, [e for e in own if e.kind & VoteKind.OFF or mark not in in_league]) for mark, own in in_range)
         verdicts = ((mark, verdict_on(own, name_of, measuring.start_of)) for mark, own in kept)
         found = {mark: each for mark, each in verdicts if each}
-        return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s)
+        return updated(stored, found, measuring.start, measuring.end, measuring.horizon_s, measuring.takes_off)
 
     def _weighed(self, kinds: AlikeVotes, word: FirstWord, last: VoteTally, before: KnownClocks) -> VoteTally:
         """A relay is trusted by how often it was in time at the `last` count: in its slot, and else in the range."""
@@ -248,9 +286,9 @@ def _are_as_before(votes: Votes, before: KnownClocks) -> NDArray[np.bool_]:
     return np.asarray(agrees & (errors != 0))
 
 
-def _joined(parts: Sequence[tuple[Array, list[str]]]) -> tuple[Array, list[str]]:
+def _joined(parts: Sequence[tuple[list[Array], list[str]]]) -> tuple[list[Array], list[str]]:
     names = sorted(set(chain.from_iterable(some for _, some in parts)))
-    return VoteTally.joined([VoteTally(rows) for rows, _ in parts]).rows, names
+    return VoteTally.of_columns([columns for columns, _ in parts]).columns, names
 
 
 def _united(parts: list[Any]) -> Any:

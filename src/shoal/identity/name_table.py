@@ -18,28 +18,23 @@ import numpy as np
 from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team
 from shoal.identity.agreed import MOST_APART_S
-from shoal.identity.chains import by_seat
 from shoal.identity.checkpoint import Checkpoint, Spans, widest_gap
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import Clocks, KnownClocks
 from shoal.identity.copies import among
 from shoal.identity.events import NO_EVENTS, Hashes, NameEvent, NameEvents, Places, events_of
 from shoal.identity.repeats import episodes, reach_of
-from shoal.identity.unnamed import Keepers, go_by_gaps, possible_errors, without_repeats
+from shoal.identity.unnamed import go_by_gaps, possible_errors, without_repeats
 from shoal.records.record import Alias, stable_hash, stable_hashes
 from shoal.records.reported import by_name, without_relay
 
 
 @dataclass(frozen=True)
 class NameTable:
-    """The checkpoints may have other seats' names too.
-
-    If the team has lanes whose users are shared out, `keepers_of` gives the seat that has each name's aliases.
-    """
+    """The checkpoints may have other seats' names too."""
 
     aliases: Sequence[Alias] = ()
     checkpoints: Sequence[Checkpoint] = ()
-    keepers_of: Keepers | None = None
 
     @classmethod
     def of(cls, saved: "Saved") -> "NameTable":
@@ -178,35 +173,31 @@ class NameHistory:
         resolved: ResolvedNames | None = None,
         is_optimistic: bool = False,
     ) -> None:
-        self._team, self._keepers_of = team, table.keepers_of or team.seats_of
+        self._team = team
         self._parts = [_Bounded(each, bounds) for each in table.checkpoints if each.header.events]
-        self._known, self._bounds, self._others = known, bounds, NO_EVENTS
+        self._known, self._bounds = known, bounds
         reports = self._to_work_out(table.aliases)
         self.is_void = is_optimistic and go_by_gaps(reports, known)
         if self.is_void:
             reports, resolved = [], None
         elif not is_optimistic:
-            reports = without_repeats(reports, known, bounds.until, team, self._keepers_of)
+            reports = without_repeats(reports, known, bounds.until, team)
         self._fresh = (resolved or ResolvedNames()).events(reports, known, bounds)
         self.contested = self._contested()
         self.contested_names = len(distinct(self.contested.name))
         self.size = len(self._fresh.name) + sum(each.checkpoint.header.events for each in self._parts)
-        if table.keepers_of:
-            self._share_out()
 
     def events(self, names: Hashes | None) -> NameEvents:
         """Of these names, or of all."""
         names = None if names is None else distinct(names)
-        at_hand = [
-            each if names is None else each.take(among(each.name, names)) for each in (self._fresh, self._others)
-        ]
+        fresh = self._fresh if names is None else self._fresh.take(among(self._fresh.name, names))
         kept = NameEvents.joined(each.events(names) for each in self._parts)
-        is_own = self._keepers_of(kept.name) == self._team.seat
-        return NameEvents.joined([kept if is_own.all() else kept.take(np.flatnonzero(is_own)), *at_hand])
+        is_own = self._team.seats_of(kept.name) == self._team.seat
+        return NameEvents.joined([kept if is_own.all() else kept.take(np.flatnonzero(is_own)), fresh])
 
     def _own(self, aliases: Sequence[Alias]) -> list[Alias]:
         (earliest, _, until), named = self._bounds, by_name(aliases)
-        own = compress(named.values(), (self._keepers_of(stable_hashes(named)) == self._team.seat).tolist())
+        own = compress(named.values(), (self._team.seats_of(stable_hashes(named)) == self._team.seat).tolist())
         return [each for some in own for each in some if earliest <= each.ts < until]
 
     def _near_checkpoints(self, reports: list[Alias]) -> list[Alias]:
@@ -249,14 +240,3 @@ class NameHistory:
         listed = np.array([name for part in self._parts for name in part.checkpoint.header.contested], np.uint64)
         events = NameEvents.joined([self.events(listed), self._fresh]) if len(listed) else self._fresh
         return events.take(np.flatnonzero(events.is_contested))
-
-    def _share_out(self) -> None:
-        """Hands the events of each name that this seat keeps for another to that one."""
-        team, leaving = self._team, dict[int, list[NameEvents]]()
-        names = np.concatenate([self._fresh.name, *(part.checkpoint.names for part in self._parts)])
-        if ((self._keepers_of(names) == team.seat) & (team.seats_of(names) != team.seat)).any():
-            events = self.events(None)
-            leaving = {seat: [events.take(rows)] for seat, rows in by_seat(team.seats_of(events.name)).items()}
-            self._parts, self._fresh, self.size = [], NO_EVENTS, 0
-        self._others = NameEvents.joined(map(NameEvents._make, team.exchange(leaving)))
-        self.size += len(self._others.name)

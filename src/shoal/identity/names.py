@@ -1,20 +1,11 @@
 """What results call a person: the name that they began under, and until when, if that name has since been freed."""
 
 import contextlib
-import re
-from collections import defaultdict
 from datetime import UTC, datetime
 
-import numpy as np
+from shoal.records.folding import FORMER_HOLDER, exact, fold
 
-from shoal.records.record import decode_message, fold
-from shoal.records.table import Table
-
-MOST_NICKS = 100  # for one person: more than anybody shows, but a bot may take a new one for each message
 SHOWN_S = 2e-6  # `held_until` is early by less than this
-
-# No folded name holds a capital T or Z, so nobody can take a former holder's name.
-_FORMER = re.compile(r"(.+)( \(until [0-9-]{10}T[0-9:.]{8,15}Z\))", re.DOTALL)
 
 
 def former_holder(name: str, until: float) -> str:
@@ -23,38 +14,26 @@ def former_holder(name: str, until: float) -> str:
 
 def founding_name(person: str) -> str:
     """The name whose lane is the person's."""
-    return former[1] if (former := _FORMER.fullmatch(person)) else person
+    return former[1] if (former := FORMER_HOLDER.fullmatch(person)) else person
 
 
 def held_until(person: str) -> float | None:
     """The last moment at which a former holder had the name, to the microsecond that is shown."""
-    if former := _FORMER.fullmatch(person):
+    if former := FORMER_HOLDER.fullmatch(person):
         with contextlib.suppress(ValueError):
             return datetime.fromisoformat(former[2].removeprefix(" (until ").removesuffix(")")).timestamp() - 1e-6
     return None
 
 
-def as_shown(typed: str) -> str:
-    """Folds a name that somebody typed, which may be a former holder's."""
-    return fold(former[1]) + former[2] if (former := _FORMER.fullmatch(typed)) else fold(typed)
+def name_key(id: str, exact_ids: bool) -> str:
+    """The form in which a user's id is saved. A nick is compared with names in the same form."""
+    return exact(id) if exact_ids else fold(id)
 
 
-class LatestNicks:
-    """Of some people, from their messages in any order."""
+def as_shown(typed: str, exact_ids: bool) -> str:
+    """What results call the name that somebody typed, which may be a former holder's."""
+    former = FORMER_HOLDER.fullmatch(typed)
+    return name_key(former[1], exact_ids) + former[2] if former else name_key(typed, exact_ids)
 
-    def __init__(self) -> None:
-        self._shown_at = defaultdict[str, dict[str, float]](dict)
 
-    def add(self, table: Table) -> None:
-        for user, each in zip(
-            table.user.tolist(), map(decode_message, table.records(np.arange(len(table)))), strict=True
-        ):
-            if each.nick:
-                own = self._shown_at[table.names[user]]
-                own[each.nick] = max(each.ts, own.get(each.nick, each.ts))
-                if len(own) > MOST_NICKS:
-                    del own[min(zip(own.values(), own, strict=True))[1]]
-
-    def by_person(self) -> dict[str, list[str]]:
-        """Sorted, for those who showed any."""
-        return {person: sorted(own) for person, own in self._shown_at.items()}
+SAME_EVENT_S = 1.0  # as whole-second stamps may differ; a later one may well be a new holder's, and so is kept

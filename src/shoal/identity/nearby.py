@@ -60,6 +60,7 @@ class Nearby(NamedTuple):
     whole: WholeRange | None = None  # if what is counted is only a stretch of it
     twinned: bytes = b""  # rows that are known to count far before the range
     awaits_until: int = 0  # right copies from before this time may be unread, so a slow clock's do not count alone
+    is_only_range: bool = False  # so no message is corrected to a time outside it
 
     @classmethod
     def always(cls, clocks: Clocks, stamps: Sequence[Stamp] = ()) -> "Nearby":

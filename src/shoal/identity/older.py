@@ -1,4 +1,4 @@
-"""What a message that was saved before format level 5 still shows of its relays.
+"""What an old record, which has no set of sightings, still shows of its relays. See records/sightings.py.
 
 It has the mark of just one, or of none, since equal copies were merged. A sample of sightings also left stamps, and
 those make it as good as a newer record. Without either, only its gap to another copy can say whose clock gave it.
@@ -38,7 +38,7 @@ def sightings_of(
 
     Some readers have dropped all but the first copy in each second (records/seconds.py), so each goes by that one.
     """
-    seconds = [(each.user, each.id, each.room, each.text, each.nick, int(each.ts)) for each in messages]
+    seconds = [(each.user, each.id, each.room, each.text, each.shown, int(each.ts)) for each in messages]
     own = zip((each.ts for each in messages), marks.tolist(), range(len(messages)), strict=True)
     seen = {seconds[place]: (place, mark) for _, mark, place in sorted(own, reverse=True)}
     sightings = dict[tuple[object, ...], list[tuple[int, float, bool]]]()

@@ -1,11 +1,11 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,19 +13,20 @@ from numpy.typing import NDArray
 from shoal.arrays import Array
 from shoal.arrays.runs import counts_of, distinct, runs
 from shoal.collectives.team import Team
-from shoal.identity import borderline, older
+from shoal.identity import borderline, mistimed, older
 from shoal.identity.borderline import Claim
-from shoal.identity.chains import VoidChains
+from shoal.identity.chains import Exchange, VoidChains
 from shoal.identity.clock_table import changes
 from shoal.identity.clocks import AGREE_S, FOREVER, Clocks
-from shoal.identity.copies import Rows, among, are_touched, message_keys, sharing
+from shoal.identity.copies import Copies, Rows, among, are_touched, message_keys, sharing
+from shoal.identity.counted_facts import CountedFacts
 from shoal.identity.doubts import Doubts
 from shoal.identity.majority import Ballots, Majorities
 from shoal.identity.measuring import MOST_PARTNERS, ClockReadings, FirstWord, SharedReadings
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import NameTable, Saved
 from shoal.identity.nearby import Nearby
-from shoal.identity.seat_rows import SeatRows
+from shoal.identity.seat_rows import Agreement, SeatRows
 from shoal.identity.spells import Spells
 from shoal.identity.twinned import row_keys, united, unpacked
 from shoal.native import counting
@@ -38,8 +39,6 @@ from shoal.records.table import Table
 _NO_ROWS = np.empty(0, np.intp)
 
 _Word = tuple[FirstWord, SharedReadings | None, list[Claim]]
-Agree = Callable[[Any, Callable[[list[Any]], Any]], Any]
-"""As `Team.agree`. A caller that has an exchange of its own to make can spare a round with it."""
 
 
 @dataclass(frozen=True)
@@ -63,6 +62,7 @@ class Counted:
     spells: Spells
     doubts: Doubts
     clocks: Clocks
+    facts: CountedFacts | None = field(default=None, kw_only=True)
     word: FirstWord
     twinned: bytes
 
@@ -75,36 +75,52 @@ def counted(
     team: Team,
     nearby: Nearby | None = None,
     readings: ClockReadings | None = None,
-    agree: Agree | None = None,
+    exchange: Exchange | None = None,
     memo: CountingMemo | None = None,
     with_spells: bool = False,
+    presences: Sequence[bytes] | None = None,
 ) -> Counted:
     """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation.
 
     With `readings`, it first measures the clocks, and counts by the table of `nearby` with that added.
+    Only if it is given the lanes' `presences`, even none, does it gather the facts.
     """
     nearby = nearby or Nearby(question.start, question.end)
     seated = partial(
         SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo(), with_spells=with_spells
     )
+    doubtful: _Doubtful | None = None
+
+    def word_of(seat: SeatRows) -> _Word:
+        nonlocal doubtful
+        if not readings:
+            return FirstWord(), None, _all_claims([seat.claims])
+        readings.clear()
+        (doubtful := _Doubtful(seat)).show(readings)
+        return readings.first_word, readings.shared(nearby.clocks), _all_claims([seat.claims])
+
     with team.phase("people", "aliases"):
+        on_clocks = Agreement(word_of, partial(_joined, len(team.lanes)), exchange or team.exchange_and_agree)
         try:
-            seat, doubtful = seated(nearby, is_optimistic=team.size > 1), None
+            seat = seated(nearby, is_optimistic=team.size > 1, agreement=on_clocks)
         except VoidChains:
-            seat, doubtful = seated(nearby), None
-        if readings:
-            (doubtful := _Doubtful(seat)).show(readings)
+            seat = seated(nearby, agreement=on_clocks)
+        word, shared, claims = seat.agreed
     with team.phase("coverage", "counts"):
-        own = (readings.first_word, readings.shared(nearby.clocks)) if readings else (FirstWord(), None)
-        word, shared, claims = (agree or team.agree)((*own, seat.claims), _joined)
         clocks = readings.table(nearby.clocks, word, team, shared) if readings else nearby.clocks
     with team.phase("people", "aliases"):
         if changes(nearby.clocks, clocks):  # which may change whose a message is
-            doubtful, seat = None, seated(nearby._replace(clocks=clocks))
-            claims = team.agree(seat.claims, _all_claims)
+            on_claims = Agreement(lambda seat: _all_claims([seat.claims]), _all_claims, team.exchange_and_agree)
+            doubtful, seat = None, seated(nearby._replace(clocks=clocks), agreement=on_claims)
+            claims = seat.agreed
         if seat.drop(borderline.upheld(claims)) or doubtful is None:
             doubtful = _Doubtful(seat)
-        return _counted(seat, doubtful.settled(), NameTable.of(aliases).aliases, clocks, word)
+        reaching = np.flatnonzero(seat.inside)
+        people = _counted(seat, doubtful.settled(), NameTable.of(aliases).aliases, clocks, word)
+        if presences is None:
+            return people
+        facts = CountedFacts.of(seat, people.table, reaching[~seat.inside[reaching]], presences)
+        return replace(people, facts=facts, fingerprint=(people.fingerprint + facts.fingerprint(people.table)) % 2**64)
 
 
 def observe(
@@ -141,9 +157,9 @@ def _said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Near
     return seat, [claimed.get(borderline.hash_of(each), ts) for each, ts in zip(records, said.tolist(), strict=True)]
 
 
-def _joined(parts: list[_Word]) -> _Word:
+def _joined(lanes: int, parts: list[_Word]) -> _Word:
     words, shared, claims = zip(*parts, strict=True)
-    return FirstWord.joined(words), SharedReadings.joined(shared), _all_claims(claims)
+    return FirstWord.joined(words), SharedReadings.joined(shared, lanes), _all_claims(claims)
 
 
 def _all_claims(parts: Sequence[list[Claim]]) -> list[Claim]:
@@ -162,7 +178,10 @@ class _Settled(NamedTuple):
 
 
 class _Doubtful:
-    """The rows that share their person and id with another, or whose sightings disagree. The rest count as they are."""
+    """The rows that share their person and id with another, whose sightings disagree, or that only wrong clocks saw.
+
+    The rest count as they are.
+    """
 
     def __init__(self, seat: SeatRows) -> None:
         stack, outside, is_inside = seat.stack, seat.outside, seat.inside.copy()
@@ -171,7 +190,7 @@ class _Doubtful:
         self._twinned = known[is_inside[known]]
         is_inside[known] = False
         ids = np.append(stack.each(lambda part: part.id), outside.id)
-        shared, is_first = sharing(message_keys(np.append(stack.user, outside.user), ids))
+        shared, is_first = sharing(keys := message_keys(np.append(stack.user, outside.user), ids))
         key, is_around = np.cumsum(is_first), shared >= len(is_inside)
         is_now = ~is_around & np.append(is_inside, False).take(shared, mode="clip")
         is_met = are_touched(key[is_now], len(key) + 1) & (
@@ -183,11 +202,16 @@ class _Doubtful:
             may_be_alone = stack.each(lambda part: part.summary().count) <= 2 * seat.known.relays
             is_doubtful |= is_inside & may_be_alone & (self._ts >= seat.question.end - slow_s)
         is_doubtful[shared[is_now & is_met[key]]] = True
-        self._rows = seat.some(np.flatnonzero(is_doubtful), np.sort(shared[is_around & is_met[key]]) - len(is_inside))
-        self._turns = list(seat.copies(self._rows))
+        around = np.sort(shared[is_around & is_met[key]]) - len(is_inside)
+        if seat.known.taken_off:
+            is_doubtful[mistimed.leaving(seat, np.flatnonzero(is_inside & ~is_doubtful))] = True
+            around = np.union1d(around, among(keys := keys[len(is_inside) :], keys[mistimed.arriving(seat)]))
+        self._rows = seat.some(np.flatnonzero(is_doubtful), around)
+        self._turns: Iterable[tuple[Rows, Majorities | Copies]] = seat.copies(self._rows)
 
     def show(self, readings: ClockReadings) -> None:
         seat, rows = self._seat, self._rows
+        self._turns = list(self._turns)  # they are gone through twice, and otherwise only one is held at a time
         count = seat.stack.each(lambda part: part.summary().count) * seat.inside
         count[rows.now] = 0
         few = np.flatnonzero((count > 1) & (count <= MOST_PARTNERS))
@@ -226,14 +250,19 @@ class _Doubtful:
         twinned, counted_earlier, taken_over = [self._twinned], len(self._twinned), 0
         for places, copies in self._turns:
             messages, is_now, is_early = copies.messages(seat.known), places < len(now), (first < whole.start)[places]
+            messages = mistimed.kept_within(messages, whole) if seat.nearby.is_only_range else messages
             (message, row), is_in = messages.copies, (messages.ts >= start) & (messages.ts < end)
-            is_touched = are_touched(message[is_now[row]], len(is_in))
+            is_corrected = messages.correction != 0
+            is_touched = are_touched(message[is_now[row]], len(is_in)) | (is_corrected & is_in)
             is_in &= is_touched & ~((messages.said >= end) & (messages.said < seat.nearby.awaits_until))
             was_touched = are_touched(message[((first < start)[places] & ~is_early)[row]], len(is_in))
-            counted_earlier += int(np.count_nonzero(is_touched & ~was_touched & (messages.ts < whole.start)))
-            taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[counting_rows := messages.row[is_in]]))
-            twinned.append(now[places[row[is_now[row] & (messages.ts < seat.nearby.since)[message]]]])
-            chosen.append(places[counting_rows])
+            counted_earlier += int(
+                np.count_nonzero(is_touched & ~was_touched & ~is_corrected & (messages.ts < whole.start))
+            )
+            taken_over += int(np.count_nonzero(copies.may_have_copies(is_early)[messages.row[is_in & ~is_corrected]]))
+            is_far_before = (messages.ts < seat.nearby.since) & ~is_corrected
+            twinned.append(now[places[row[is_now[row] & is_far_before[message]]]])
+            chosen.append(places[messages.row[is_in]])
             times.append(messages.ts[is_in])
             flags.append(np.array([e[is_in] for e in (messages.is_joined, messages.is_repeated, messages.is_disputed)]))
             helping.append(places[distinct(row[is_touched[message] & ~is_now[row]])])
@@ -247,6 +276,11 @@ class _Doubtful:
         rows, others = np.append(now, 0).take(places, mode="clip"), places[~is_own]
         seat.inside[self._twinned], seat.inside[now], seat.inside[rows[is_own]] = False, False, True
         keys = seat.stack.each(row_keys)[np.concatenate(twinned)].tobytes() if any(map(len, twinned)) else b""
+        unaliased = others[~seat.outside.is_moved[around[others - len(now)]]]
+        seat.spells.plain = (
+            dict(zip(map(names.__getitem__, user[unaliased].tolist()), first[unaliased].tolist(), strict=True))
+            | seat.spells.plain
+        )
         rows[~is_own] = seat.add(self._rows.records.take(others).records(), user[others])
         (ts := np.append(self._ts, first[others]))[rows] = np.concatenate(times)
         return _Settled(ts, rows, np.concatenate(flags, axis=1), counted_earlier, taken_over, united([keys]))

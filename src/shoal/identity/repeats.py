@@ -18,9 +18,10 @@ from typing import NamedTuple
 from shoal.collectives.team import Team
 from shoal.identity.agreed import MOST_APART_S, Reports, agreed
 from shoal.identity.clocks import AGREE_S, KnownClocks, WrongClock
-from shoal.identity.unnamed import Keepers, without_repeats
+from shoal.identity.unnamed import without_repeats
 from shoal.records.marks import mark_for
 from shoal.records.record import Alias
+from shoal.records.renewals import renewals_in, sent_by_relays
 from shoal.records.reported import relays_of, reported_by
 
 MOST_TRIED = 64  # events within one error; past so many that its relay has reported, a time repeats the last
@@ -45,28 +46,25 @@ class Episode(NamedTuple):
     reports: list[Alias]
 
     def standing(self, known: KnownClocks) -> list[Alias]:
-        if not known:
-            return agreed(self.reports)
-        name, reports = self.reports[0].user, defaultdict[str, dict[float, set[str]]](dict)
-        for alias in self.reports:
+        renewals = [each for report in self.reports for each in renewals_in(report)]
+        sent = sent_by_relays(self.reports) if renewals else self.reports
+        if not (known and sent):
+            return [*agreed(sent), *renewals]
+        name, reports = sent[0].user, defaultdict[str, dict[float, set[str]]](dict)
+        for alias in sent:
             reports[alias.same_as].setdefault(alias.ts, set()).update(relays_of(alias))
         true = ((to, _corrected(own, known)) for to, own in reports.items())
-        return agreed([reported_by(Alias(name, ts, to), own[ts]) for to, own in true for ts in own])
+        return [*agreed([reported_by(Alias(name, ts, to), own[ts]) for to, own in true for ts in own]), *renewals]
 
 
 def standing(
-    aliases: Iterable[Alias],
-    known: KnownClocks,
-    until: float = math.inf,
-    team: Team | None = None,
-    keepers_of: Keepers | None = None,
+    aliases: Iterable[Alias], known: KnownClocks, until: float = math.inf, team: Team | None = None
 ) -> list[Alias]:
     """The aliases that take effect, at their true times and less their relays. A collective operation.
 
     It needs all those of each name from before `until`.
     """
-    team = team or Team.solo()
-    reports = without_repeats(list(aliases), known, until, team, keepers_of or team.seats_of)
+    reports = without_repeats(list(aliases), known, until, team or Team.solo())
     return [alias for episode in episodes(reports, known) for alias in episode.standing(known)]
 
 

@@ -4,20 +4,20 @@ A name is resolved at its message's time. If only wrong clocks saw the message, 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import compress
+from collections.abc import Callable, Iterator, Sequence
 from math import inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import distinct
 from shoal.collectives.team import Team
 from shoal.identity import borderline
 from shoal.identity.aliases import Aliases
 from shoal.identity.borderline import Claim
-from shoal.identity.chains import Holder
+from shoal.identity.chains import Exchange, Holder, LastWord
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Copies, Rows, among, are_touched, in_turns, message_keys, sharing
 from shoal.identity.events import NameEvents, NameLink
@@ -44,13 +44,26 @@ class _Arrival(msgspec.Struct, array_like=True):
     The `borderline` ones are somebody else's unless they are claimed. Each has the time that would make it theirs.
     """
 
-    holder: Holder
     name: str
     inside: list[bytes] = []
     outside: list[bytes] = []
     borderline: list[tuple[bytes, float]] = []
     stamps: list[Stamp] = []
     spell: tuple[float, ...] = ()
+
+
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_Arrival).decode
+
+
+class Agreement(NamedTuple):
+    """Something that the seats agree on once each has its people's rows, in the round that shows that they have.
+
+    A seat's part is asked for again if more rows come after all.
+    """
+
+    part_of: Callable[["SeatRows"], Any]
+    merge: Callable[[list[Any]], Any]
+    exchange: Exchange
 
 
 class _Aliased(NamedTuple):
@@ -79,7 +92,7 @@ class SeatRows:
 
     Making it is a collective operation. Each seat passes the messages, aliases and nearby records of its own lanes.
     If it `is_optimistic`, as a `NameHistory` may be, it may raise VoidChains on every seat.
-    It has `spells` only if it is made `with_spells`.
+    It has `spells` only if it is made `with_spells`. What came of an `agreement` is `agreed`.
     """
 
     def __init__(
@@ -93,6 +106,7 @@ class SeatRows:
         memo: CountingMemo | None = None,
         is_optimistic: bool = False,
         with_spells: bool = False,
+        agreement: Agreement | None = None,
     ) -> None:
         memo = memo or CountingMemo()
         self.question, self.nearby, self.known = question, nearby, KnownClocks(nearby.clocks)
@@ -109,11 +123,19 @@ class SeatRows:
         events = history.events(hashes := memo.numbering.hashes[: None if history.size else 0])
         self.aliased, self.contested_names = self._said(among(hashes, events.name)), history.contested_names
         self._follow_lagging_relays(NameTable.of(aliases), events)
-        contested = {number: names[number] for number in among(hashes, events.name[events.is_contested]).tolist()}
+        go_by_speech = events.go_by_speech(Lifetime.of(life), -inf, whole.end)
+        contested = {number: names[number] for number in among(hashes, events.name[go_by_speech]).tolist()}
         self.spoken = self._spoken(contested)
         self.aliases = Aliases(history, life, whole.end, whole.spoken or self.spoken)
         self.spells = Spells()
-        self._put_under_people(team, with_spells)
+        self._links, self._places, self._which, self._close = self._applying()
+        self._spells = first_and_last(self._which, self.aliased.said[self._places]) if with_spells else {}
+        if with_spells:
+            self._note_own_spells(self._places)
+        self._borderline, self._claimed_as = list[tuple[str, int, bytes, float]](), list[tuple[str, str]]()
+        self.agreed = self._put_under_people(team, agreement)
+        for person, name in self._claimed_as:
+            self.other_names[person].add(name)
 
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)
@@ -192,45 +214,65 @@ class SeatRows:
         speeches = zip(map(numbers.__getitem__, user[rows].tolist()), said[rows].tolist(), strict=True)
         return Spoken.of(self.nearby.since, speeches)
 
-    def _put_under_people(self, team: Team, with_spells: bool) -> None:
-        stack, outside = self.stack, self.outside
-        now, around, _, _ = self.aliased
-        in_force, places, which, close = self._applying()
-        holders = self.aliases.people(in_force, team)
-        seats = team.seats_of(stable_hashes([each.name for each in holders]))
-        stays = seats == team.seat
-        shown = iter(self.aliases.shown(list(compress(holders, stays))))
-        people = [next(shown) if here else "" for here in stays]
-        spells = first_and_last(which, self.aliased.said[places]) if with_spells else {}
-        if with_spells:
-            self._note_own_spells(places)
-            self.spells.aliased.update(
-                (people[n], in_force[n].user, ts) for n in spells if stays[n] for ts in spells[n]
-            )
-        numbers = stack.numbered(people)  # those who leave share the empty name, which nobody has
-        is_now = places < len(now)
-        stack.user[now[places[is_now]]] = numbers[which[is_now]]
-        outside.user[moved := around[places[~is_now] - len(now)]] = numbers[which[~is_now]]
-        outside.is_moved[moved] = True
-        for number in np.unique(which[is_now & stays[which]]).tolist():
-            self.other_names[people[number]].add(in_force[number].user)
+    def _put_under_people(self, team: Team, agreement: Agreement | None) -> Any:
+        walks, part = self.aliases.carriers(self._links, team, self._send_off), list[Any]()
 
-        goes = ~stays[which]
-        self.inside[now[places[is_now & goes]]] = False
+        def settle() -> bool:
+            own, others = walks.delivered()
+            if own or others:
+                self._keep(own)
+                self._take_in([_decode(load) for _, load in others], self.aliases.shown([each for each, _ in others]))
+                self._claim(self._borderline)
+            return bool(own or others)
+
+        if not agreement:
+            walks.run()
+            settle()
+            return None
+
+        def say() -> Any:
+            if settle() or not part:
+                part[:] = [agreement.part_of(self)]
+            return part[0]
+
+        return walks.run(LastWord(say, agreement.merge, agreement.exchange))
+
+    def _renumber(self, people: dict[int, str]) -> tuple[Rows, Rows, NDArray[np.bool_]]:
+        """Puts the rows of these links under these people. Returns their places, their links, and which are inside."""
+        now, around, _, _ = self.aliased
+        numbers = np.full(len(self._links), -1, np.int32)
+        numbers[list(people)] = self.stack.numbered(list(people.values()))
+        places, which = (each[numbers[self._which] >= 0] for each in (self._places, self._which))
+        is_now = places < len(now)
+        self.stack.user[now[places[is_now]]] = numbers[which[is_now]]
+        self.outside.user[moved := around[places[~is_now] - len(now)]] = numbers[which[~is_now]]
+        self.outside.is_moved[moved] = True
+        return places, which, is_now
+
+    def _keep(self, holders: dict[int, Holder]) -> None:
+        """The people of these links are this seat's."""
+        people = dict(zip(holders, self.aliases.shown(list(holders.values())), strict=True))
+        _, which, is_now = self._renumber(people)
+        for link in distinct(which[is_now]).tolist():
+            self.other_names[people[link]].add(self._links[link].user)
+        for link, person in people.items():
+            self.spells.aliased.update((person, self._links[link].user, ts) for ts in self._spells.get(link, ()))
+            self._borderline += [(person, self.stack.numbers[person], *each) for each in self._close.get(link, ())]
+
+    def _send_off(self, links: list[int]) -> list[bytes]:
+        """A load for each link. It is the same in whatever order the rows were read."""
+        now, around, _, _ = self.aliased
+        places, which, is_now = self._renumber(dict.fromkeys(links, ""))  # nobody has the empty name
+        self.inside[now[places[is_now]]] = False
         going = {
-            n: _Arrival(holders[n], in_force[n].user, spell=spells.get(n, ())) for n in {*which[goes].tolist(), *close}
+            n: _Arrival(self._links[n].user, borderline=sorted(self._close.get(n, ())), spell=self._spells.get(n, ()))
+            for n in links
         }
-        records = self.records(now, around, places[goes])
-        for number, is_inside, record in zip(which[goes].tolist(), is_now[goes].tolist(), records, strict=True):
-            (going[number].inside if is_inside else going[number].outside).append(record)
-        for number, some in close.items():
-            going[number].borderline = some
+        records = self.records(now, around, places)
+        for record, link, is_inside in sorted(zip(records, which.tolist(), is_now.tolist(), strict=True)):
+            (going[link].inside if is_inside else going[link].outside).append(record)
         self._add_stamps(list(going.values()))
-        leaving = defaultdict[int, list[_Arrival]](list)
-        for number, each in going.items():
-            leaving[int(seats[number])].append(each)
-        arrived = msgspec.convert(team.exchange(leaving), list[_Arrival])
-        self._take_in(arrived, self.aliases.shown([each.holder for each in arrived]))
+        return list(map(_encode, going.values()))
 
     def _note_own_spells(self, linked: Rows) -> None:
         """Of the rows that stay under the name that spoke, which are all but these of the aliased ones."""
@@ -276,7 +318,8 @@ class SeatRows:
                 stamps[stamp.name_hash, int(stamp.ts)].append(stamp)
         for each in going if stamps else ():
             seconds = {int(decode_stub(record).ts) for record in (*each.inside, *each.outside)}
-            each.stamps = [stamp for second in seconds for stamp in stamps.get((stable_hash(each.name), second), ())]
+            theirs = (stamp for second in seconds for stamp in stamps.get((stable_hash(each.name), second), ()))
+            each.stamps = sorted(theirs, key=_encode)
 
     def _take_in(self, arrived: list[_Arrival], people: list[str]) -> None:
         if not arrived:
@@ -291,7 +334,7 @@ class SeatRows:
         stubs = Stubs.of([record for each in arrived for record in each.outside])
         user = np.repeat(np.arange(len(people), dtype=np.int32), [len(each.outside) for each in arrived])
         self.outside.extend([stubs._replace(names=people, user=user)], is_moved=True)
-        self._claim([(people[n], numbers[n], *one) for n, each in enumerate(arrived) for one in each.borderline])
+        self._borderline += [(people[n], numbers[n], *one) for n, each in enumerate(arrived) for one in each.borderline]
 
     def add(self, records: list[bytes], people: NDArray[np.int32]) -> Rows:
         """Returns their rows in the stack."""
@@ -301,6 +344,7 @@ class SeatRows:
         return np.arange(len(self.inside) - len(records), len(self.inside))
 
     def _claim(self, close: list[tuple[str, int, bytes, float]]) -> None:
+        self.claims, self._claimed_as = [], []
         if not close:
             return
         stubs, people = (
@@ -319,7 +363,7 @@ class SeatRows:
         for key, stub, (person, _, record, said) in zip(wanted.tolist(), stubs, close, strict=True):
             if key in own and (claim := borderline.claim_to(record, said, own[key], witnesses, self.known)):
                 self.claims.append(claim)
-                self.other_names[person].add(stub.user)
+                self._claimed_as.append((person, stub.user))
 
     def drop(self, claims: Sequence[Claim]) -> bool:
         """Lets go of the rows that other people have claimed. Whether there were any."""

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.arrays.runs import runs
+from shoal.arrays.runs import firsts, runs
 from shoal.identity.events import Hashes, NameEvent, NameEvents, NameLink, Places, Times
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import stable_hash
@@ -53,13 +53,36 @@ def _keys(ranks: Places, ts: Times) -> NDArray[np.complex128]:
     return keys
 
 
+def _ends(ts: Times, until: Times, life: Lifetime) -> Times:
+    """When givings lapse."""
+    return np.where(until, until, np.array(list(map(life.end_of, ts.tolist()))) if life.earlier else ts + life.seconds)
+
+
+def _with_renewals_merged(events: NameEvents, life: Lifetime) -> NameEvents:
+    """An alias and its renewals become one event, which lasts as long as any of them.
+
+    That is the alias as it was sent, if it is still there, or else the renewal that leads furthest back.
+    """
+    if not (is_renewal := events.until > 0).any():
+        return events
+    gives = events.name != events.to
+    order = np.lexsort((np.where(is_renewal, -events.at, 0), ~is_renewal, gives, events.ts, events.name))
+    events, is_renewal = events.take(order), is_renewal[order]
+    starts = np.flatnonzero(firsts(events.name) | firsts(events.ts) | firsts(gives[order]))
+    last, is_renewed = np.append(starts[1:], len(order)) - 1, np.logical_or.reduceat(is_renewal, starts)
+    events.until[last] = is_renewed * np.maximum.reduceat(_ends(events.ts, events.until, life), starts)
+    is_renewal[last] = False
+    return events.take(np.flatnonzero(~is_renewal))
+
+
 class NameTimeline:
     """All the `events` of some names, by name and then in order. The last row is nobody's, so NONE can be looked up.
 
-    A giving applies from its `ts` for its `life`, or until its name's next event.
+    A giving applies from its `ts` for its `life` or for as long as it was renewed, or until its name's next event.
     """
 
     def __init__(self, events: NameEvents, life: Lifetime, spoken: Spoken) -> None:
+        events = _with_renewals_merged(events, life)
         by_name = np.argsort(events.name, kind="stable")
         self._names, self._life = events.name[by_name], life
         keys = _keys(np.repeat(*runs(self._names)), events.ts[by_name])
@@ -68,6 +91,8 @@ class NameTimeline:
         self.events = NameEvents.joined([events, _GUARD]).take(np.append(by_name[by_time], len(by_name)))
         self._find_passings(spoken)
         self.frees, rows = self.events.name == self.events.to, np.arange(len(keys) + 1)
+        if life.follows_speech:
+            self._renew_by(spoken)
         self._last_freeing = np.maximum.accumulate(np.where(self.frees, rows, NONE))
         self._next_freeing = np.minimum.accumulate(np.where(self.frees, rows, rows[-1])[::-1])[::-1]
 
@@ -95,7 +120,7 @@ class NameTimeline:
             before, just_after = now[0] - 1, math.nextafter(ts, math.inf)
             last_ts = float(events.ts[before]) if before in rows else -math.inf
             is_held = (
-                (before in rows and not frees(before) and ts < self._life.end_of(last_ts))
+                (before in rows and not frees(before) and ts < (events.until[before] or self._life.end_of(last_ts)))
                 or (len(after) == 1 and frees(after[0]))
                 or bisect_left(said, last_ts) < bisect_left(said, ts)
                 or bisect_left(said, just_after) < bisect_left(said, events.ts[after[0] if after else NONE])
@@ -104,6 +129,16 @@ class NameTimeline:
                 for column in events[:-1]:
                     column[now] = column[now[::-1]]
                 events.ts[now[1]] = self._keys.imag[now[1]] = just_after
+
+    def _renew_by(self, spoken: Spoken) -> None:
+        """A giving lasts for its life after each line that it applies to."""
+        events, life = self.events, self._life
+        for name, said in spoken.times.items():
+            for row in (row for row in self.rows_of(stable_hash(name)) if not self.frees[row]):
+                until = life.end_of(events.ts.item(row))
+                while (last := bisect_left(said, until) - 1) >= 0 and life.end_of(said[last]) > until:
+                    until = life.end_of(said[last])
+                events.until[row] = until
 
     def _next(self, names: Hashes, ts: Times, side: Literal["left", "right"]) -> Places:
         """The row that follows each name's events up to that time, which may be another name's."""
@@ -114,8 +149,7 @@ class NameTimeline:
 
     def _lasting(self, rows: Places, ts: Times) -> Places:
         """Those that are givings, and have not lapsed by these times."""
-        life, began = self._life, self.events.ts[rows]
-        ends = np.array(list(map(life.end_of, began.tolist()))) if life.earlier else began + life.seconds
+        ends = _ends(self.events.ts[rows], self.events.until[rows], self._life)
         return np.where(~self.frees[rows] & (ts < ends), rows, NONE)
 
     def lending(self, names: Hashes, ts: Times) -> Places:

@@ -236,7 +236,7 @@ def links_for(
 
 
 def uncapped_in(links: Iterable[TwinLink], since: int, until: int) -> Iterator[TwinLink]:
-    """Without the marks by which release 0.5.0 said that twins from this time had found no room."""
+    """Without the marks which say that twins from this time found no room, since a deep search has now linked them."""
     for link in links:
         parts = replace(link, until=min(link.until, since)), replace(link, since=max(link.since, until))
         yield from [link] if link.plain.most else (each for each in parts if each.since < each.until)
@@ -306,6 +306,7 @@ def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s:
     """Where a range's far copies are: across its links, and where a far clock's known error points.
 
     That also finds the copies under another of a person's names, and those in windows that are still open.
+    It has the stamps that are in the range once their error is off, too.
     Of the twins that take turns, it has only those which another range may have had in its look-back.
     """
     for link in links:
@@ -317,3 +318,5 @@ def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s:
         is_shown = each.is_steady and not (each.against and each.at_times)
         if since < until and is_shown and abs(each.middle) + AGREE_S > horizon_s:
             yield since - each.most - _SLACK_S, until - each.least + _SLACK_S
+        if each.is_taken_off and (stamps := each.stamps_for(start, end))[0] < stamps[1]:
+            yield int(stamps[0]), int(stamps[1])

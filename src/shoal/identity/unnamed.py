@@ -7,20 +7,16 @@ the other half.
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
 
-from shoal.arrays import Array
 from shoal.collectives.team import Team
 from shoal.identity.clocks import AGREE_S, Clocks, KnownClocks, WrongClock
-from shoal.identity.events import Hashes
 from shoal.records.record import Alias, stable_hashes
+from shoal.records.renewals import sent_by_relays
 from shoal.records.reported import packed_relays, plain, without_relay
-
-Keepers = Callable[[Hashes], Array]
-"""Gives the seat that has each name's aliases."""
 
 _TrueTimes = dict[float, float]
 """For each of one alias's times, the one that it repeats, or itself."""
@@ -37,31 +33,29 @@ def go_by_gaps(aliases: Sequence[Alias], known: KnownClocks) -> bool:
     return bool(possible_errors(known)) and bool(without_relay(aliases))
 
 
-def without_repeats(
-    aliases: Sequence[Alias], known: KnownClocks, until: float, team: Team, keepers_of: Keepers
-) -> list[Alias]:
+def without_repeats(aliases: Sequence[Alias], known: KnownClocks, until: float, team: Team) -> list[Alias]:
     """Of some names' aliases from before `until`. Those that name a relay all stay. A collective operation."""
     if not (errors := possible_errors(known)):
         return list(aliases)
     unnamed = plain(without_relay(aliases))
     times = {each.user: defaultdict[str, set[float]](set) for each in unnamed}
-    for each in aliases if unnamed else ():
+    for each in sent_by_relays(aliases) if unnamed else ():
         if each.user in times:
             times[each.user][each.same_as].add(each.ts)
     true_of = {name: _History(own, errors, until).true_times(name) for name, own in times.items()}
     true = {each: true_of[each.user][each.same_as][each.ts] for each in unnamed}
-    for name, ts, renamed_at in _renames(
-        {each: ts for each, ts in true.items() if each.user != each.same_as}, team, keepers_of
-    ):
+    for name, ts, renamed_at in _renames({each: ts for each, ts in true.items() if each.user != each.same_as}, team):
         if (freeing := Alias(name, ts, name)) in true:
             true[freeing] = renamed_at if renamed_at in times[name][name] else ts
     return [*filter(packed_relays, aliases), *(each for each, ts in true.items() if ts == each.ts)]
 
 
-def _renames(givings: Mapping[Alias, float], team: Team, keepers_of: Keepers) -> list[tuple[str, float, float]]:
+def _renames(givings: Mapping[Alias, float], team: Team) -> list[tuple[str, float, float]]:
     """Each rename from one of this seat's names, with its time and its true time. Those that are right come last."""
     leaving = defaultdict[int, list[tuple[str, float, float]]](list)
-    for seat, alias in zip(keepers_of(stable_hashes(each.same_as for each in givings)).tolist(), givings, strict=True):
+    renames = sorted(givings, key=lambda each: (each.same_as, each.ts, each.user))
+    seats = team.seats_of(stable_hashes(each.same_as for each in renames))
+    for seat, alias in zip(seats.tolist(), renames, strict=True):
         leaving[seat].append((alias.same_as, alias.ts, givings[alias]))
     return sorted(team.exchange(leaving), key=lambda each: (each[1] == each[2], each[2]))
 

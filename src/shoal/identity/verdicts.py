@@ -15,8 +15,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from shoal.identity.clock_table import Measured
-from shoal.identity.clocks import AGREE_S, FOREVER, WrongClock, spanning
-from shoal.identity.votes import LEAST_ZONE_S, VoteCount, VoteKind
+from shoal.identity.clocks import AGREE_S, FOREVER, LEAST_ZONE_S, WrongClock, spanning
+from shoal.identity.votes import VoteCount, VoteKind
 
 T = TypeVar("T")
 

@@ -5,22 +5,20 @@ later one. A tally sums such votes up by relay and slot, and tallies add up the 
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from enum import IntFlag
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
-from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import firsts, runs
-from shoal.identity.clocks import AGREE_S
+from shoal.arrays.runs import firsts, ranges, runs
+from shoal.identity.clocks import AGREE_S, LEAST_ZONE_S, ZONE_S
 from shoal.records.marks import NO_RELAY
 from shoal.records.record import mixed
 
 CLEAR_RELAYS, CLEAR_RATIO = 5, 4  # so many that agree, and so many times the others, settle a vote whatever they weigh
 LEAD = 1.4  # times the next side's weight, which three relays have over two
-ZONE_S, LEAST_ZONE_S = 900, 1800
 MOST_COMPARED = 8  # relays of a message
 MOST_SLOT = 2**21 - 1
 _AGREE_MS = round(1000 * AGREE_S)
@@ -30,8 +28,8 @@ _SLOT_SHIFT = _KIND_BITS + _SIZE_BITS
 _MARK_SHIFT = _SLOT_SHIFT + MOST_SLOT.bit_length()
 
 
-class VoteKind(IntFlag):
-    """What a vote showed. It is `TIED` if no side prevailed, or only a single relay did.
+class VoteKind(IntEnum):
+    """What a vote showed, as bits. It is `TIED` if no side prevailed, or only a single relay did.
 
     It is `ALTERED` if it was off and nobody in time has its text, or if it was in time and most of those have another.
     """
@@ -53,6 +51,11 @@ class Votes(NamedTuple):
 
     def only(self, keep: NDArray[np.bool_]) -> "Votes":
         return Votes(self.message[keep], self.mark[keep], self.ts[keep], self.text[keep])
+
+    def with_ties_by_mark(self) -> "Votes":
+        """Votes of one time are otherwise in the order in which their rows were read."""
+        order = np.argsort(np.cumsum(firsts(self.message) | firsts(self.ts)) << 32 | self.mark, kind="stable")
+        return Votes._make(column[order] for column in self)
 
 
 class AlikeVotes(NamedTuple):
@@ -84,7 +87,7 @@ class AlikeVotes(NamedTuple):
         return cls._make(map(np.concatenate, zip(*apart, strict=True))).merged()
 
     def merged(self) -> "AlikeVotes":
-        """Messages of many relays are seldom alike, and stay as they are."""
+        """In an order that goes only by what they are. Messages of many relays are seldom alike, and stay apart."""
         (starts, lengths), ts, ms = runs(self.message), self.ts, np.round(1000 * self.ts)
         place = np.arange(len(ts)) - np.repeat(starts * (lengths <= MOST_COMPARED), lengths)
         hashes = hashed(self.mark, self.slot) + place.view(np.uint64)
@@ -93,10 +96,14 @@ class AlikeVotes(NamedTuple):
             pair = 4 * (np.floor(halves) + np.ceil(halves)) + 2 * is_near + (self.text[apart:] == self.text[:-apart])
             pair *= self.message[apart:] == self.message[:-apart]
             hashes[apart:] += pair.astype(np.uint64) * mixed(np.array([apart], np.uint64))
-        order, kinds = in_order(np.add.reduceat(mixed(hashes), starts))
-        firsts_of_kinds, times = np.flatnonzero(firsts(kinds)), np.zeros(len(starts), np.int64)
-        times[order[firsts_of_kinds]] = np.add.reduceat(self.times[starts[order]], firsts_of_kinds)
-        return self._replace(times=(each := np.repeat(times, lengths))).only(each > 0)
+        kinds = np.add.reduceat(mixed(hashes), starts)
+        contents = np.add.reduceat(mixed(hashed(self.mark, self.slot) + ts.view(np.uint64)), starts)
+        firsts_of_kinds = np.flatnonzero(firsts(kinds[order := np.lexsort((contents, kinds))]))
+        kept, times = order[firsts_of_kinds], np.add.reduceat(self.times[starts[order]], firsts_of_kinds)
+        kept, times = (each[np.argsort(contents[kept])] for each in (kept, times))
+        rows, message = ranges(starts[kept], lengths[kept]), np.arange(len(kept)).repeat(lengths[kept])
+        _, first, text = np.unique(message << 32 | self.text[rows], return_index=True, return_inverse=True)
+        return AlikeVotes(message, self.mark[rows], ts[rows], first[text], self.slot[rows], times.repeat(lengths[kept]))
 
 
 NO_VOTES = AlikeVotes._make(np.empty(0, each) for each in ("i8", "u4", "f8", "i8", "i8", "i8"))
@@ -183,7 +190,7 @@ class VoteCount(NamedTuple):
 
 
 class VoteTally(NamedTuple):
-    """A row for each `VoteCount`, in order. It is an array so that it travels between seats as one."""
+    """A row for each `VoteCount`, in order."""
 
     rows: NDArray[np.int64]
 
@@ -200,11 +207,20 @@ class VoteTally(NamedTuple):
 
     @classmethod
     def joined(cls, parts: Sequence["VoteTally"]) -> "VoteTally":
-        if not len(rows := np.concatenate([np.empty((0, 5), np.int64), *(each.rows for each in parts)])):
-            return cls(rows)
-        rows = rows.take(np.argsort(rows[:, _KEY]), axis=0)
-        starts, ways = np.flatnonzero(firsts(rows[:, _KEY])), (np.minimum, np.add, np.minimum, np.maximum, np.minimum)
-        return cls(np.column_stack([way.reduceat(column, starts) for way, column in zip(ways, rows.T, strict=True)]))
+        return cls.of_columns([each.rows.T for each in parts])
+
+    @classmethod
+    def of_columns(cls, parts: Iterable[Iterable[Array]]) -> "VoteTally":
+        """The sum of the tallies that have these `columns`."""
+        keys, *others = map(np.concatenate, zip(np.empty((5, 0), np.int64), *parts, strict=True))
+        starts = np.flatnonzero(firsts(keys := keys.take(order := np.argsort(keys, kind="stable"))))
+        ways = zip((np.add, np.minimum, np.maximum, np.minimum), others, strict=True)
+        return cls(np.column_stack([keys[starts], *(way.reduceat(each.take(order), starts) for way, each in ways)]))
+
+    @property
+    def columns(self) -> list[Array]:
+        """For other seats. The keys ascend and most errors are 0, so the columns pack far smaller than the rows."""
+        return list(self.rows.T)
 
     @property
     def marks(self) -> NDArray[np.uint32]:

@@ -13,22 +13,19 @@ from shoal.ledger.interface import Entry
 PLAIN_KEYS = frozenset(
     (
         *("calendar", "heartbeat", "roll", "room", "head", "long", "groups", "due", "restores"),
-        *("key", "history", "plain-history", "purged", "freed", "leftovers"),
+        *("key", "history", "plain-history", "purged", "leftovers", "recovery"),
         *("cases", "claims", "hid", "hid-long", "ruled", "watching", "webhooks"),
     )
 )
 PLAIN_PREFIXES = (
     *("roster/", "past/", "life/", "roll/", "mark/", "wrote/", "access/", "audit/part/"),
     *("seal/", "manifests/", "folded/", "result/", "range/", "casualties/", "restored/", "unfiled/", "hid/", "calls/"),
-    *("freed/", "erasure/", "late-names/", "late-freeings/"),
+    "erasure/",
 )
-"""These hold only numbers, hashes, ids and the operator's own names. Every other value is encrypted."""
+"""These hold only numbers, ids and the operator's own names, or have a key of their own. All others are encrypted."""
 
-PRIVATE_AT_LEVEL_5 = (
-    *("allowlist", "audit/loose/", "basis/", "ruled/", "verdict/"),
-    *("rules", "unsent/", "watches", "webhook/"),
-)
-"""Release 0.5.0 decrypts only the values whose keys start so."""
+HASH_PREFIXES = "freed", "late-names/", "late-freeings/"
+"""These hold hashes of names. They stay plain until an upgrade is finished, since older nodes do not decrypt them."""
 
 _LAST = "\U0010ffff"
 _MARK = b"\0\1"  # no JSON starts so; the second byte is the format

@@ -12,14 +12,14 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.calls import batches_of
-from shoal.ledger.cipher import PRIVATE_AT_LEVEL_5, LedgerKey, is_encrypted, is_private, key_id_of, private_ranges
+from shoal.ledger.cipher import HASH_PREFIXES, LedgerKey, is_encrypted, is_private, key_id_of, private_ranges
 from shoal.ledger.interface import Entry, Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
 
 KEY_IN_USE = "key"
-PLAIN_HISTORY = "plain-history"  # is there from the end of an upgrade until the ledger's files have no plain value
-IRREPLACEABLE = "allowlist", "basis/", "case/", "verdict/", "rules", "watches", "webhook/"
+PLAIN_HISTORY = "plain-history"  # a migration puts it there, until the ledger's files have no plain private value
+IRREPLACEABLE = "allowlist", "basis/", "case/", "verdict/", "verdicts/", "rules", "watches", "webhook/"
 """These never read as absent for want of their key, unless an admin has given it up."""
 
 
@@ -31,7 +31,7 @@ class KeyInUse(msgspec.Struct, frozen=True):
     """Writers use `generation`, and no present value is of one before `oldest`.
 
     Nobody writes until the key `is_shared`, which means on two disks. `lost` has the keys that no node had any more.
-    Until it `covers_all` private keys, writers encrypt only those of format level 5.
+    Until it `covers_all` private values, some that were written before it are still plain.
     """
 
     id: bytes
@@ -40,20 +40,18 @@ class KeyInUse(msgspec.Struct, frozen=True):
     is_shared: bool = True
     lost: tuple[bytes, ...] = ()
     covers_all: bool = False
+    covers_hashes: bool = False
     format: Literal[1] = 1
 
     def covers(self, key: str) -> bool:
-        return is_private(key) if self.covers_all else key.startswith(PRIVATE_AT_LEVEL_5)
+        return is_private(key) and (self.covers_hashes or not key.startswith(HASH_PREFIXES))
 
 
 class KeySource(Protocol):
-    """`in_use` is what the ledger had at `revision`. Below format level 5 there is none, and values are plain."""
+    """`in_use` is what the ledger had at `revision`. The first private write makes one."""
 
     in_use: KeyInUse | None
     revision: int
-
-    def may_cover_all(self) -> bool:
-        """Whether the cluster's format level allows it."""
 
     def usable(self) -> Mapping[bytes, LedgerKey]:
         """By their ids."""
@@ -61,7 +59,7 @@ class KeySource(Protocol):
     async def refresh(self) -> None:
         """Reads the entry again. Raises RetryLater unless this node then has the key."""
 
-    async def for_writing(self) -> tuple[LedgerKey | None, int]:
+    async def for_writing(self) -> tuple[LedgerKey, int]:
         """With the revision of the entry that says so."""
 
     async def change(self, change: Callable[[KeyInUse], KeyInUse]) -> KeyInUse: ...
@@ -104,7 +102,8 @@ class EncryptedLedger:
         cipher, revision = await self._keys.for_writing()
         tried, revisions = None, wanted | {KEY_IN_USE: revision}
         while revisions != tried:
-            stored = encrypted(writes, cipher, self._keys.in_use) if cipher and self._keys.in_use else writes
+            assert self._keys.in_use
+            stored = encrypted(writes, cipher, self._keys.in_use)
             if written := await self._ledger.swap(key, revisions[key], stored[key], stored, revisions):
                 return written
             await self._keys.refresh()
@@ -129,33 +128,27 @@ class EncryptedLedger:
     async def drop_history(self) -> None:
         """Moves every present value to the next generation. Each node then destroys the earlier ones."""
         await self._keys.refresh()
-        if (await self._keys.for_writing())[0] is None:
-            return await self._ledger.drop_history()
-        if widens := self._keys.may_cover_all() and not (self._keys.in_use and self._keys.in_use.covers_all):
-            await self._ledger.swap(PLAIN_HISTORY, 0, b"1")
-        new = await self._keys.change(
-            lambda old: replace(old, generation=old.generation + 1, covers_all=old.covers_all or widens)
-        )
+        await self._keys.for_writing()
+        new = await self._keys.change(lambda old: replace(old, generation=old.generation + 1, covers_all=True))
         for start, stop in private_ranges():
-            await self._encrypt_again(start, stop, new)
+            await self._encrypt_again(start, stop)
         await self._keys.change(lambda old: replace(old, oldest=max(old.oldest, new.generation), lost=()))
-        if widens or await self._ledger.get(PLAIN_HISTORY):
+        if await self._ledger.get(PLAIN_HISTORY):
             await self._ledger.drop_history()
             await self._ledger.delete(PLAIN_HISTORY, PLAIN_HISTORY + "\0")
-        return None
 
-    async def _encrypt_again(self, start: str, stop: str, in_use: KeyInUse) -> None:
+    async def _encrypt_again(self, start: str, stop: str) -> None:
         """Whatever has been written since the generation changed is of the new one already."""
         await self._keys.refresh()
         cipher, revision = await self._keys.for_writing()
         raw, plain = await self._read(partial(self._ledger.scan, start, stop))
-        assert cipher
-        due = (key for key in plain if in_use.covers(key) and raw[key].revision < revision)
+        assert self._keys.in_use
+        due = (key for key in plain if self._keys.in_use.covers(key) and raw[key].revision < revision)
         for batch in batches_of((key, plain[key].value) for key in due):
             stored = {key: cipher.encrypt(*plain[key]) for key in batch}
             given, first = {key: raw[key].revision for key in batch} | {KEY_IN_USE: revision}, min(batch)
             if not await self._ledger.swap(first, given[first], stored[first], stored, given):
-                await self._encrypt_again(first, max(batch) + "\0", in_use)
+                await self._encrypt_again(first, max(batch) + "\0")
 
     async def _read(self, read: Callable[[], Awaitable[dict[str, Entry]]]) -> tuple[dict[str, Entry], dict[str, Entry]]:
         """The entries as they are stored, and as they were given. The second may lack some whose key is lost."""
@@ -189,10 +182,11 @@ def encrypted(values: Mapping[str, bytes], cipher: LedgerKey, in_use: KeyInUse) 
 
 
 def _decrypted(raw: Mapping[str, Entry], keys: Mapping[bytes, LedgerKey]) -> dict[str, Entry]:
+    """A recovered ledger counts revisions afresh, so a value may have a higher one inside it."""
     plain = dict[str, Entry]()
     for key, each in raw.items():
         if not is_encrypted(key, each.value):
             plain[key] = each
         elif (cipher := keys.get(key_id_of(each.value))) and (entry := cipher.decrypt(each.value)):
-            plain[key] = Entry(entry.value, entry.revision or each.revision)
+            plain[key] = Entry(entry.value, min(entry.revision or each.revision, each.revision))
     return plain

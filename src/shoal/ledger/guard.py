@@ -3,6 +3,8 @@
 from collections.abc import Callable
 
 from shoal.ledger.interface import LedgerWentBack
+from shoal.ledger.recovery import LedgerRecovered, Recovery
+from shoal.runtime.errors import LedgerUnavailable
 
 
 class Guard:
@@ -10,14 +12,36 @@ class Guard:
 
     Answers to concurrent calls arrive in any order, so an answer is held only to the `floor()` taken before its call
     was sent. A watch's events may lag by any amount: they go to `saw`, never to `check`.
+
+    Its revisions are those of the ledger from one `recovery`, by default the first that it meets.
     """
 
-    def __init__(self, highest: int = 0, remember: Callable[[int], None] = lambda revision: None) -> None:
+    def __init__(
+        self, highest: int = 0, remember: Callable[[int], None] = lambda revision: None, recovery: int | None = None
+    ) -> None:
+        self.recovery, self._newest_heard_of = recovery, recovery or 0
+        self._successor: Recovery | None = None
         self._highest = highest
         self._remember = remember
         self._complaint: str | None = None
 
+    def hear_of(self, recovery: int) -> None:
+        """A peer has a ledger from this recovery, so no earlier one may be used."""
+        self._newest_heard_of = max(self._newest_heard_of, recovery)
+
+    def meet(self, recovery: Recovery) -> None:
+        """Before an answer is used, with the recovery of the ledger that gave it."""
+        if self.recovery is None:
+            self.recovery = recovery.number
+        if recovery.number < max(self._newest_heard_of, self.recovery):
+            raise LedgerUnavailable("a member has a ledger that has been replaced by a recovered one")
+        if recovery.number > self.recovery:
+            self._successor = recovery
+            self.floor()
+
     def floor(self) -> int:
+        if self._successor:
+            raise LedgerRecovered(self._successor)
         if self._complaint:
             raise LedgerWentBack(self._complaint)
         return self._highest

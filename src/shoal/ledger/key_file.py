@@ -54,7 +54,7 @@ class KeyFile:
         async def in_turn() -> None:
             async with self._turn:
                 self.keys = change(self.keys)
-                await asyncio.to_thread(self._write, self.keys)
+                await asyncio.to_thread(self.write, self.keys)
 
         await asyncio.shield(spawn(in_turn()))
 
@@ -73,7 +73,7 @@ class KeyFile:
             return {key.id: key for key in msgspec.msgpack.decode(content[4:], type=list[LedgerKey])}
         return {}
 
-    def _write(self, keys: Keys) -> None:
+    def write(self, keys: Keys) -> None:
         self._saved, body = self._read(), msgspec.msgpack.encode(list(keys.values()))
         try:
             if self._saved != keys:

@@ -22,6 +22,7 @@ from shoal.runtime.syncing import sync
 from shoal.runtime.tasks import keep_trying, together
 
 MARKS, LAST_WRITES = "mark/", "wrote/"
+MARK_FILE, WRITE_FILE = "ledger-mark", "ledger-write"
 MARK_EVERY_S = 60.0
 SYNC_EVERY_S = 1.0  # the note outlasts a kill at once, and a power cut after this
 SILENCE_S = 5.0  # a running node reads its tokens over twice as often
@@ -34,7 +35,7 @@ class MarkedLedger:
 
     def __init__(self, ledger: Ledger, name: str, folder: Path) -> None:
         self._ledger, self._mark_key, self._write_key = ledger, MARKS + name, LAST_WRITES + name
-        self._mark, self._write_file = SeenRevision(folder / "ledger-mark"), folder / "ledger-write"
+        self._mark, self._write_file = SeenRevision(folder / MARK_FILE), folder / WRITE_FILE
         self._note = SeenRevision(self._write_file)
         self._marked, self._wrote, self._heard_at = self._mark.recall(), self._note.recall(), -math.inf
 

@@ -4,21 +4,35 @@ import asyncio
 import os
 import ssl
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from shoal.ledger.etcd.ledger import EtcdLedger
 from shoal.ledger.guard import Guard
 from shoal.ledger.interface import Ledger
+from shoal.ledger.recovery import Recovery
 from shoal.ledger.sqlite.ledger import SqliteLedger
 from shoal.runtime.syncing import write_whole
 
+REVISION_FILE = "ledger-revision"
 
-def open_ledger(where: str | list[str], ssl_context: ssl.SSLContext | None, memory_file: Path) -> Ledger:
-    """`where` is a SQLite file's path, or etcd's client URLs. Call this inside the running loop."""
+
+def guard_of(memory_file: Path) -> Guard:
+    """By what that file and its folder remember. Call this inside the running loop."""
     memory = SeenRevision(memory_file)
-    guard = Guard(memory.recall(), memory.keep)
-    return SqliteLedger(where, guard) if isinstance(where, str) else EtcdLedger(where, ssl_context, guard)
+    return Guard(memory.recall(), memory.keep, Recovery.kept_in(memory_file.parent).number)
+
+
+def open_ledger(
+    where: str | list[str],
+    ssl_context: ssl.SSLContext | None,
+    memory: Guard | Path,
+    is_upgrading: Callable[[], bool] = lambda: False,
+) -> Ledger:
+    """`where` is a SQLite file's path, or etcd's client URLs. Call this inside the running loop."""
+    guard = guard_of(memory) if isinstance(memory, Path) else memory
+    return SqliteLedger(where, guard) if isinstance(where, str) else EtcdLedger(where, ssl_context, guard, is_upgrading)
 
 
 class SeenRevision:

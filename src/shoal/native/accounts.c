@@ -4,7 +4,7 @@
 #include "sightings.h"
 
 typedef struct {
-    long long row, copy, times_held, decoded_alias;
+    long long row, copy, times_held, decoded_alias, fair;
 } Prices;
 
 typedef struct {
@@ -12,19 +12,19 @@ typedef struct {
     int64_t bytes, held;
 } Account;
 
-/* `met` has each alias, each message without its time, and a message from before level 5 also with each whole second. */
+/* `met` has each alias, each message without its time, and an old record also with each whole second. */
 typedef struct {
     PyObject_HEAD
     Table accounts, met;
     Prices prices;
     unsigned long long of_slot;
-    long long loudest;
+    long long loudest, of_the_loud;
     bool is_in_use;
 } Accounts;
 
 /* A record that is charged. `plain` is its size without who reported it. */
 typedef struct {
-    enum { SIGHTED, WHOLE_COPY, ALIAS, ALIAS_NOTE } kind;
+    enum { SIGHTED, WHOLE_COPY, PRESENCE, ALIAS, ALIAS_NOTE } kind;
     int64_t size, plain;
     Print account, print, second;
 } Item;
@@ -40,12 +40,13 @@ typedef struct {
 
 static inline Print account_print(uint64_t account) { return (Print){mixed(account ^ secret[0]) ?: 1}; }
 
-/* False for a record that is neither a message nor an alias. */
+/* False for a record that is nobody's. */
 static inline bool read_item(const Accounts *all, const uint8_t **place, const uint8_t *end, Item *item) {
     const uint8_t *at = *place;
     Message message;
-    bool is_alias = !is_message(at, end);
-    if (!(*place = is_alias ? read_record(at, end, &message.ts) : read_message(at, end, &message))) return false;
+    bool is_said = is_message(at, end), is_alias = !is_said && !is_presence(at, end);
+    *place = is_said ? read_message(at, end, &message) : is_alias ? read_record(at, end, &message.ts) : read_presence(at, end, &message);
+    if (!*place) return false;
     item->plain = item->size = *place - at;
     if (is_alias) {
         Span same_as, relays;
@@ -58,7 +59,7 @@ static inline bool read_item(const Accounts *all, const uint8_t **place, const u
         Body body = body_of(at, &message);
         body.front.at++, body.front.size--; /* the number of fields differs between the levels */
         Hash128 hash = secret_hash_of(body);
-        item->kind = is_sighted(at, end) ? SIGHTED : WHOLE_COPY;
+        item->kind = is_sighted(at, end) ? SIGHTED : is_said ? WHOLE_COPY : PRESENCE;
         item->plain = message.after - at, item->print = print_of(hash);
         if (item->kind == WHOLE_COPY) item->second = print_of((Hash128){hash.high, hash.low + mixed(as_bits(floor(message.ts)))});
     }
@@ -87,6 +88,7 @@ static inline void price(Pass *pass, const Item *item) {
     case WHOLE_COPY: /* a table has the first in each second */
         if (is_first(pass, item->second) && !is_new) in_tables = (prices.times_held - 2) * item->plain + prices.copy;
         break;
+    case PRESENCE: break;
     case ALIAS: pass->alias_bytes += item->size + prices.decoded_alias; break;
     case ALIAS_NOTE: pass->alias_bytes += item->size - item->plain;
     }
@@ -96,6 +98,7 @@ static inline void price(Pass *pass, const Item *item) {
     fill(&all->accounts, &account->print, item->account);
     account->bytes += bytes, account->held += held;
     all->loudest = Py_MAX(all->loudest, account->bytes);
+    if (account->held > prices.fair) all->of_the_loud += held + in_tables;
 }
 
 HOT static bool go_over(Pass *pass, Span blob) {
@@ -166,6 +169,8 @@ static PyObject *forget_copies(PyObject *self, PyObject *unused) {
 
 static PyObject *loudest(PyObject *self, void *unused) { return PyLong_FromLongLong(((Accounts *)self)->loudest); }
 
+static PyObject *of_the_loud(PyObject *self, void *unused) { return PyLong_FromLongLong(((Accounts *)self)->of_the_loud); }
+
 static PyObject *nbytes(PyObject *self, void *unused) {
     Accounts *all = (Accounts *)self;
     return PyLong_FromSize_t(all->accounts.size * sizeof(Account) + all->met.size * sizeof(Print));
@@ -174,7 +179,8 @@ static PyObject *nbytes(PyObject *self, void *unused) {
 static int initialise(PyObject *self, PyObject *args, PyObject *keywords) {
     Accounts *all = (Accounts *)self;
     Prices *prices = &all->prices;
-    return PyArg_ParseTuple(args, "K(LLLL)", &all->of_slot, &prices->row, &prices->copy, &prices->times_held, &prices->decoded_alias) - 1;
+    return PyArg_ParseTuple(args, "K(LLLLL)", &all->of_slot, &prices->row, &prices->copy, &prices->times_held,
+                            &prices->decoded_alias, &prices->fair) - 1;
 }
 
 static void deallocate(PyObject *self) {
@@ -194,7 +200,7 @@ static PyTypeObject accounts = {
                                   FUNCTION_OF_ONE(spent),
                                   {"forget_copies", forget_copies, METH_NOARGS, NULL},
                                   {NULL}},
-    .tp_getset = (PyGetSetDef[]){{"loudest", loudest}, {"nbytes", nbytes}, {NULL}},
+    .tp_getset = (PyGetSetDef[]){{"loudest", loudest}, {"of_the_loud", of_the_loud}, {"nbytes", nbytes}, {NULL}},
 };
 
 static int start(PyObject *module) { return find_hashes(module) ?: PyModule_AddType(module, &accounts); }

@@ -1,4 +1,5 @@
 /* Blobs: counting and splitting them, their union, and the MessagePack list that they are stored as. */
+#include "buffer.h"
 #include "bytes.h"
 #include "record.h"
 #include "row.h"
@@ -61,7 +62,7 @@ static PyObject *rows(PyObject *module, PyObject *bytes) {
     PyThreadState *state = release_gil(blob.size);
     Row row = {0}, *out = (Row *)PyBytes_AS_STRING(all);
     for (; next_record(&blob, &record, &row.ts); row.start += record.size) {
-        bool has_name = record.at[1] <= ALIAS_TAG && read_string(record.at + 2, blob.at, &name);
+        bool has_name = (record.at[1] <= ALIAS_TAG || record.at[1] == PRESENCE_TAG) && read_string(record.at + 2, blob.at, &name);
         row.size = record.size, row.name_hash = has_name ? xxh3(name.at, name.size) : 0;
         *out++ = row;
     }
@@ -92,14 +93,66 @@ static PyObject *slot_runs(PyObject *module, PyObject *args) {
     return all;
 }
 
+static PyObject *sent_as_hashes(PyObject *module, PyObject *bytes) {
+    Span blob, record;
+    Message message;
+    Buffer hashes = {0};
+    double ts;
+    bool is_sound = span_of(bytes, &blob);
+    while (is_sound && next_record(&blob, &record, &ts)) {
+        if (!read_message(record.at, blob.at, &message)) continue;
+        Span spelling = take_spelling(&message.nick), id = spelling.size ? spelling : message.user;
+        uint64_t hash = xxh3(id.at, id.size);
+        is_sound = append(&hashes, &hash, sizeof hash);
+    }
+    PyObject *found = !is_sound ? NULL : blob.size ? not_a_blob() : bytes_of(&hashes);
+    PyMem_RawFree(hashes.at);
+    return found;
+}
+
+/* As FactColumns reads it. */
+typedef struct {
+    int32_t row, family;
+    uint64_t value;
+} Fact;
+
+static inline uint64_t number_of(Span digits) {
+    uint64_t number = 0;
+    for (size_t i = 0; i < digits.size; i++) number = 10 * number + digits.at[i] - '0';
+    return number;
+}
+
+static PyObject *facts(PyObject *module, PyObject *bytes) {
+    Span blob, record, value;
+    Message it;
+    Bytes found = {0};
+    double ts;
+    if (!span_of(bytes, &blob)) return NULL;
+    PyThreadState *state = release_gil(blob.size);
+    for (int32_t row = 0; next_record(&blob, &record, &ts); row++) {
+        if (read_presence(record.at, blob.at, &it)) write_bytes(&found, &(Fact){row, ROOM_FACT, xxh3(it.room.at, it.room.size)}, sizeof(Fact));
+        else if (!read_message(record.at, blob.at, &it)) continue;
+        Span rest = take_facts(&it.nick);
+        for (uint8_t family; (family = next_fact(&rest, &value));)
+            write_bytes(&found, &(Fact){row, family, family == CREATED_FACT ? number_of(value) : xxh3(value.at, value.size)}, sizeof(Fact));
+    }
+    take_gil(state);
+    PyObject *all = blob.size          ? not_a_blob()
+                    : found.has_failed ? PyErr_NoMemory()
+                                       : PyBytes_FromStringAndSize((char *)found.at, found.size);
+    free(found.at);
+    return all;
+}
+
 static PyObject *nicks(PyObject *module, PyObject *bytes) {
     Span blob, record;
     Message message, last = {0};
     double ts;
     PyObject *pairs = span_of(bytes, &blob) ? PySet_New(NULL) : NULL;
     while (pairs && next_record(&blob, &record, &ts)) {
-        if (!read_message(record.at, blob.at, &message) || !message.nick.size) continue;
-        if (are_equal(message.nick, last.nick) && are_equal(message.user, last.user)) continue;
+        if (!read_message(record.at, blob.at, &message)) continue;
+        take_spelling(&message.nick);
+        if (!message.nick.size || (are_equal(message.nick, last.nick) && are_equal(message.user, last.user))) continue;
         last = message;
         PyObject *pair = Py_BuildValue("s#s#", last.user.at, last.user.size, last.nick.at, last.nick.size);
         if (!pair || PySet_Add(pairs, pair) < 0) Py_CLEAR(pairs);
@@ -245,4 +298,4 @@ static PyObject *ordered(PyObject *module, PyObject *bytes) {
 
 MODULE(blobs, find_hashes, FUNCTION_OF_ONE(count), FUNCTION_OF_ONE(split), FUNCTION_OF_ONE(rows),
        FUNCTION_OF_ONE(nicks), FUNCTION(starting_with), FUNCTION_OF_ONE(listed), FUNCTION(unlisted),
-       FUNCTION(slot_runs), FUNCTION_OF_ONE(ordered))
+       FUNCTION(slot_runs), FUNCTION_OF_ONE(sent_as_hashes), FUNCTION_OF_ONE(facts), FUNCTION_OF_ONE(ordered))

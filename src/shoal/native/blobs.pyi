@@ -9,10 +9,16 @@ def count(blobs: Iterable[bytes], /) -> int:
 
 def split(blob: bytes, /) -> list[bytes]: ...
 def rows(blob: bytes, /) -> bytes:
-    """A Row for each record, with only its `ts`, `start` and `size`, and a message's or an alias's `name_hash`."""
+    """A Row for each record, with only its `ts`, `start` and `size`, and the `name_hash` of any `user`."""
 
 def slot_runs(blob: bytes, window_s: int, /) -> bytes:
     """A Row for each run of records in one slot, with only its `start`, its `size` and its first record's `ts`."""
+
+def sent_as_hashes(blob: bytes, /) -> bytes:
+    """The stable hash of each message's `sent_as`, in 64 bits. Other records are passed over."""
+
+def facts(blob: bytes, /) -> bytes:
+    """For each fact, its record's number and its family in 32 bits each, and its value in 64. See `FactColumns`."""
 
 def nicks(blob: bytes, /) -> set[tuple[str, str]]:
     """Each name with each nick that its messages show. Other records are passed over."""

@@ -30,7 +30,7 @@ static bool cuts(Py_buffer buffer, size_t words, size_t size) {
     return fits;
 }
 
-enum { TOKENS, STARTS, CELLS, WORDS, MESSAGES, USERS, LIMITS, CAME, WENT, REPEATS, TO_RECOUNT };
+enum { TOKENS, STARTS, CELLS, WORDS, MESSAGES, USERS, LIMITS, COUNTED, REPEATS, TO_RECOUNT };
 enum { USER_SHIFT = LOW_BITS + 8 }; /* a message is its user, the times that make them devoted there, and its place */
 
 typedef struct {
@@ -50,7 +50,7 @@ typedef struct {
 typedef struct {
     const Py_buffer *b;
     double repeat_ratio;
-    size_t room, first, count, word, come, gone, repeats;
+    size_t room, first, count, word, counted, repeats;
     uint64_t *messages;
     uint32_t *cells, *places, *kinds;
     uint8_t *flags;
@@ -58,12 +58,11 @@ typedef struct {
 
 static bool fetch_messages(Chunk *chunk) {
     const uint64_t *tokens = (const uint64_t *)chunk->b[TOKENS].buf + chunk->first, *all = chunk->b[MESSAGES].buf;
-    const uint32_t *cells = (const uint32_t *)chunk->b[CELLS].buf + chunk->first;
     uint64_t *restrict messages = chunk->messages;
     size_t left = ITEMS(chunk->b[TOKENS], uint64_t) - chunk->first, known = ITEMS(chunk->b[MESSAGES], uint64_t), at = 0;
     for (size_t end = Py_MIN(CHUNK, left - Py_MIN(left, AHEAD)); at < end; at++) {
         __builtin_prefetch((void *)((uintptr_t)all + (tokens[at + AHEAD] & LOW) * sizeof *all));
-        if (at % 8 == 0) __builtin_prefetch(cells + at), __builtin_prefetch((void *)((uintptr_t)(tokens + at) + FAR_BYTES));
+        if (at % 8 == 0) __builtin_prefetch((void *)((uintptr_t)(tokens + at) + FAR_BYTES));
         if ((tokens[at] & LOW) >= known) return false;
         messages[at] = all[tokens[at] & LOW];
     }
@@ -153,22 +152,15 @@ static void simplify(Chunk *chunk) {
     }
 }
 
-static inline uint32_t counted(uint32_t cell) { return cell & (COUNTS | LOW) & -(cell >> LOW_BITS & 1); }
-
-static void list_changes(Chunk *chunk) {
+static void list_keys(Chunk *chunk) {
     const uint64_t *tokens = (const uint64_t *)chunk->b[TOKENS].buf + chunk->first;
-    uint32_t *restrict before = (uint32_t *)chunk->b[CELLS].buf + chunk->first, *restrict now = chunk->cells;
-    uint64_t *restrict came = chunk->b[CAME].buf, *restrict went = chunk->b[WENT].buf;
-    uint8_t *restrict flags = chunk->flags;
-    size_t count = chunk->count, come = chunk->come, gone = chunk->gone;
-    for (size_t at = 0; at < count; at++) flags[at] = counted(now[at]) != counted(before[at]);
-    for (uint32_t *at = chunk->places, *end = at + flagged(flags, count, at); at < end; at++) {
-        uint64_t word = tokens[*at] & ~(uint64_t)LOW;
-        came[come] = word | (now[*at] & LOW), went[gone] = word | (before[*at] & LOW);
-        come += now[*at] >> LOW_BITS & 1, gone += before[*at] >> LOW_BITS & 1;
-    }
-    memcpy(before, now, count * sizeof *now);
-    chunk->come = come, chunk->gone = gone;
+    const uint32_t *cells = chunk->cells;
+    uint64_t *restrict keys = chunk->b[COUNTED].buf;
+    size_t count = chunk->count, found = chunk->counted;
+    for (size_t at = 0; at < count; at++)
+        keys[found] = (tokens[at] & ~(uint64_t)LOW) | (cells[at] & LOW), found += (cells[at] & COUNTS) != 0;
+    memcpy((uint32_t *)chunk->b[CELLS].buf + chunk->first, cells, count * sizeof *cells);
+    chunk->counted = found;
 }
 
 HOT static bool recount_tokens(Chunk *chunk) {
@@ -176,7 +168,7 @@ HOT static bool recount_tokens(Chunk *chunk) {
         if (!fetch_messages(chunk)) return false;
         flag_repeats(chunk, keep_repeats(chunk, place_tokens(chunk)));
         simplify(chunk);
-        list_changes(chunk);
+        list_keys(chunk);
     }
     return true;
 }
@@ -185,8 +177,8 @@ static PyObject *recount(PyObject *module, PyObject *args) {
     Py_buffer b[TO_RECOUNT];
     Chunk chunk = {b};
     unsigned longest_run;
-    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*dIw*w*w*", b + TOKENS, b + STARTS, b + CELLS, b + WORDS, b + MESSAGES, b + USERS,
-                          b + LIMITS, &chunk.repeat_ratio, &longest_run, b + CAME, b + WENT, b + REPEATS))
+    if (!PyArg_ParseTuple(args, "y*y*w*y*y*y*y*dIw*w*", b + TOKENS, b + STARTS, b + CELLS, b + WORDS, b + MESSAGES, b + USERS,
+                          b + LIMITS, &chunk.repeat_ratio, &longest_run, b + COUNTED, b + REPEATS))
         return NULL;
     size_t size = ITEMS(b[TOKENS], uint64_t), each = (chunk.room = (size_t)CHUNK + longest_run) + 64;
     if (!(chunk.messages = PyMem_Malloc(each * (sizeof(uint64_t) + 3 * sizeof(uint32_t) + 1))))
@@ -194,13 +186,12 @@ static PyObject *recount(PyObject *module, PyObject *args) {
     chunk.cells = (uint32_t *)(chunk.messages + each), chunk.places = chunk.cells + each, chunk.kinds = chunk.places + each;
     chunk.flags = (uint8_t *)(chunk.kinds + each);
     bool fits = cuts(b[STARTS], ITEMS(b[WORDS], Word), size) && ITEMS(b[CELLS], uint32_t) == size && ITEMS(b[USERS], User) &&
-                ITEMS(b[LIMITS], Limit) && b[CAME].len == b[TOKENS].len && b[WENT].len == b[TOKENS].len &&
-                b[REPEATS].len == b[TOKENS].len;
+                ITEMS(b[LIMITS], Limit) && b[COUNTED].len == b[TOKENS].len && b[REPEATS].len == b[TOKENS].len;
     Py_BEGIN_ALLOW_THREADS
     fits = fits && recount_tokens(&chunk);
     Py_END_ALLOW_THREADS
     PyMem_Free(chunk.messages);
-    PyObject *sizes = fits ? Py_BuildValue("nnn", chunk.come, chunk.gone, chunk.repeats) : NULL;
+    PyObject *sizes = fits ? Py_BuildValue("nn", chunk.counted, chunk.repeats) : NULL;
     return released(b, TO_RECOUNT, sizes, "the arrays do not fit each other");
 }
 

@@ -10,12 +10,11 @@ def recount(
     limits: Array,
     repeat_ratio: float,
     longest_run: int,
-    came: Array,
-    went: Array,
+    keys: Array,
     repeats: Array,
     /,
-) -> tuple[int, int, int]:
-    """Overwrites the tokens' `cells` (uint32), and lists the keys that they count for now and did not, and the reverse.
+) -> tuple[int, int]:
+    """Fills in the tokens' `cells` (uint32), and lists the `keys` that they count for.
 
     It also lists the tokens that are repeats, with the message above the word, and returns the lengths of the lists.
     `starts` (int64) cuts the tokens into words. `Cells._tables` makes the other inputs.

@@ -19,7 +19,7 @@ static struct {
         longest_attributes, longest_colour, most_labels, longest_label, longest_last_label, longest_parameter;
     unsigned long long address;
     const char *schemes, *page_parameters, *tags;
-    PyObject *opened_host;
+    PyObject *opened_host, *unmasked, *other_runs;
 } rules;
 
 #define EACH_WORD(word, list) (const char *word = list; *word; word += strlen(word) + 1)

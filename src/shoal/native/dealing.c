@@ -39,7 +39,6 @@ typedef struct {
     Py_buffer blob, rows, lanes, slots, marks;
     PyObject *relays;
     Py_ssize_t relay_count;
-    int is_sighted;
     Numbering windows, sightings;
     uint32_t *hand_of_row;
     Hand *hands;
@@ -58,7 +57,7 @@ static inline Row row_at(const Deal *deal, size_t number) {
 /* How many bytes the row gains for its relay. */
 static inline size_t gain_of(const Deal *deal, Row row) {
     if (!deal->marks.len || !row.size || ((const uint8_t *)deal->blob.buf)[row.start] != FIXARRAY + MESSAGE_FIELDS) return 0;
-    return deal->is_sighted ? LONE_SIGHTING_BYTES : MARK_BYTES;
+    return LONE_SIGHTING_BYTES;
 }
 
 static bool measure_hands(Deal *deal, size_t count) {
@@ -72,7 +71,8 @@ static bool measure_hands(Deal *deal, size_t count) {
         Hand *hand = &deal->hands[deal->hand_of_row[i] = number];
         if (number == known) *hand = (Hand){0};
         hand->size += row.size + gain_of(deal, row);
-        if (row.relay && row.relay != hand->last_relay)
+        const uint8_t *record = (const uint8_t *)deal->blob.buf + row.start;
+        if (row.relay && row.relay != hand->last_relay && !is_presence(record, record + row.size))
             number_of(&deal->sightings, number, hand->last_relay = row.relay);
     }
     return true;
@@ -106,9 +106,8 @@ static PyObject *fill_hands(Deal *deal, size_t count) {
             uint8_t *after = (uint8_t *)hand->out + row.size;
             uint32_t mark;
             memcpy(&mark, (const char *)deal->marks.buf + sizeof mark * row.relay, sizeof mark);
-            *(uint8_t *)hand->out = FIXARRAY + (deal->is_sighted ? SIGHTED_FIELDS : MARKED_FIELDS);
-            if (deal->is_sighted) put_lone_sighting(after, mark);
-            else put_size(after, UINT32, mark, sizeof mark);
+            *(uint8_t *)hand->out = FIXARRAY + SIGHTED_FIELDS;
+            put_lone_sighting(after, mark);
         }
         hand->out += row.size + gain;
     }
@@ -131,8 +130,8 @@ static PyObject *list_sightings(Deal *deal) {
 static PyObject *deal(PyObject *module, PyObject *args) {
     Deal deal = {0};
     PyObject *hands, *dealt = NULL;
-    if (!PyArg_ParseTuple(args, "y*y*O!y*y*|y*p", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
-                          &deal.slots, &deal.marks, &deal.is_sighted))
+    if (!PyArg_ParseTuple(args, "y*y*O!y*y*|y*", &deal.blob, &deal.rows, &PyList_Type, &deal.relays, &deal.lanes,
+                          &deal.slots, &deal.marks))
         return NULL;
     size_t count = deal.rows.len / sizeof(Row);
     if ((size_t)deal.lanes.len != count * sizeof(int64_t) || deal.slots.len != deal.lanes.len || count >= UINT32_MAX)

@@ -66,14 +66,13 @@ static Hashing *start_hashing(PyObject *addresses) {
     return hashing;
 }
 
-static void note_addresses(Hashing *hashing) {
-    for (const Points *word = hashing->scanner.keywords, *end = word + hashing->scanner.count; word < end; word++) {
-        bool may_name_host = false;
-        for (const Point *at = word->at; at < word->end; at++) may_name_host |= *at == '.' || *at == '/' || *at == '?' || *at == '[';
-        if (!may_name_host) continue;
-        write_bytes(&hashing->addresses, word->at, (word->end - word->at) * sizeof(Point));
-        write_bytes(&hashing->addresses, &(Point){' '}, sizeof(Point));
-    }
+static inline void add_run(Hashing *hashing, Bytes *words, Points run) {
+    write_tokens(words, run, hashing->letters);
+    bool may_name_host = false;
+    for (const Point *at = run.at; at < run.end; at++) may_name_host |= *at == '.' || *at == '/' || *at == '?' || *at == '[';
+    if (!may_name_host) return;
+    write_bytes(&hashing->addresses, run.at, (run.end - run.at) * sizeof(Point));
+    write_bytes(&hashing->addresses, &(Point){' '}, sizeof(Point));
 }
 
 static bool list_addresses(const Hashing *hashing) {
@@ -96,9 +95,21 @@ static PyObject *end_hashing(Hashing *hashing, bool fits, bool is_whole) {
 }
 
 static bool add_tokens(Hashing *hashing, Bytes *words) {
-    for (size_t i = 0; i < hashing->scanner.count; i++) write_tokens(words, hashing->scanner.keywords[i], hashing->letters);
-    note_addresses(hashing);
+    for (size_t i = 0; i < hashing->scanner.count; i++) add_run(hashing, words, hashing->scanner.keywords[i]);
     return !words->has_failed;
+}
+
+/* An empty run comes before each reading, so that no phrase is found across two. */
+static __attribute__((noinline)) bool add_other_readings(Hashing *hashing, Span text) {
+    PyObject *runs = ask_about(&hashing->scanner.hosts, rules.other_runs, text);
+    Point *points = runs ? PyUnicode_AsUCS4Copy(runs) : NULL;
+    if (points && PyUnicode_GET_LENGTH(runs)) {
+        add_run(hashing, &hashing->words, (Points){points, points});
+        for (Points run = {points, points + PyUnicode_GET_LENGTH(runs)}, rest; run.at < run.end; run = rest)
+            rest = cut_at(&run, ' '), add_run(hashing, &hashing->words, run);
+    }
+    PyMem_Free(points), Py_XDECREF(runs);
+    return points && !hashing->words.has_failed;
 }
 
 /* Adds the text's keywords to `words`, and leaves its letters in the hashing. False for want of memory. */
@@ -114,6 +125,7 @@ static inline bool hash_keywords(Hashing *hashing, Span text, Bytes *words) {
 
 static inline bool hash_text(Hashing *hashing, Span text, uint64_t *text_hash) {
     if (!hash_keywords(hashing, text, &hashing->words)) return false;
+    if (hashing->scanner.has_readings && !add_other_readings(hashing, text)) return false;
     *text_hash = hashing->scanner.count ? xxh3(hashing->letters, hashing->letter_count) : 0;
     return true;
 }
@@ -377,11 +389,12 @@ static PyObject *likeness(PyObject *module, PyObject *args) {
 static PyObject *load(PyObject *module, PyObject *args) {
     const char *table;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y(IIIIIIIIIIIIIKy#y#y#O)", &table, &rules.most_keywords, &rules.longest_keyword, &rules.piece,
+    if (!PyArg_ParseTuple(args, "y(IIIIIIIIIIIIIKy#y#y#OOO)", &table, &rules.most_keywords, &rules.longest_keyword, &rules.piece,
                           &rules.least_art, &rules.symbols_a_letter, &rules.most_emphases, &rules.most_marks,
                           &rules.longest_attributes, &rules.longest_colour, &rules.most_labels, &rules.longest_label,
                           &rules.longest_last_label, &rules.longest_parameter, &rules.address, &rules.schemes, &size,
-                          &rules.page_parameters, &size, &rules.tags, &size, &rules.opened_host))
+                          &rules.page_parameters, &size, &rules.tags, &size, &rules.opened_host, &rules.unmasked,
+                          &rules.other_runs))
         return NULL;
     Py_INCREF(args); /* for good, since the rules point into it */
     if (!read_characters(table)) return PyErr_Format(PyExc_ValueError, "the table of characters is damaged");

@@ -1,4 +1,4 @@
-/* The columns of a sealed object, which splitting.c writes and joining.c reads. docs/formats.md describes them. */
+/* The columns of a sealed object, which splitting.c writes and joining.c reads. See docs/internals/formats.md. */
 #pragma once
 
 #include "coding.h"

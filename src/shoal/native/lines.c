@@ -1,17 +1,19 @@
 /* JSON Lines to a blob of canonical records. The wording of each rejection is in records/parse.py.
  *
  * It works without the GIL until a line needs Python. */
+#include "facts.h"
 #include "folded.h"
-#include "json.h"
 #include "row.h"
 
 #define EXACT_BELOW (1ULL << 53) /* a larger float may have lost its last digits */
 #define MOST_DIGITS 19           /* that always fit in 64 bits */
-#define MOST_FRAMING 48          /* a record's bytes besides its strings */
+#define MOST_FRAMING 56          /* a record's bytes besides its strings */
 #define RELAY_BITS 10
 #define LINES_WITH_GIL 16
 
 enum { USER, TS, ID, ROOM, TEXT, RELAY, SAME_AS, NICK, FIELDS, OTHER = FIELDS };
+enum { KIND, TAGS, CREATED, VIA, FACTS };
+enum { FOLDED, SPELT, EXACT }; /* as `IdForm` */
 static const char *const NAMES[FIELDS] = {"user", "ts", "id", "room", "text", "relay", "same_as", "nick"};
 
 typedef struct {
@@ -30,14 +32,14 @@ typedef struct {
 
 typedef struct {
     Py_ssize_t longest_line, longest_name, longest_text;
-    double latest_s;
-    PyObject *epoch_seconds;
+    double latest_s, least_age_s;
+    PyObject *epoch_seconds, *exact;
     Folding folding;
-    int refuses_padding, trims;
+    int refuses_padding, id_form;
 
     const uint8_t *end;
     uint8_t *spare;
-    Buffer blob, rows, user, same_as;
+    Buffer blob, rows, user, same_as, facts, stripped;
     PyObject *relays, *relay_places, *rejected;
     struct {
         const char *name; /* which `relays` keeps */
@@ -47,6 +49,10 @@ typedef struct {
     Second seconds[10]; /* by their last digit */
 
     Value values[FIELDS];
+    Span sent_as;
+    bool has_facts;
+    const uint8_t *fact_values[FACTS]; /* if it `has_facts`: where each starts in the line, or NULL */
+    Rereader rereader;
     const char *problem; /* NULL while the line is sound, and after an exception */
     int field;
 } Parser;
@@ -64,11 +70,12 @@ static inline int field_named(Span key) {
          : IS("relay") ? RELAY : IS("nick") ? NICK : IS("same_as") ? SAME_AS : OTHER;
 }
 
-static inline bool is_longer(Span text, size_t most_characters) {
-    if (text.size <= most_characters) return false;
-    size_t characters = 0;
-    for (size_t i = 0; i < text.size; i++) characters += (text.at[i] & 0xC0) != 0x80;
-    return characters > most_characters;
+/* A fact's value is passed over like any unknown field's, so none can get a line rejected. */
+static inline void note_if_fact(Parser *parser, Span key, const uint8_t *value) {
+    int fact = IS("created") ? CREATED : IS("tags") ? TAGS : IS("kind") ? KIND : IS("via") ? VIA : FACTS;
+    if (fact == FACTS) return;
+    if (!parser->has_facts) memset(parser->fact_values, 0, sizeof parser->fact_values);
+    parser->has_facts = true, parser->fact_values[fact] = value;
 }
 
 /* The nearest double. Digits that a double holds exactly, over a power of ten, are rounded only once. */
@@ -86,14 +93,6 @@ static inline double number_in(Parser *parser, Span token) {
     return PyOS_string_to_double((const char *)token.at, &rest, NULL);
 }
 
-/* Without the white space and no-break spaces at its ends. */
-static inline Span trimmed(Span text) {
-    const uint8_t *at = text.at, *end = at + text.size;
-    while (at < end && (Py_ISSPACE(*at) || (end - at > 1 && !memcmp(at, "\u00a0", 2)))) at += 1 + (*at >= 0x80);
-    while (at < end && (Py_ISSPACE(end[-1]) || (end - at > 1 && !memcmp(end - 2, "\u00a0", 2)))) end -= 1 + (end[-1] >= 0x80);
-    return (Span){at, end - at};
-}
-
 static inline bool read_field(Parser *parser, int field, const uint8_t **place, uint8_t **spare) {
     Value *value = &parser->values[field];
     const uint8_t *at = *place;
@@ -103,7 +102,7 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
             return fails(parser, "syntax", OTHER);
         if (!is_checked && !is_utf8(value->text)) return fails(parser, "encoding", field);
         value->kind = STRING;
-        if (parser->trims && !parser->refuses_padding && field != TEXT && field != TS) value->text = trimmed(value->text);
+        if (!parser->refuses_padding && field != TEXT && field != TS) value->text = trimmed(value->text);
         size_t longest = field == TEXT ? parser->longest_text
                          : field == TS ? parser->longest_line
                                        : parser->longest_name;
@@ -130,6 +129,7 @@ static inline bool read_field(Parser *parser, int field, const uint8_t **place, 
 static bool read_line(Parser *parser, const uint8_t **place) {
     for (int field = 0; field < FIELDS; field++) parser->values[field].kind = ABSENT;
     uint8_t *spare = parser->spare;
+    parser->has_facts = false;
     const uint8_t *at = after_space(*place);
     if (*at != '{') return fails(parser, "syntax", OTHER);
     at = after_space(at + 1);
@@ -142,12 +142,14 @@ static bool read_line(Parser *parser, const uint8_t **place) {
         int field = field_named(key), depth = 0;
         if (field != OTHER) {
             if (!read_field(parser, field, &at, &spare)) return false;
-        } else if (!(at = after_value(at, parser->end, spare, &depth))) {
-            return fails(parser, depth > DEEPEST ? "depth" : "syntax", OTHER);
+        } else {
+            note_if_fact(parser, key, at);
+            if (!(at = after_value(at, parser->end, spare, &depth))) return fails(parser, depth > DEEPEST ? "depth" : "syntax", OTHER);
         }
         if ((more = *(at = after_space(at)) == ',')) at = after_space(at + 1);
     }
     if (*at != '}') return fails(parser, "syntax", OTHER);
+    parser->rereader.spare = spare;
     if (!parser->values[USER].kind) return fails(parser, "missing", USER);
     if (!parser->values[TS].kind) return fails(parser, "missing", TS);
     *place = at = after_space(at + 1);
@@ -174,9 +176,25 @@ static inline bool make_string(Parser *parser, int field, bool is_optional) {
     }
 }
 
+/* Only an id that ends as a former holder's name does can differ from what `exact` makes of it. */
+static bool make_exact(Parser *parser, Buffer *out, Span *name) {
+    if (name->size < 2 || memcmp(name->at + name->size - 2, "Z)", 2)) return true;
+    Py_ssize_t size;
+    need_gil(&parser->gil);
+    PyObject *answer = PyObject_CallFunction(parser->exact, "s#", name->at, (Py_ssize_t)name->size);
+    const char *key = answer ? PyUnicode_AsUTF8AndSize(answer, &size) : NULL;
+    out->size = 0;
+    bool is_done = key && append(out, key, size);
+    Py_XDECREF(answer);
+    *name = (Span){out->at, out->size};
+    return is_done;
+}
+
 static inline bool make_name(Parser *parser, int field, Buffer *out) {
     Span *name = &parser->values[field].text;
     if (!make_string(parser, field, false) || !reserve(out, name->size)) return false;
+    if (field == USER) parser->sent_as = *name;
+    if (parser->id_form == EXACT) return make_exact(parser, out, name);
     uint8_t all = 0;
     for (size_t i = 0; i < name->size; i++) all |= name->at[i], out->at[i] = Py_TOLOWER(name->at[i]);
     if (all < 0x80) return name->at = out->at, true;
@@ -234,24 +252,35 @@ static bool recall_time(Parser *parser, Span text, double *ts) {
     return *ts > 0 && *ts <= parser->latest_s;
 }
 
-static inline bool make_time(Parser *parser, double *ts) {
-    Value *value = &parser->values[TS];
+static inline bool make_time(Parser *parser, const Value *value, double *ts) {
     if (value->kind == REAL && value->number > 0 && value->number <= parser->latest_s) return *ts = value->number, true;
     if (value->kind == STRING && recall_time(parser, value->text, ts)) return true;
     need_gil(&parser->gil);
     return !PyErr_Occurred() && ask_time(parser, value, ts);
 }
 
-static inline uint8_t *put_string(uint8_t *out, Span string) {
-    if (string.size < 32) {
-        *out++ = FIXSTR | string.size;
-    } else {
-        int wider = (string.size > UINT8_MAX) + (string.size > UINT16_MAX);
-        *out++ = STR8 + wider;
-        for (int byte = 1 << wider; byte--;) *out++ = string.size >> 8 * byte;
+static inline uint8_t *put_string_size(uint8_t *out, size_t size) {
+    return size < 32 ? put_size(out, FIXSTR | size, 0, 0) : put_size(out, STR8 + wider(size), size, 1 << wider(size));
+}
+
+static inline uint8_t *put_bytes(uint8_t *out, Span bytes) {
+    memcpy(out, bytes.at, bytes.size);
+    return out + bytes.size;
+}
+
+static inline uint8_t *put_string(uint8_t *out, Span string) { return put_bytes(put_string_size(out, string.size), string); }
+
+/* The nick, then the user as it was sent unless that is its folded form, and then the facts. */
+static inline uint8_t *put_shown(uint8_t *out, const Parser *parser, Span nick) {
+    Span sent_as = parser->sent_as, facts = {parser->facts.at, parser->facts.size};
+    bool is_spelt = parser->id_form != FOLDED && !are_equal(parser->values[USER].text, sent_as);
+    out = put_bytes(put_string_size(out, nick.size + is_spelt * (sent_as.size + SPELLING_FRAME) + facts.size), nick);
+    if (is_spelt) {
+        out = put_bytes(out, sent_as);
+        *out++ = sent_as.size >> 7, *out++ = sent_as.size & 0x7F;
+        out = put_bytes(out, (Span){(const uint8_t *)SPELLING_END, 2});
     }
-    memcpy(out, string.at, string.size);
-    return out + string.size;
+    return facts.size ? put_bytes(out, facts) : out;
 }
 
 static inline uint8_t *put_float(uint8_t *out, double number) {
@@ -273,6 +302,55 @@ static bool put_alias(Parser *parser, Row *row) {
     return true;
 }
 
+static inline Span digits_of(uint64_t number, uint8_t *end) {
+    uint8_t *at = end;
+    do *--at = '0' + number % 10;
+    while (number /= 10);
+    return (Span){at, end - at};
+}
+
+/* Some senders give the message's own time that name, and a relay's `ts` may differ from it a little. */
+static bool add_created(Parser *parser, double ts) {
+    const uint8_t *at = parser->fact_values[CREATED];
+    Value given = {at && is_digit(*at) ? REAL : STRING};
+    uint8_t digits[24];
+    double created;
+    bool unused;
+    given.text = given.kind == REAL ? (Span){at, after_number(at, &unused) - at} : reread_string(&parser->rereader, &at);
+    if (!given.text.size || !is_digit(*given.text.at) || are_equal(given.text, parser->values[TS].text)) return true;
+    if (given.kind == REAL && (given.number = number_in(parser, given.text)) == -1.0) return false;
+    if (make_time(parser, &given, &created))
+        return created < 1 || created > ts - parser->least_age_s ||
+               add_fact(&parser->facts, CREATED_FACT, digits_of(created, digits + sizeof digits));
+    if (!parser->problem) return false;
+    return PyErr_Clear(), parser->problem = NULL, true;
+}
+
+/* Only a join or a part has a `kind`, and its id is among its facts. */
+static bool make_facts(Parser *parser, const Row *row, Span kind, Span id) {
+    Buffer *facts = &parser->facts;
+    return add_created(parser, row->ts) && add_fact(facts, ID_FACT, id) && add_fact(facts, KIND_FACT, kind) &&
+           add_tags(facts, &parser->rereader, parser->fact_values[TAGS]) &&
+           add_fact(facts, VIA_FACT, reread_string(&parser->rereader, &parser->fact_values[VIA])) && end_facts(facts);
+}
+
+/* One with no id has its whole second for one. */
+static bool put_presence(Parser *parser, Row *row, Span kind) {
+    Value *values = parser->values;
+    uint8_t second[24];
+    if (!values[ROOM].kind) return fails(parser, "roomless", ROOM);
+    if (!make_string(parser, ID, true) || !make_string(parser, ROOM, false)) return false;
+    Span user = values[USER].text, room = values[ROOM].text;
+    if (!make_facts(parser, row, kind, values[ID].text.size ? values[ID].text : digits_of(row->ts, second + sizeof second)) ||
+        !reserve(&parser->blob, MOST_FRAMING + user.size + room.size + parser->sent_as.size + parser->facts.size))
+        return false;
+    uint8_t *start = parser->blob.at + parser->blob.size, *out = start;
+    *out++ = FIXARRAY + PRESENCE_FIELDS, *out++ = PRESENCE_TAG;
+    out = put_string(put_float(put_string(out, user), row->ts), room);
+    row->size = put_shown(out, parser, (Span){room.at, 0}) - start;
+    return true;
+}
+
 static inline bool put_message(Parser *parser, Row *row) {
     Value *values = parser->values;
     if (values[SAME_AS].kind && !values[TEXT].kind) return fails(parser, "neither", SAME_AS);
@@ -280,14 +358,28 @@ static inline bool put_message(Parser *parser, Row *row) {
     if (!make_string(parser, ID, false) || !make_string(parser, ROOM, false) || !make_string(parser, TEXT, false))
         return false;
     Span user = values[USER].text, id = values[ID].text, room = values[ROOM].text, text = values[TEXT].text;
-    if (!reserve(&parser->blob, MOST_FRAMING + user.size + id.size + room.size + text.size + values[NICK].text.size))
-        return false;
+    Span nick = values[NICK].text, sent_as = parser->sent_as;
+    size_t shown_size = nick.size + sent_as.size + parser->facts.size;
+    if (!reserve(&parser->blob, MOST_FRAMING + user.size + id.size + room.size + text.size + shown_size)) return false;
     uint8_t *start = parser->blob.at + parser->blob.size, *out = start;
     *out++ = FIXARRAY + MESSAGE_FIELDS, *out++ = MESSAGE_TAG;
     out = put_float(put_string(put_string(out, user), id), row->ts);
-    out = put_string(put_string(put_string(out, room), text), values[NICK].text);
+    out = put_shown(put_string(put_string(out, room), text), parser, nick);
     row->size = out - start, row->id_hash = xxh3(id.at, id.size);
     return true;
+}
+
+/* While an upgrade is unfinished, a line is taken as the older nodes take it, and listed if that loses anything. */
+static bool put_with_facts(Parser *parser, Row *row) {
+    Value *text = &parser->values[TEXT];
+    Span none = {0}, kind = text->kind && text->text.size ? none : kind_of_presence(&parser->rereader, parser->fact_values[KIND]);
+    if (parser->id_form != FOLDED)
+        return kind.size ? put_presence(parser, row, kind) : make_facts(parser, row, none, none) && put_message(parser, row);
+    if (kind.size && !text->kind) return fails(parser, "upgrading", OTHER);
+    if (!make_facts(parser, row, kind, none)) return false;
+    bool loses_any = parser->facts.size;
+    parser->facts.size = 0;
+    return put_message(parser, row) && (!loses_any || append(&parser->stripped, &row->line, sizeof row->line));
 }
 
 /* The relay's place in `relays`, which starts with None, or -1 after an exception. */
@@ -313,9 +405,12 @@ static inline Py_ssize_t place_of_relay(Parser *parser, Span relay) {
 static bool add_record(Parser *parser, int64_t line) {
     Value *values = parser->values;
     Row row = {.line = line, .start = parser->blob.size};
-    if (!make_name(parser, USER, &parser->user) || !make_time(parser, &row.ts)) return false;
+    if (!make_name(parser, USER, &parser->user) || !make_time(parser, &values[TS], &row.ts)) return false;
     if (!make_string(parser, RELAY, true) || !make_string(parser, NICK, true)) return false;
-    if (!(values[SAME_AS].kind && values[SAME_AS].text.size ? put_alias : put_message)(parser, &row)) return false;
+    bool is_alias = values[SAME_AS].kind && values[SAME_AS].text.size;
+    parser->facts.size = 0;
+    if (!(is_alias ? put_alias(parser, &row) : parser->has_facts ? put_with_facts(parser, &row) : put_message(parser, &row)))
+        return false;
     row.name_hash = xxh3(values[USER].text.at, values[USER].text.size);
     row.relay = place_of_relay(parser, values[RELAY].text);
     parser->blob.size += row.size;
@@ -370,14 +465,15 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *body, *parsed = NULL;
     long long first_line;
     Parser parser = {.gil = {NULL, LINES_WITH_GIL, LINES_WITH_GIL}, .folding.gil = &parser.gil};
-    if (!PyArg_ParseTuple(args, "SL(nnndOOO)pp", &body, &first_line, &parser.longest_line, &parser.longest_name,
-                          &parser.longest_text, &parser.latest_s, &parser.epoch_seconds, &parser.folding.fold,
-                          &parser.folding.starts_piece, &parser.refuses_padding, &parser.trims))
+    if (!PyArg_ParseTuple(args, "SL(nnnddOOOO)pi", &body, &first_line, &parser.longest_line, &parser.longest_name,
+                          &parser.longest_text, &parser.latest_s, &parser.least_age_s, &parser.epoch_seconds, &parser.folding.fold,
+                          &parser.folding.starts_piece, &parser.exact, &parser.refuses_padding, &parser.id_form))
         return NULL;
     const uint8_t *start = (const uint8_t *)PyBytes_AS_STRING(body); /* bytes always end in a zero */
     size_t size = PyBytes_GET_SIZE(body);
     Buffer spare = {0};
     parser.end = start + size;
+    parser.rereader = (Rereader){parser.end, NULL, parser.longest_name};
     if ((parser.relays = Py_BuildValue("[O]", Py_None)) && (parser.relay_places = PyDict_New()) &&
         (parser.rejected = PyList_New(0)) && reserve(&spare, size) && reserve(&parser.blob, size) &&
         reserve(&parser.rows, size / 2)) {
@@ -385,10 +481,10 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         bool is_parsed = parse_lines(&parser, start, first_line);
         need_gil(&parser.gil);
         if (is_parsed)
-            parsed =
-                Py_BuildValue("NNOO", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected);
+            parsed = Py_BuildValue("NNOON", bytes_of(&parser.blob), bytes_of(&parser.rows), parser.relays, parser.rejected,
+                                   bytes_of(&parser.stripped));
     }
-    Buffer *buffers[] = {&spare, &parser.blob, &parser.rows, &parser.user, &parser.same_as};
+    Buffer *buffers[] = {&spare, &parser.blob, &parser.rows, &parser.user, &parser.same_as, &parser.facts, &parser.stripped};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyMem_RawFree(buffers[i]->at);
     Py_XDECREF(parser.relays);
     Py_XDECREF(parser.relay_places);

@@ -24,6 +24,11 @@ static inline void let_gil_go(HostReader *reader) {
     if (reader->texts_left) reader->texts_left = 0, PyGILState_Release(reader->gil);
 }
 
+static inline void hold_gil(HostReader *reader) {
+    if (!reader->texts_left) reader->gil = PyGILState_Ensure();
+    reader->texts_left = TEXTS_WITH_GIL;
+}
+
 static inline void count_text(HostReader *reader) {
     if (reader->texts_left > 1) reader->texts_left--;
     else let_gil_go(reader);
@@ -54,8 +59,7 @@ static Point *write_host(Point *out, HostReader *reader, const Seen *text, Shape
     for (Span last = {0}, next; at < end; at++, last = next)
         if ((next = typed_at(text, at)).at != last.at) write_bytes(typed, next.at, next.size);
 
-    if (!reader->texts_left) reader->gil = PyGILState_Ensure();
-    reader->texts_left = TEXTS_WITH_GIL;
+    hold_gil(reader);
     PyObject *host = typed->has_failed ? NULL : PyObject_CallFunction(rules.opened_host, "NN",
         PyUnicode_DecodeUTF8((char *)typed->at, typed->size, "replace"),
         PyUnicode_FromKindAndData(PyUnicode_4BYTE_KIND, spelt.at, spelt.end - spelt.at));

@@ -41,7 +41,7 @@ static inline Shape after_last_label(Shape at) {
 }
 
 static inline Shape after_port(Shape at) {
-    Shape end = *at == ':' ? after_at_most(at + 1, DIGIT, 5) : at;
+    Shape end = *at == ':' ? after_at_most(after_run(at + 1, '0'), DIGIT, 5) : at;
     return end > at + 1 && !is(*end, LATIN | DIGIT) ? end : at;
 }
 
@@ -142,6 +142,12 @@ static Shape after_path(const Seen *text, Shape at, bool is_underlined) {
     }
 }
 
+/* Whether it is an address in numbers, or has a dot or an escape, which may be of one. */
+static inline bool starts_host(Shape at) {
+    Shape end = after_label(at, IN_HOST);
+    return *at == '[' || is(*at, DIGIT) || is(*end, DOT) || memchr(at, '%', end - at);
+}
+
 /* A browser passes over all up to the last `@`. A mention that follows a link is no host.
  * A wide slash only looks like the start of a path, so the true host may still come after anything that follows one. */
 static Shape after_user(const Seen *text, Shape at) {
@@ -149,7 +155,7 @@ static Shape after_user(const Seen *text, Shape at) {
     for (bool is_plain = !is_styled(text, at - 1), seems_path = false; *at && *at != ' '; at++) {
         if (is_among(*at, "/\\?#") && !(seems_path = is_plain && is_styled(text, at))) break;
         if (!seems_path && !is(*at, IN_LINK) && !is_among(*at, "()")) break;
-        if (*at == '@' && (at[1] == '[' || is(at[1], DIGIT) || is(*after_label(at + 1, IN_HOST), DOT))) host = at + 1;
+        if (*at == '@' && starts_host(at + 1)) host = at + 1;
     }
     return host;
 }

@@ -156,68 +156,27 @@ HOT static PyObject *count(PyObject *module, PyObject *args) {
     return released(b, 2, PyLong_FromSize_t(found), NULL);
 }
 
-enum { TOPIC_KEYS = RIGHT_KEYS, TOPIC_COUNTS, TOPIC_BUFFERS };
-
-/* A wide topic comes before its narrow ones, of which the lowest is the wide one itself. */
-HOT static PyObject *by_topic(PyObject *module, PyObject *args) {
-    Py_buffer b[TOPIC_BUFFERS];
-    unsigned char wide_bits, narrow_bits;
-    unsigned tag;
-    if (!PyArg_ParseTuple(args, "y*y*bbIw*w*", b, b + 1, &wide_bits, &narrow_bits, &tag, b + 2, b + 3)) return NULL;
-    const uint64_t *keys = b[LEFT_KEYS].buf, wide = UINT64_MAX << (wide_bits & 63), narrow = UINT64_MAX << (narrow_bits & 63) | wide;
-    const uint32_t *counts = b[LEFT_COUNTS].buf;
-    uint64_t *restrict topics = b[TOPIC_KEYS].buf;
-    uint32_t *restrict totals = b[TOPIC_COUNTS].buf;
-    size_t size = ITEMS(b[LEFT_KEYS], uint64_t), room = size << (wide != narrow), found = 0;
-    if (ITEMS(b[LEFT_COUNTS], uint32_t) != size || ITEMS(b[TOPIC_KEYS], uint64_t) < room || ITEMS(b[TOPIC_COUNTS], uint32_t) < room)
-        return released(b, TOPIC_BUFFERS, NULL, "the counts do not fit the keys");
-    for (size_t at = 0; at < size; found++) {
-        uint64_t whole = keys[at] & wide, last = whole;
-        uint32_t in_all = 0, total = 0;
-        size_t first = found;
-        for (; at < size && (keys[at] & wide) == whole; at++) {
-            bool is_new = (keys[at] & narrow) != last;
-            found += is_new, in_all += counts[at];
-            topics[found] = (last = keys[at] & narrow) | tag;
-            totals[found] = total = (total & (is_new - 1U)) + counts[at];
-        }
-        topics[first] = whole | tag, totals[first] = in_all;
-    }
-    size_t kept = 0;
-    for (size_t at = 0; at < found; at++) {
-        uint32_t total = totals[at];
-        topics[kept] = topics[at], totals[kept] = total;
-        kept += total != 0;
-    }
-    return released(b, TOPIC_BUFFERS, PyLong_FromSize_t(kept), NULL);
-}
-
-static PyObject *deal(PyObject *module, PyObject *args) {
+/* The topics of sorted notices are in order too, since a wide one's notices come before those of its narrow ones. */
+HOT static PyObject *concerning(PyObject *module, PyObject *args) {
     Py_buffer b[2];
     unsigned char wide_bits, narrow_bits;
     unsigned long long least_narrow;
-    unsigned short askers;
-    if (!PyArg_ParseTuple(args, "y*y*bbKH", b, b + 1, &wide_bits, &narrow_bits, &least_narrow, &askers)) return NULL;
-    const uint64_t *notices = b[0].buf, *held = b[1].buf, *end = held + ITEMS(b[1], uint64_t);
+    if (!PyArg_ParseTuple(args, "y*y*bbK", b, b + 1, &wide_bits, &narrow_bits, &least_narrow)) return NULL;
+    const uint64_t *notices = b[0].buf, *key = b[1].buf, *end = key + ITEMS(b[1], uint64_t);
     uint64_t wide = UINT64_MAX << (wide_bits & 63), narrow = UINT64_MAX << (narrow_bits & 63);
-    Buffer *hands = PyMem_Calloc(askers, sizeof *hands);
-    if (!hands) return released(b, 2, PyErr_NoMemory(), NULL);
-    bool fits = true;
-    for (size_t at = 0; fits && at < ITEMS(b[0], uint64_t); at++) {
-        uint64_t topic = notices[at] & ((notices[at] & ~wide) < least_narrow ? wide : narrow);
-        for (size_t below = STRIDE; below == STRIDE && end - held >= STRIDE; held += below) below = how_many_below(held, topic);
-        while (held < end && *held < topic) held++;
-        for (const uint64_t *one = held; fits && one < end && (*one & narrow) == topic; one++)
-            fits = (*one & ~narrow) < askers && append(hands + (*one & ~narrow), notices + at, sizeof *notices);
+    uint64_t *restrict heard = PyMem_Malloc(b[0].len + 1);
+    if (!heard) return released(b, 2, PyErr_NoMemory(), NULL);
+    size_t found = 0;
+    for (size_t at = 0; at < ITEMS(b[0], uint64_t); at++) {
+        uint64_t mask = (notices[at] & ~wide) < least_narrow ? wide : narrow, topic = notices[at] & mask;
+        for (size_t below = STRIDE; below == STRIDE && end - key >= STRIDE; key += below) below = how_many_below(key, topic);
+        while (key < end && *key < topic) key++;
+        if (key == end) break;
+        heard[found] = notices[at], found += (*key & mask) == topic;
     }
-    PyObject *each = fits ? PyList_New(askers) : NULL;
-    for (size_t asker = 0; asker < askers; PyMem_RawFree(hands[asker++].at)) {
-        PyObject *hand = each ? bytes_of(hands + asker) : NULL;
-        if (hand) PyList_SET_ITEM(each, asker, hand);
-        else Py_CLEAR(each);
-    }
-    PyMem_Free(hands);
-    return released(b, 2, each, "a topic is held by no asker");
+    PyObject *result = PyBytes_FromStringAndSize((char *)heard, found * sizeof *heard);
+    PyMem_Free(heard);
+    return released(b, 2, result, NULL);
 }
 
-MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add), FUNCTION(plus), FUNCTION(count), FUNCTION(by_topic), FUNCTION(deal))
+MODULE(merging, NULL, FUNCTION(merge), FUNCTION(add), FUNCTION(plus), FUNCTION(count), FUNCTION(concerning))

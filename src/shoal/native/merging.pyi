@@ -15,18 +15,8 @@ def plus(left: Array, left_counts: Array, right: Array, right_counts: Array, key
 def count(keys: Array, counts: Array, /) -> int:
     """Moves the distinct ones of some sorted uint64 to the front, and counts each. Returns how many they are."""
 
-def by_topic(
-    keys: Array, counts: Array, wide_bits: int, narrow_bits: int, tag: int, topics: Array, totals: Array, /
-) -> int:
-    """Adds counts up by their keys less the lowest `wide_bits`, and less the `narrow_bits`, which then hold the `tag`.
+def concerning(notices: Array, keys: Array, wide_bits: int, narrow_bits: int, least_narrow: int, /) -> bytes:
+    """Those of the sorted notices that differ from one of the sorted keys only in their lowest `narrow_bits`.
 
-    Returns how many totals are not 0.
-    """
-
-def deal(
-    notices: Array, held: Array, wide_bits: int, narrow_bits: int, least_narrow: int, askers: int, /
-) -> list[bytes]:
-    """For each tag, the sorted notices whose topics are `held` with it.
-
-    A notice is of a wide topic if its lowest `wide_bits` are below `least_narrow`.
+    For a notice whose lowest `wide_bits` are below `least_narrow`, all of those may differ.
     """

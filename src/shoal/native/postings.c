@@ -3,7 +3,7 @@
 #include "buffer.h"
 #include "sorted.h"
 
-enum { LOW_BITS = 28, LOW = (1 << LOW_BITS) - 1, COUNTS = 1 << LOW_BITS }; /* as in cells.c */
+enum { LOW_BITS = 28, LOW = (1 << LOW_BITS) - 1 }; /* as in cells.c */
 enum { PLACE_BITS = 9, RANKED = 1 << PLACE_BITS }; /* a sort key's lowest bits are free for its place among its user's */
 enum { BLOCK = 1024, AHEAD = 192 }; /* items that go through each step together, and fetches that are under way */
 
@@ -141,12 +141,11 @@ HOT static PyObject *match(PyObject *module, PyObject *args) {
     return released(b, TO_MATCH, fits ? Py_NewRef(Py_None) : NULL, "the arrays do not fit each other");
 }
 
-enum { TOKENS, CELLS, NUMBERS, ADDED, WENT, TO_MEND };
+enum { TOKENS, NUMBERS, ADDED, TO_MEND };
 
 /* Writing starts so far before the old tokens that it never overtakes the reading. Returns where it ends, or -1. */
-HOT static Py_ssize_t mend_tokens(const Py_buffer *b, size_t start, size_t end, size_t *gone) {
-    uint64_t *tokens = b[TOKENS].buf, *went = b[WENT].buf, staying[BLOCK];
-    uint32_t *cells = b[CELLS].buf, their_cells[BLOCK];
+HOT static Py_ssize_t mend_tokens(const Py_buffer *b, size_t start, size_t end) {
+    uint64_t *tokens = b[TOKENS].buf, staying[BLOCK];
     const int32_t *numbers = b[NUMBERS].buf;
     const uint64_t *added = b[ADDED].buf, *last = added + ITEMS(b[ADDED], uint64_t);
     size_t out = start - (last - added), known = ITEMS(b[NUMBERS], int32_t);
@@ -156,44 +155,36 @@ HOT static Py_ssize_t mend_tokens(const Py_buffer *b, size_t start, size_t end, 
             if (at + AHEAD < end) __builtin_prefetch((void *)((uintptr_t)numbers + (tokens[at + AHEAD] & LOW) * 4));
             if ((tokens[at] & LOW) >= known) return -1;
             int32_t number = numbers[tokens[at] & LOW];
-            uint64_t word = tokens[at] & ~(uint64_t)LOW;
-            if (number >= 0) staying[count] = word | number, their_cells[count++] = cells[at];
-            else if (cells[at] & COUNTS) {
-                if (*gone == ITEMS(b[WENT], uint64_t)) return -1;
-                went[(*gone)++] = word | (cells[at] & LOW);
-            }
+            staying[count] = (tokens[at] & ~(uint64_t)LOW) | number, count += number >= 0;
         }
         while (count - next >= STRIDE && added < last) {
             size_t below = how_many_below(staying + next, *added), is_next = below < STRIDE;
             memcpy(tokens + out, staying + next, STRIDE * sizeof *tokens);
-            memcpy(cells + out, their_cells + next, STRIDE * sizeof *cells);
-            tokens[out + below] = *added, cells[out + below] = 0;
+            tokens[out + below] = *added;
             next += below, added += is_next, out += below + is_next;
         }
         for (; next < count && added < last; out++) {
             bool is_old = staying[next] < *added;
-            tokens[out] = is_old ? staying[next] : *added, cells[out] = their_cells[next] * is_old;
+            tokens[out] = is_old ? staying[next] : *added;
             next += is_old, added += !is_old;
         }
         memcpy(tokens + out, staying + next, (count - next) * sizeof *tokens);
-        memcpy(cells + out, their_cells + next, (count - next) * sizeof *cells);
         out += count - next;
     }
-    for (; added < last; out++) tokens[out] = *added++, cells[out] = 0;
+    while (added < last) tokens[out++] = *added++;
     return out;
 }
 
 static PyObject *mend(PyObject *module, PyObject *args) {
     Py_buffer b[TO_MEND];
     Py_ssize_t start, end, new_end = -1;
-    if (!PyArg_ParseTuple(args, "w*w*nny*y*w*", b + TOKENS, b + CELLS, &start, &end, b + NUMBERS, b + ADDED, b + WENT)) return NULL;
-    size_t size = ITEMS(b[TOKENS], uint64_t), gone = 0;
-    if (ITEMS(b[CELLS], uint32_t) == size && (Py_ssize_t)ITEMS(b[ADDED], uint64_t) <= start && start <= end && (size_t)end <= size) {
+    if (!PyArg_ParseTuple(args, "w*nny*y*", b + TOKENS, &start, &end, b + NUMBERS, b + ADDED)) return NULL;
+    if ((Py_ssize_t)ITEMS(b[ADDED], uint64_t) <= start && start <= end && (size_t)end <= ITEMS(b[TOKENS], uint64_t)) {
         Py_BEGIN_ALLOW_THREADS
-        new_end = mend_tokens(b, start, end, &gone);
+        new_end = mend_tokens(b, start, end);
         Py_END_ALLOW_THREADS
     }
-    return released(b, TO_MEND, new_end < 0 ? NULL : Py_BuildValue("nn", new_end, gone), "the arrays do not fit each other");
+    return released(b, TO_MEND, new_end < 0 ? NULL : PyLong_FromSsize_t(new_end), "the arrays do not fit each other");
 }
 
 HOT static PyObject *once(PyObject *module, PyObject *args) {

@@ -34,13 +34,10 @@ def match(
     Each span is the start and end of some old messages and of some new ones, both in order of key.
     """
 
-def mend(
-    tokens: Array, cells: Array, start: int, end: int, numbers: Array, added: Array, went: Array, /
-) -> tuple[int, int]:
-    """Gives `tokens[start:end]` their messages' new `numbers`, and merges in the `added` ones, which have no cell.
+def mend(tokens: Array, start: int, end: int, numbers: Array, added: Array, /) -> int:
+    """Gives `tokens[start:end]` their messages' new `numbers`, and merges in the `added` ones. Returns the new end.
 
-    The result starts `len(added)` earlier. A token whose number is -1 is dropped, and the key that it counted for is
-    listed in `went`. Returns the new end, and how many went.
+    The result starts `len(added)` earlier. A token whose number is -1 is dropped.
     """
 
 def once(tokens: Array, /) -> int:

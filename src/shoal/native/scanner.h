@@ -1,16 +1,18 @@
-/* Cuts a text into keywords: words, hashtags, links, emoji and art. It takes the GIL only for an unusual host.
+/* Cuts a text into keywords: words, hashtags, links, emoji and art. It takes the GIL only for an unusual link.
  * tests/native/plain_keywords.py states the same rules as regular expressions. */
 #pragma once
 
-#include "link_keywords.h"
+#include "readings.h"
 
 /* Starts as zeros, and serves for any number of texts. `keywords` are those of the last, and so are the counts of
  * its characters that are `in_keywords` and that are only `symbols`.
- * If it `is_for_search`, a run of a script without spaces is one keyword, of any length. */
+ * If it `is_for_search`, a run of a script without spaces is one keyword, of any length, and it notes whether the
+ * text `has_readings` beside this one. `shown` holds a text whose masked links have been taken out of its words. */
 typedef struct {
     Seen text;
     HostReader hosts;
-    bool is_for_search;
+    Bytes shown;
+    bool is_for_search, has_readings;
     Point *links, *links_end;
     Points *pairs, *keywords;
     size_t room, count, in_keywords, symbols;
@@ -155,7 +157,7 @@ static void add_art(Scanner *scanner) {
 
 static void release_scanner(Scanner *scanner) {
     free(scanner->text.points), free(scanner->text.shape), free(scanner->text.origins);
-    free(scanner->hosts.typed.at), scanner->hosts.typed = (Bytes){0};
+    free(scanner->hosts.typed.at), free(scanner->shown.at), scanner->hosts.typed = scanner->shown = (Bytes){0};
     free(scanner->links), free(scanner->pairs), free(scanner->keywords);
 }
 
@@ -180,6 +182,9 @@ static inline bool scan(Scanner *scanner, Span utf8) {
     if (!make_room(scanner, (utf8.size + 1) * MOST_POINTS)) return false;
     count_text(&scanner->hosts);
     see(utf8, &scanner->text);
+    scanner->has_readings = scanner->is_for_search && may_have_other_readings(&scanner->text);
+    if (scanner->text.may_hide && may_have_mask_in_word(&scanner->text) && !see_unmasked(&scanner->hosts, &scanner->shown, &scanner->text))
+        return false;
     scanner->count = 0, scanner->links_end = scanner->links;
     size_t in_keywords = 0, symbols = 0;
     for (Shape at = after_run(scanner->text.shape, ' '), end; *at; at = after_run(end, ' ')) {
@@ -199,13 +204,14 @@ static inline bool scan(Scanner *scanner, Span utf8) {
     return !scanner->hosts.has_failed;
 }
 
-/* A text's keywords are those of its pieces between spaces, unless it is art, or has too many, or a rule reaches over a
- * space. Only tags and spaced-out letters do that, and the latter need a piece that ENDS_ALONE before one that IS_ALONE. */
+/* A text's keywords are those of its pieces between spaces, unless it is art, has too many or other readings, or a rule
+ * reaches over a space. Only tags, masked links and spaced-out letters do that, and the last need a piece that ENDS_ALONE
+ * before one that IS_ALONE. */
 enum { ENDS_ALONE = 1, IS_ALONE = 2, NEEDS_ITS_TEXT = 4 };
 
 static inline int reach_of_piece(const Scanner *scanned) {
     const Seen *piece = &scanned->text;
-    if (piece->may_hide || strcspn((char *)piece->shape, " ") < piece->size || is_art(scanned->in_keywords, scanned->symbols))
+    if (piece->may_hide || scanned->has_readings || strcspn((char *)piece->shape, " ") < piece->size || is_art(scanned->in_keywords, scanned->symbols))
         return NEEDS_ITS_TEXT;
     if (!piece->size || !is(piece->shape[piece->size - 1], LATIN)) return 0;
     return piece->size == 1 ? ENDS_ALONE | IS_ALONE : is(piece->shape[piece->size - 2], SPACED) ? 0 : ENDS_ALONE;

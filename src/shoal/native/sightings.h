@@ -1,4 +1,4 @@
-/* The sightings of a message: which relays reported it, and at what times. docs/formats.md has the layouts.
+/* The sightings of a message: which relays reported it, and at what times. docs/internals/formats.md has the layouts.
  *
  * A time is handled as the bits of its double. Positive doubles have the order of their bits, and nothing is rounded. */
 #pragma once

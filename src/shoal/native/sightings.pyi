@@ -1,4 +1,4 @@
-"""Each function goes over a blob's messages. One that was saved before level 5 is one sighting."""
+"""Each function goes over a blob's messages. An old record is one sighting."""
 
 import numpy as np
 from numpy.typing import NDArray

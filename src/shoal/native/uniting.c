@@ -58,6 +58,13 @@ static Outcome list_notes(Union *all, const uint8_t **record, const uint8_t *end
     return SOUND;
 }
 
+/* A sighted message, or else a join or a part, which has only its time in `packed`. */
+static inline const uint8_t *read_copy(const uint8_t *at, const uint8_t *end, Message *message, Packed *packed) {
+    if (!is_presence(at, end)) return read_sightings(at, end, message, packed);
+    if ((at = read_presence(at, end, message))) *packed = (Packed){.first = as_bits(message->ts)};
+    return at;
+}
+
 static Outcome list_parts(Union *all) {
     for (const uint8_t *at = all->blob.at, *end = at + all->blob.size, *next; at < end; at = next) {
         Part part = {.kind = OTHER};
@@ -68,9 +75,9 @@ static Outcome list_parts(Union *all) {
             if (outcome) return outcome;
             continue;
         }
-        if (!is_sighted(at, end)) {
+        if (!is_sighted(at, end) && !is_presence(at, end)) {
             next = read_record(at, end, &message.ts);
-        } else if ((next = read_sightings(at, end, &message, &packed))) {
+        } else if ((next = read_copy(at, end, &message, &packed))) {
             part = (Part){.slot = slot_of(all, packed.first), .kind = FIRST};
             part.hash = mixed(secret_hash_of(body_of(at, &message)).high + part.slot);
         }
@@ -85,7 +92,7 @@ static Outcome list_parts(Union *all) {
 static inline Body read_part(const Union *all, const Part *part, Packed *packed) {
     const uint8_t *at = all->blob.at + part->start;
     Message message;
-    return read_sightings(at, at + part->size, &message, packed) ? body_of(at, &message) : (Body){{at}, {at}};
+    return read_copy(at, at + part->size, &message, packed) ? body_of(at, &message) : (Body){{at}, {at}};
 }
 
 static inline uint64_t time_of_notes(const Union *all, const Part *note) {
@@ -171,14 +178,18 @@ static inline uint8_t *room_for(Union *all, size_t more) {
 
 static uint8_t *put_united(Union *all, const Part *first) {
     size_t count = 0;
+    uint64_t earliest = UINT64_MAX;
     for (const Part *part = first; part; part = part->next ? &all->parts[part->next - 1] : NULL) {
         Packed packed = packed_of(all, part);
+        earliest = Py_MIN(earliest, packed.first);
         if (!grown(&all->sightings, &all->sightings_room, count + packed.count, sizeof(Sighting))) return NULL;
         for (size_t i = 0; i < packed.count; i++) all->sightings[count++] = sighting_at(&packed, i);
     }
     count = sort_distinct(all->sightings, count);
     uint8_t *out = room_for(all, first->size + count * MOST_SIGHTING_BYTES + MOST_FRAMING_BYTES);
-    return out ? put_sighted(out, read_part(all, first, &(Packed){0}), all->sightings, count) : NULL;
+    Body body = read_part(all, first, &(Packed){0});
+    if (!out || count) return out ? put_sighted(out, body, all->sightings, count) : NULL;
+    return put_bytes(put_time(put_bytes(out, body.front.at, body.front.size), earliest), body.back.at, body.back.size);
 }
 
 /* A note whose message is not here stays, as a record of its own. */

@@ -1,8 +1,8 @@
 def united(blob: bytes, window_s: int, /) -> bytes:
     """The blob, with one record for each sighted message in each slot, which has all its sightings and its notes'.
 
-    That record depends on neither order nor repeats. Other records stay as they are, and so do the notes on messages
-    that are not in the blob.
+    That record depends on neither order nor repeats. Of the copies of a join or a part in a slot, the earliest stays.
+    Other records stay as they are, and so do the notes on messages that are not in the blob.
     """
 
 def keys(blob: bytes, /) -> bytes:

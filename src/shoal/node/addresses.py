@@ -1,9 +1,12 @@
 """Where the nodes are, for clients whose own list has grown old."""
 
+from typing import TYPE_CHECKING
+
 import msgspec
 import xxhash
 
-from shoal.windows.placement import Roster
+if TYPE_CHECKING:
+    from shoal.windows.placement import Roster
 
 ASIDE_HEADER = "Shoal-Aside"  # on the answers of a node that the others go on without
 
@@ -15,7 +18,7 @@ class Addresses(msgspec.Struct, frozen=True):
     nodes: dict[str, str] | None
 
     @classmethod
-    def of(cls, roster: Roster, unless: str = "") -> "Addresses":
+    def of(cls, roster: "Roster", unless: str = "") -> "Addresses":
         nodes = {each.name: each.url for each in roster.members if each.name not in roster.draining}
         digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(nodes))
         return cls(digest, None if digest == unless else nodes)

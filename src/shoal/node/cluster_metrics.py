@@ -8,7 +8,7 @@ from typing import get_args
 from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 
-from shoal.casework.queue.rows import Tally
+from shoal.casework.queue.answers import Tally
 from shoal.casework.report import Report
 from shoal.node.health import by_sender
 from shoal.node.parts import Parts
@@ -35,6 +35,8 @@ async def cluster_figures(parts: Parts) -> list[Metric]:
     """None on the other nodes, and none that cannot be had just now."""
     if not _is_reporter(parts):
         return []
+    if parts.access.gate.is_cut_off:
+        return list(_of_status(await survey(parts)))
     surveyed, report, queue = await asyncio.gather(
         or_none(survey(parts)), or_none(_latest_report(parts)), or_none(_of_queue(parts))
     )
@@ -74,6 +76,8 @@ def _of_status(surveyed: Surveyed) -> Iterator[Metric]:
     causes = {trouble.cause for trouble in status.troubles}
     is_wrong = {cause: int(cause in causes) for cause in get_args(Cause)}
     yield labelled("trouble", "1 while status has a trouble with this cause", "cause", is_wrong)
+    waiting = {"passed_over": status.behind.passed_over, "reissue": status.behind.reissues}
+    yield labelled("ranges_waiting", "Earlier ranges that wait to be analysed", "kind", waiting)
     if status.long.version and status.long.end:
         yield GaugeMetricFamily("shoal_long_version", "The newest long result", status.long.version)
         yield GaugeMetricFamily("shoal_long_age_seconds", "Since its range ended", status.now - status.long.end)

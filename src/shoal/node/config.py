@@ -34,7 +34,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     With a `seed`, the folder that `shoal restore` wrote for this node, the cluster is made from that instead. Some
     restored folders have its path in a file beside this one, with the suffix `.seed`.
 
-    `peer_token` serves only without `tls`. Release 0.1.0 wrote `tokens`, in the clear, in place of `first_tokens`.
+    `peer_token` serves only without `tls`. An old file has `tokens`, in the clear, in place of `first_tokens`.
     """
 
     format: Literal[1] = 1

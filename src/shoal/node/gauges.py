@@ -1,8 +1,9 @@
 """A node's own counts of what it has done."""
 
 import re
+import statistics
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable
 
 from prometheus_client import Histogram
@@ -15,6 +16,7 @@ MOST_REASONS = 40
 OTHER_REASONS = "other reasons"
 MOST_RELAYS = 20
 RELAY_CHARACTERS = 100
+RECENT_RECEIPTS, RECENT_S = 15, 10.0
 UNTIMELY_FOR_S = 300  # a few polls of any monitor
 
 _PARTICULARS = re.compile(r"(?<=^ts is )\d+|(?<=byte )\d+")
@@ -26,10 +28,12 @@ class Gauges:
 
     def __init__(self) -> None:
         self.saved = self.late = 0
+        self.missing_windows = 0  # as its last status counted them
         self.rejections = Counter[str]()
         self._untimely: dict[str, tuple[int, float]] = {}  # each relay's lines, and when the last came
         self.rejecting = Rejecting()
         self.lag_s: float | None = None
+        self._receipts = deque[tuple[float, float]](maxlen=RECENT_RECEIPTS)  # when each was given, and what it took
         self.acknowledgements = Histogram(
             "shoal_acknowledgement_seconds",
             "From a request's arrival until its records were saved",
@@ -45,6 +49,11 @@ class Gauges:
             has_room = kind in self.rejections or len(self.rejections) < MOST_REASONS
             self.rejections[kind if has_room else OTHER_REASONS] += count
         self.acknowledgements.observe(seconds)
+        self._receipts.append((time.monotonic(), seconds))
+
+    def saving_s(self) -> float:
+        since = time.monotonic() - RECENT_S
+        return round(statistics.median([seconds for at, seconds in self._receipts if at > since] or [0]), 3)
 
     def note_untimely(self, relays: Iterable[str | None]) -> None:
         """The relay of each line that was refused for its time. Those that have lost the most are kept."""

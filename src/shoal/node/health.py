@@ -47,6 +47,7 @@ class Signs(NamedTuple):
     unwritable: Sequence[str] = ()
     unpublished: Sequence[int] = ()  # the ends of overdue ranges before the newest
     long_failure: str | None = None
+    written_off: int = 0  # further missing windows, which an admin has salvaged or given up
 
 
 def unclosed_since(page: Page, now: float) -> int | None:
@@ -66,6 +67,11 @@ def silent_since(page: Page, now: float) -> int | None:
 
 def lately_stopped(silent_relays: Mapping[str, int], now: float) -> list[str]:
     return [relay for relay, heard_at in silent_relays.items() if now < heard_at + SILENT_IS_TROUBLE_FOR_S]
+
+
+def without_ledger(name: str, since: int) -> Trouble:
+    unavailable = f"the ledger has been unavailable to {name} since {moment(since)}"
+    return Trouble("ledger_unavailable", f"{unavailable}, so it saves nothing and answers only status and metrics")
 
 
 def troubles(nodes: list[NodeStatus], crews: Sequence[Sequence[str]], signs: Signs) -> list[Trouble]:
@@ -156,7 +162,7 @@ def _of_results(nodes: list[NodeStatus], signs: Signs) -> Iterator[Trouble]:
         yield Trouble("copies_short", f"{_some(names)} {_is(len(names))} {doing}")
     if failing := sorted({id for node in nodes for id in node.failing_webhooks}):
         yield Trouble("webhooks_failing", f"{_count(len(failing), 'webhook', 'webhooks')} failing ({_some(failing)})")
-    if signs.overdue_stores and not (signs.failed or signs.missing_windows):  # those are named, and hold expiry up
+    if signs.overdue_stores and not (signs.failed or signs.missing_windows or signs.written_off):  # those hold it up
         yield Trouble("expiry_overdue", f"the oldest {' and '.join(signs.overdue_stores)} should have expired long ago")
     if doubted := [each for each in signs.leftovers if each.is_in_doubt]:
         messages = _count(sum(each.messages for each in doubted), "restored message", "restored messages")
@@ -174,10 +180,12 @@ def summary(
     silent_relays: Iterable[str] = (),
     caution: str | None = None,
     lacked: Mapping[str, list[str]] | None = None,
+    written_off: int = 0,
 ) -> str:
-    """What a restored backup `lacked` is named by its kind. Nothing can mend that, so it is no trouble."""
+    """What a restored backup `lacked` is named by its kind. That is no trouble, nor are windows `written_off`."""
     lost = ", ".join(f"{kind} ({_some(names)})" for kind, names in (lacked or {}).items())
     losses = [f"the restored backup lacked some {lost}"] if lost else []
+    losses += [f"{_count(written_off, 'missing window', 'missing windows')} written off"] if written_off else []
     if troubles:
         wrong = [*(trouble.text for trouble in troubles), *losses]
         sentence = f"{', '.join(wrong[:-1])}, and {wrong[-1]}." if wrong[1:] else f"{wrong[0]}."
@@ -186,6 +194,7 @@ def summary(
         "silent": _relays(silent_relays),
         "sending a few lines that are too old or too far ahead": _relays(_untimely(nodes)),
         "draining": [node.name for node in nodes if node.state == "draining"],
+        "keeping data from before a recovery aside": [node.name for node in nodes if node.has_data_aside],
         "shedding work": [node.name for node in nodes if node.shedding],
     }
     for node in nodes:

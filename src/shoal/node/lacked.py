@@ -9,7 +9,7 @@ from shoal.casework.case_store import CasePointer
 from shoal.ledger.interface import Ledger
 from shoal.node.snapshot import entries_but_seals, stored_in
 from shoal.refresh.archive.entries import Head, Pointer
-from shoal.refresh.archive.head import is_long
+from shoal.refresh.result import is_long
 from shoal.runtime.tasks import Once, or_none
 from shoal.runtime.terminal import moment
 from shoal.windows.calendar import Page
@@ -48,6 +48,8 @@ class Lacked:
 
 
 def _described(item: Stored) -> tuple[str, str]:
+    if isinstance(item, CasePointer) and item.is_segment:
+        return "decisions about people", "their bans and exceptions are void"
     if isinstance(item, CasePointer) and item.case:
         return "member lists" if item.member_list else "kept cases", item.case.group
     if isinstance(item, Pointer):

@@ -41,7 +41,8 @@ async def scrape(parts: Parts) -> bytes:
         own_lack(parts, Marks()),
         parts.keeper.ledger.members(),
     )
-    return generate_latest(_Figures(parts, own_status(parts, lack), missing, members, of_cluster or []))
+    count = None if missing is None else len(missing)
+    return generate_latest(_Figures(parts, own_status(parts, lack), count, members, of_cluster or []))
 
 
 async def _within(seconds: float, work: Awaitable[T]) -> T | None:
@@ -62,7 +63,13 @@ class _Figures:
     def collect(self) -> Iterator[Metric]:
         keeper, node, head = self.parts.keeper, self.node, self.parts.refresher.archive.head
         age_s = keeper.liveness.now() - head.done if head.done else None
+        gate = self.parts.access.gate
         for name, meaning, value in (
+            (
+                "ledger_unavailable_seconds",
+                "For how long this node has had no ledger, or 0 if it has it",
+                gate.unconfirmed_s if gate.is_cut_off else 0,
+            ),
             ("refresh_lag_seconds", "From the newest range's end until it was readable here", self.parts.gauges.lag_s),
             (
                 "refresh_overdue_seconds",

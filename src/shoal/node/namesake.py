@@ -7,6 +7,7 @@ import asyncio
 import ssl
 from collections.abc import Callable
 
+from shoal.migrations.stopped import probe
 from shoal.node import upgrade
 from shoal.node.rpc.links import Links
 from shoal.runtime.network import Call, Handlers
@@ -27,7 +28,7 @@ class Reaches(Call[bool]):
 def handlers(calendar: Calendar, tls: ssl.SSLContext | None) -> Handlers:
     async def reaches(call: Reaches) -> bool:
         await calendar.refresh()  # the name may have only just moved
-        answer = await upgrade.probe(calendar.urls[call.name], tls) if call.name in calendar.urls else None
+        answer = await probe(calendar.urls[call.name], tls) if call.name in calendar.urls else None
         return answer is not None and answer.headers.get(upgrade.RUN_HEADER) == call.run
 
     return {Reaches: reaches}

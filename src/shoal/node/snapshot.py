@@ -16,6 +16,7 @@ from shoal.runtime.tasks import paced, together
 from shoal.windows.calendar import Calendar, Page, page_in
 from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.stretches import Stretch
+from shoal.windows.erasure_keys import ERASURE_KEYS
 from shoal.windows.save.lineage import LIVES
 from shoal.windows.seal.manifests import FOLDED, MANIFESTS, Manifest, ManifestList
 from shoal.windows.seal.sealer import Sealer
@@ -88,8 +89,9 @@ async def stored_in(entries: dict[str, bytes]) -> list[Stored]:
 
 
 async def of_withdrawals(ledger: Ledger, now: float) -> Snapshot:
-    """Only the entries on tokens, certificates and erasures."""
-    return Snapshot((await WithdrawnEntries.read(ledger)).entries, [], 0, now)
+    """Only the entries on tokens, certificates and erasures, with the keys to those."""
+    entries, keys = (await WithdrawnEntries.read(ledger)).entries, await ledger.scan(ERASURE_KEYS, ERASURE_KEYS + "~")
+    return Snapshot(entries | {key: entry.value for key, entry in keys.items()}, [], 0, now)
 
 
 async def of_lane(calendar: Calendar, seals: Seals, sealer: Sealer, lane: int, closed: int, now: float) -> Snapshot:

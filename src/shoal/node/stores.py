@@ -6,7 +6,7 @@ A new key or kind of file needs a row here, which tests/cluster/test_bad_disks.p
 from typing import Literal, NamedTuple
 
 Restore = Literal["kept", "rewritten", "dropped"]
-Erasure = Literal["names nobody", "rewritten", "deleted", "hashes stay"]
+Erasure = Literal["names nobody", "rewritten", "deleted", "hashes stay", "out of reach"]
 
 
 class Stock(NamedTuple):
@@ -24,6 +24,7 @@ KEYS = (
     Stock("roster/* past/*", "dropped", "names nobody", "when no retained slot needs it"),
     Stock("life/* roll* mark/* wrote/* history access/certificate/*", "dropped", "names nobody", "a few for a node"),
     Stock("access/leaving/*", "dropped", "names nobody", "once its node has left"),
+    Stock("recovery", "dropped", "names nobody", "bounded"),
     Stock("heartbeat", "kept", "names nobody", "bounded"),
     Stock("seal/* manifests/* folded/*", "rewritten", "names nobody", "at the aliases' floor"),
     Stock("result/* range/* casualties/*", "rewritten", "names nobody", "with its version"),
@@ -31,6 +32,7 @@ KEYS = (
     Stock("groups unfiled/* ruled", "rewritten", "names nobody", "bounded, or once filed"),
     Stock("restored/*", "kept", "names nobody", "never"),
     Stock("verdict/* basis/* ruled/* allowlist rules watches", "kept", "rewritten", "when an analyst says so"),
+    Stock("verdicts/*", "kept", "rewritten", "once its writes are in a segment"),
     Stock("case/* cases", "rewritten", "rewritten", "never"),
     Stock("calls/* claims watching webhooks", "kept", "names nobody", "bounded"),
     Stock("webhook/* unsent/*", "kept", "rewritten", "once sent"),
@@ -38,6 +40,7 @@ KEYS = (
     Stock("access/table access/stamp", "rewritten", "names nobody", "bounded"),
     Stock("audit/loose/* audit/part/*", "rewritten", "rewritten", "after a million events"),
     Stock("erasure/* late-names/* late-freeings/* leftovers", "kept", "hashes stay", "once its times have expired"),
+    Stock("erasure-key/*", "kept", "names nobody", "bounded"),
     Stock("owed/*", "kept", "hashes stay", "once its object is back or gone"),
 )
 """The ledger's. It sees to their copies, so draining and repair do not concern them."""
@@ -56,9 +59,11 @@ FILES = (
     Stock("derived/* sightings/*", "dropped", "deleted", "at the floors"),
     Stock("unfinished/* *.draft", "dropped", "deleted", "at the next start or write"),
     Stock("withdrawn.json", "dropped", "hashes stay", "with the ledger's entries"),
+    Stock("erasure-keys.json", "dropped", "names nobody", "never"),
     Stock("ledger-key", "dropped", "rewritten", "never"),
     Stock("ledger-mark ledger-write ledger-revision lock lock-place erased", "dropped", "names nobody", "bounded"),
-    Stock("watermarks.json relays.json revoked-certificates", "dropped", "names nobody", "bounded"),
+    Stock("set-aside/*", "dropped", "out of reach", "when an operator deletes it"),
+    Stock("watermarks.json relays.json revoked-certificates recovery.json", "dropped", "names nobody", "bounded"),
 )
 """In a node's folder. Repair and draining move the objects, a crew copies its batches, and peers give the key."""
 

@@ -1,22 +1,19 @@
 """A cluster in the middle of an upgrade: which release each node runs, and when the upgrade can be finished."""
 
-import contextlib
 import secrets
-import ssl
 from collections.abc import Sequence
 from typing import Literal
 
-import aiohttp
 import msgspec
 from aiohttp import web
 
+from shoal.compat import NEWEST_LEVEL
+from shoal.migrations.stopped import LEVEL_HEADER
 from shoal.node.status import NodeStatus
 from shoal.runtime.terminal import some
-from shoal.windows.levels import NEWEST_LEVEL
+from shoal.windows.calendar import Calendar
 
-LEVEL_HEADER = "Shoal-Level"
 RUN_HEADER, RUN = "Shoal-Run", secrets.token_hex(8)  # tells this process from another of its name
-PROBE_S = 3.0
 MOST_NAMED = 5
 
 
@@ -26,15 +23,20 @@ class NodeRelease(msgspec.Struct):
     name: str
     release: str | None
     level: int | None
+    zone: str = ""
 
 
 class Upgrade(msgspec.Struct):
-    """The cluster writes the formats of `level`. While `unfinished`, it can go back to the release before."""
+    """The cluster writes the formats of `level`. While `unfinished`, it can go back to the release before.
+
+    That ends once the level has been raised. It is then `unfinished` only until no `migrations` are left.
+    """
 
     level: int
     state: Literal["finished", "unfinished"]
     summary: str
     nodes: list[NodeRelease]
+    migrations: tuple[str, ...] = ()
 
 
 def level_for_all(nodes: Sequence[NodeStatus]) -> int:
@@ -49,9 +51,18 @@ def level_for_all(nodes: Sequence[NodeStatus]) -> int:
     return newest
 
 
-def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
-    listed = [NodeRelease(node.name, node.release, node.level) for node in nodes]
-    if all((node.level or level) == level for node in nodes):
+def is_raised(level: int, nodes: Sequence[NodeStatus]) -> bool:
+    """Whether no node that is up could write a newer level."""
+    return all((node.level or level) == level for node in nodes)
+
+
+def described(calendar: Calendar, nodes: Sequence[NodeStatus]) -> Upgrade:
+    page, zones = calendar.page, {member.name: member.zone for member in calendar.roster.members}
+    level, listed = page.level, [NodeRelease(it.name, it.release, it.level, zones.get(it.name, "")) for it in nodes]
+    if page.migrations:
+        summary = f"The cluster writes format level {level}, and is migrating what was stored before. It needs no help."
+        return Upgrade(level, "unfinished", summary, listed, page.migrations)
+    if is_raised(level, nodes):
         return Upgrade(
             level, "finished", f"The cluster writes format level {level}. Nothing is left to finish.", listed
         )
@@ -66,14 +77,3 @@ def described(level: int, nodes: Sequence[NodeStatus]) -> Upgrade:
 async def tell_level(request: web.Request, response: web.StreamResponse) -> None:
     if request.path == "/healthz":
         response.headers.update({LEVEL_HEADER: str(NEWEST_LEVEL), RUN_HEADER: RUN})
-
-
-async def probe(url: str, tls: ssl.SSLContext | None) -> aiohttp.ClientResponse | None:
-    """The status and headers of a node's `/healthz`."""
-    with contextlib.suppress(aiohttp.ClientError, OSError):
-        async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PROBE_S)) as session,
-            session.get(url + "/healthz", ssl=tls or True) as answer,
-        ):
-            return answer
-    return None

@@ -10,7 +10,9 @@ import xxhash
 
 from shoal.arrays import Array
 from shoal.arrays.runs import firsts, runs
+from shoal.records.facts import END, split_off
 from shoal.records.marks import unmarked
+from shoal.records.record import decode_message, encode
 
 BYTES_A_SECOND = 4096
 """Of one person's messages, that are read into keywords: a line in each of 20 rooms. Until then, of one name's."""
@@ -19,6 +21,7 @@ COPIES_FOR_ONE = 32
 QUARTER_S = 900
 MESSAGES_A_QUARTER, KEYWORDS_A_QUARTER = 300, 4096
 """Of one person, that the detector sees: a line of usual length every 3 s, which nobody who types keeps up."""
+_FACTS_END = END.encode()
 _SCATTER = np.int64(2_654_435_761)  # a large odd number, so that users' seconds seldom share a bucket
 
 
@@ -30,7 +33,7 @@ def beyond_rate(user: Array, ts: Array, id_: Array, size: Array, record: Callabl
     second = np.cumsum(firsts(user[rows]) | firsts(ts[rows] // 1))
     crowded = np.bincount(second, size[rows])[second] > BYTES_A_SECOND
     rows, second = rows[crowded], second[crowded]
-    size = np.fromiter((len(unmarked(record(row))) for row in rows.tolist()), np.int64, len(rows))
+    size = np.fromiter(map(_size_of, map(record, rows.tolist())), np.int64, len(rows))
     order = np.lexsort((_contents(rows, record), size, id_[rows], second))
     rows, size = rows[order], size[order]
     is_new = firsts(second) | firsts(id_[rows]) | firsts(size)
@@ -78,6 +81,14 @@ def _sparing_rare_texts(text: Array, starts: Array) -> Array:
 def _places(starts: Array) -> Array:
     """How many rows come before each one, since the last start."""
     return _spent(np.ones(len(starts), np.int64), starts)
+
+
+def _size_of(record: bytes) -> int:
+    """Without its relays or its facts, which must not decide whether its words are read."""
+    if not (plain := unmarked(record)).endswith(_FACTS_END):
+        return len(plain)
+    shown = decode_message(plain).shown
+    return len(plain) - len(encode(shown)) + len(encode(split_off(shown)[0]))
 
 
 def _contents(rows: Array, record: Callable[[int], bytes]) -> Array:

@@ -1,4 +1,4 @@
-"""Messages as compressed columns, which is how a sealed object holds them from level 5. native/layout.h lists them.
+"""Messages as compressed columns, which is how a sealed object holds them. native/layout.h lists them.
 
 Names, nicks, rooms and the pieces of texts between spaces are each stored once, in a dictionary. So a reader can
 choose rows by any of those without making a record, and a column that it does not use is never decompressed.
@@ -6,6 +6,7 @@ choose rows by any of those without making a record, and a column that it does n
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,9 @@ import zstandard
 from numpy.typing import NDArray
 
 from shoal.native import joining, splitting
+from shoal.records.fact_columns import FactColumns
 from shoal.records.record import fold, stable_hashes
+from shoal.records.spelling import nick_sizes
 from shoal.runtime.threads import cores_in_use
 
 LEAST_SHARED_BYTES = 8 << 20
@@ -31,7 +34,7 @@ _COMPRESSION = {
 
 
 class SplitBlob(NamedTuple):
-    """A blob's records from before level 5 or of other kinds, and the size and the compressed streams of the rest."""
+    """A blob's old records and those of other kinds, and the size and the compressed streams of the rest."""
 
     others: bytes
     size: int
@@ -39,7 +42,7 @@ class SplitBlob(NamedTuple):
 
 
 def split(ordered: bytes) -> SplitBlob | None:
-    """None if no message has sightings, so nothing is ever stored as columns below level 5."""
+    """None if no message has sightings, so old records are never stored as columns."""
     sharing = _GROUPS_BY_CORES[min(cores_in_use(), len(_GROUPS_BY_CORES)) - 1]
     if len(sharing) == 1 or len(ordered) < LEAST_SHARED_BYTES:
         return _split(ordered, sum(sharing))
@@ -108,20 +111,42 @@ class StringColumn:
     @cached_property
     def hashes(self) -> NDArray[np.uint64]:
         """The stable hash of each string in the dictionary. A very large one may have a string twice."""
-        return self._hashes(self.letters)
+        return _hashes(self.letters, self.sizes)
+
+    @property
+    def name_sizes(self) -> NDArray[np.int64]:
+        """How many of each string's first bytes are the name that it stands for."""
+        return self.sizes
 
     def folded_hashes(self) -> NDArray[np.uint64]:
-        """The same, of the strings once they are folded."""
-        hashes, letters, ends = self._hashes(self.letters.lower()), self.letters, self.starts[1:]
+        """The stable hashes of those names, once they are folded."""
+        letters, starts, sizes = self.letters, self.starts, self.name_sizes
+        hashes = _hashes(letters.lower(), np.column_stack([sizes, self.sizes - sizes]).ravel())[::2]
         beyond_ascii = np.flatnonzero(np.frombuffer(letters, np.uint8) >= 0x80)
-        rest = np.unique(np.searchsorted(ends, beyond_ascii, "right"))
-        spans = zip(ends[rest].tolist(), self.sizes[rest].tolist(), strict=True)
-        hashes[rest] = stable_hashes(fold(letters[end - size : end].decode()) for end, size in spans)
+        rest = np.unique(np.searchsorted(starts[1:], beyond_ascii, "right"))
+        spans = zip(starts[rest].tolist(), sizes[rest].tolist(), strict=True)
+        hashes[rest] = stable_hashes(fold(letters[start : start + size].decode()) for start, size in spans)
         return hashes
 
-    def _hashes(self, letters: bytes) -> NDArray[np.uint64]:
-        joining.hashes(letters, self.sizes, hashes := np.empty(len(self.sizes), np.uint64))
-        return hashes
+    def strings(self) -> list[str]:
+        return [self.letters[start:end].decode() for start, end in pairwise(self.starts.tolist())]
+
+
+class NickColumn(StringColumn):
+    """Each string is a message's `shown`, so its nick may be followed by its user's spelling and its facts."""
+
+    @property
+    def name_sizes(self) -> NDArray[np.int64]:
+        return nick_sizes(self.letters, self.sizes)
+
+    def facts(self) -> FactColumns:
+        """Their rows are the dictionary's."""
+        return FactColumns.of_shown(self.letters, self.sizes)
+
+
+def _hashes(letters: bytes, sizes: NDArray[np.int64]) -> NDArray[np.uint64]:
+    joining.hashes(letters, sizes, hashes := np.empty(len(sizes), np.uint64))
+    return hashes
 
 
 class Columnar:
@@ -129,8 +154,8 @@ class Columnar:
 
     def __init__(self, size: int, streams: list[bytes]) -> None:
         self.size, self._streams = size, _Streams(streams)
-        places = _USER, _NICK, _ROOM, _PIECE
-        self.user, self.nick, self.room, self.piece = (StringColumn(self._streams, place) for place in places)
+        self.user, self.room, self.piece = (StringColumn(self._streams, place) for place in (_USER, _ROOM, _PIECE))
+        self.nick = NickColumn(self._streams, _NICK)
 
     def __len__(self) -> int:
         return len(self._streams[_PIECE_COUNT])
@@ -145,9 +170,7 @@ class Columnar:
 
     @cached_property
     def _id_hashes(self) -> NDArray[np.uint64]:
-        sizes = self._streams.numbers(_ID_SIZE)
-        joining.hashes(self._streams[_ID_LETTERS], sizes, hashes := np.empty(len(sizes), np.uint64))
-        return hashes
+        return _hashes(self._streams[_ID_LETTERS], self._streams.numbers(_ID_SIZE))
 
     def records(self, wanted: NDArray[np.bool_], before: bytes = b"") -> bytes:
         """The wanted rows, as a blob that goes on from `before`."""

@@ -47,7 +47,7 @@ def host_and_path(keyword: str) -> tuple[str, str]:
 
 
 def in_punycode(keyword: str) -> str:
-    """With its host as release 0.5.0 kept it if it was posted so."""
+    """With its host as an old result has it if it was posted so."""
     if (host := host_in(keyword)) and not host.isascii() and opened_host(host) == host:
         return ada_url.idna_to_ascii(host).decode() + keyword.removeprefix(host)
     return keyword
@@ -60,12 +60,12 @@ def from_punycode(keyword: str) -> str:
 
 
 def without_anchor(link: str) -> str:
-    """As release 0.5.0 kept it."""
+    """As an old result has it."""
     return link.partition("#")[0].removesuffix("/")
 
 
 def earlier_spellings(keyword: str) -> set[str]:
-    """The other keywords that release 0.5.0 may have made of this link: in punycode, or with its path escaped."""
+    """The other keywords that an old result may have for this link: in punycode, or with its path escaped."""
     if not (host := host_in(keyword)):
         return set()
     escaped = host + quote(keyword.removeprefix(host), safe=string.punctuation)

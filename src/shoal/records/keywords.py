@@ -10,12 +10,9 @@ from collections.abc import Callable, Iterable
 from importlib.resources import files
 from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
-from shoal.native import keywords as scanner
-from shoal.records.columnar import Columnar
+from shoal.native import keywords as _native
 from shoal.records.hosts import host_in, opened_host
+from shoal.records.link_readings import other_runs, unmasked
 
 MOST_KEYWORDS = 256
 """Of one text. That is three times what a line of IRC holds; the rest of a paste adds weight and no evidence."""
@@ -23,6 +20,9 @@ ADDRESS = 1 << 32
 """The bit of a keyword's hash that says that it has the form of a link or a host's name."""
 LETTER_TOKENS, END_OF_RUN = 1 << 32, 0
 """See `tokens_of`."""
+
+scanner = _native
+"""Whoever imports it from here has it with the rules loaded."""
 
 
 def _listed(words: str) -> bytes:
@@ -62,20 +62,13 @@ class _Rules(NamedTuple):
     tags: bytes = _listed("b i u s em strong del ins mark small big sub sup span font code color size spoiler")
     """Those of HTML and BBCode that only style a text."""
     opened_host: Callable[[str, str], str] = _host
+    unmasked: Callable[[str], str] = unmasked
+    """For a text in which a masked link may be part of a word."""
+    other_runs: Callable[[str], str] = other_runs
+    """For a search, if a text's links may have other readings."""
 
 
 scanner.load(files(__package__).joinpath("characters.txt").read_bytes(), _Rules())
-
-
-class Hashes(NamedTuple):
-    """Text t's keywords are `words[word_starts[t] : word_starts[t + 1]]`.
-
-    `texts` has a hash of each text's letters, wherever its words are broken or stretched. It is 0 with no keyword.
-    """
-
-    words: NDArray[np.uint64]
-    word_starts: NDArray[np.int64]
-    texts: NDArray[np.uint64]
 
 
 def keywords(text: str) -> list[str]:
@@ -100,34 +93,6 @@ def tokens_of(run: str) -> list[int]:
     LETTER_TOKENS, and END_OF_RUN follows the last.
     """
     return list(memoryview(scanner.tokens(run)).cast("Q"))
-
-
-def keyword_hashes(blob: bytes, starts: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
-    """Of the texts of the messages that start at these bytes. A negative start stands for an empty text.
-
-    With `addresses`, it reads for a search: the `words` are tokens, `texts` mean nothing, and every keyword that may
-    name a host is added to that list.
-    """
-    word_starts, texts = np.zeros(len(starts) + 1, np.int64), np.zeros(len(starts), np.uint64)
-    words = np.frombuffer(scanner.of_messages(blob, starts, word_starts[1:], texts, addresses), np.uint64)
-    return Hashes(words, word_starts, texts)
-
-
-def keyword_hashes_in(columns: Columnar, rows: NDArray[np.int64], addresses: list[str] | None = None) -> Hashes:
-    """The same, of ascending rows, with each distinct piece scanned once. A negative row is an empty text."""
-    word_starts, texts = np.zeros(len(rows) + 1, np.int64), np.zeros(len(rows), np.uint64)
-    words = scanner.of_pieces(*_pieces(columns), rows, word_starts[1:], texts, addresses)
-    return Hashes(np.frombuffer(words, np.uint64), word_starts, texts)
-
-
-def sifted(columns: Columnar, token: int) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """Which rows surely have the token, and which others may have it, or a link that it encloses."""
-    scanner.sift(*_pieces(columns), found := np.empty(len(columns), np.uint8), token)
-    return found == 1, found == 2
-
-
-def _pieces(columns: Columnar) -> tuple[bytes, NDArray[np.int64], bytes, bytes, NDArray[np.int64]]:
-    return columns.piece.letters, columns.piece.starts, *columns.piece.codes, columns.piece_counts
 
 
 def usual_spelling(spellings: Iterable[str]) -> str:

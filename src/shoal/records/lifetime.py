@@ -9,10 +9,14 @@ class Lifetime(NamedTuple):
 
     A shorter life ends what is already too old just after the change. A longer one extends what was alive at the
     change, and brings nothing back.
+
+    An alias's life that `follows_speech` starts again with each line under its name. That takes all the lines at once.
+    A lasting cluster saves renewals instead.
     """
 
     seconds: int
     earlier: tuple[tuple[int, int], ...] = ()
+    follows_speech: bool = False
 
     @classmethod
     def of(cls, life: "Lifetime | int") -> "Lifetime":

@@ -1,7 +1,7 @@
 """A relay's mark is 32 bits of its name's hash, by which saved messages say who reported them.
 
-From level 5 a message has the marks of all its relays (sightings.py). At level 4 it ends in just one. Such copies merge
-as they would without it, so that mark shows one relay that sent these very bytes, and never shows that no other did.
+A message has the marks of all its relays (sightings.py). An old record may end in just one. Such copies were merged
+as they would be without it, so that mark shows one relay that sent these very bytes, and never shows that no other did.
 """
 
 from collections.abc import Iterable
@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from shoal.native.sightings import plain
 from shoal.records.record import MARKED_PREFIX, SIGHTED_PREFIX, stable_hash
 
-MARKED_LEVEL, SIGHTED_LEVEL = 4, 5
 MARK_BYTES = 5  # with its type, as in native/record.h
 NO_RELAY = 2**32 - 1  # the greatest, since the least is kept when copies are put in order
 _LEAST = 2**16  # so that every mark is encoded in as many bytes

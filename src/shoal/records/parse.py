@@ -9,16 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.native import blobs, dealing, lines
-from shoal.records.folding import fold, starts_piece
-from shoal.records.marks import MARKED_LEVEL, SIGHTED_LEVEL, marks_for
-from shoal.records.receipt import RejectedLine
-from shoal.records.record import ALIAS_PREFIX
+from shoal.records.folding import LONGEST_NAME, IdForm, exact, fold, starts_piece
+from shoal.records.marks import marks_for
+from shoal.records.receipt import LONGEST_LINE_BYTES, RejectedLine
+from shoal.records.record import ALIAS_PREFIX, MESSAGE_PREFIXES
 from shoal.records.times import LATEST_S, epoch_seconds
 
-TRIMMED_LEVEL = 5  # below it, a name must reach the same lane through a node of either release
-LONGEST_LINE_BYTES = 1 << 20
 LONGEST_TEXT = 1 << 17
-LONGEST_NAME = 1024  # also of an id, a room, a relay and a nick
+LEAST_AGE_S = 2.0  # a later `created` is taken for the record's own time
 
 LINE_TOO_LONG = f"the line is longer than {LONGEST_LINE_BYTES:,} bytes"
 HALF_A_PAIR = r"a string holds half of a surrogate pair (\ud800 to \udfff), which is not a character"
@@ -32,12 +30,16 @@ ROW = np.dtype(
 
 @dataclass(frozen=True)
 class Parsed:
-    """A row for each accepted line, and the rejected ones. The first relay's name is None, for lines that give none."""
+    """A row for each accepted line, and the rejected ones. The first relay's name is None, for lines that give none.
+
+    The `stripped` lines had facts, which cannot be saved while an upgrade is unfinished.
+    """
 
     blob: bytes
     rows: NDArray[np.void]
     relay_names: list[str | None]
     rejected: list[RejectedLine]
+    stripped: NDArray[np.int64] = field(default_factory=lambda: np.empty(0, np.int64))
     _spans: dict[int, NDArray[np.int64]] = field(default_factory=dict, init=False)
 
     @property
@@ -50,7 +52,15 @@ class Parsed:
 
     @property
     def is_message(self) -> NDArray[np.bool_]:
-        return np.asarray(np.frombuffer(self.blob, np.uint8)[self.rows["start"]] != ALIAS_PREFIX[0])
+        return self._are_like(MESSAGE_PREFIXES[0])
+
+    @property
+    def is_alias(self) -> NDArray[np.bool_]:
+        """A row that is neither is a join or a part."""
+        return self._are_like(ALIAS_PREFIX)
+
+    def _are_like(self, prefix: bytes) -> NDArray[np.bool_]:
+        return np.asarray(np.frombuffer(self.blob, np.uint8)[1:][self.rows["start"]] == prefix[1])
 
     def spans(self, seconds: int) -> NDArray[np.int64]:
         """The number of the slot, or other span of so many seconds, that each row is in."""
@@ -62,14 +72,13 @@ class Parsed:
         return replace(self, rows=self.rows[wanted])
 
     def deal(
-        self, lanes: NDArray[np.int64], slots: NDArray[np.int64], *, level: int = 0
+        self, lanes: NDArray[np.int64], slots: NDArray[np.int64]
     ) -> tuple[list[tuple[tuple[int, int], bytes]], list[tuple[int, int, str]]]:
         """Given each row's lane and slot: a blob for each such pair, and each distinct lane, slot and relay.
 
-        Each message says who reported it, in the format of the `level`.
+        Each message says who reported it.
         """
-        marks = marks_for(self.relay_names) if level >= MARKED_LEVEL else b""
-        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots, marks, level >= SIGHTED_LEVEL)
+        return dealing.deal(self.blob, self.rows, self.relay_names, lanes, slots, marks_for(self.relay_names))
 
     # The rest make a Python object for each row, so they are for samples and rejections.
 
@@ -77,10 +86,10 @@ class Parsed:
     def records(self) -> list[bytes]:
         return [self.blob[start : start + size] for start, size in self.rows[["start", "size"]].tolist()]
 
-    def as_saved(self, level: int) -> list[bytes]:
+    def as_saved(self) -> list[bytes]:
         """Each row's record, with who reported it."""
         together = np.zeros(len(self.rows), np.int64)
-        return [record for _, blob in self.deal(together, together, level=level)[0] for record in blobs.split(blob)]
+        return [record for _, blob in self.deal(together, together)[0] for record in blobs.split(blob)]
 
     @property
     def relays(self) -> list[str | None]:
@@ -110,23 +119,25 @@ _REASONS = {
     "must": '"{field}" must be {rule}',
     "digits": f'"{{field}}" has more than {LONGEST_NAME:,} digits',
     "missing": '"{field}" is missing; a message needs id, ts, room, user and text, and an alias ts, user and same_as',
+    "roomless": '"room" is missing; a join or a part needs ts, room, user and kind',
+    "upgrading": "a join or a part cannot be saved until the upgrade is finished, with `shoal upgrade --finish`",
     "padded": '"{field}" starts or ends with a space',
     "both": 'the line has both "same_as" and "text"; send the alias and the message as two records',
     "neither": '"{field}" must be {rule}; if this is a message, its "text" is missing',
 }
-_RULES = LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, LATEST_S, epoch_seconds, fold, starts_piece
+_RULES = LONGEST_LINE_BYTES, LONGEST_NAME, LONGEST_TEXT, LATEST_S, LEAST_AGE_S, epoch_seconds, fold, starts_piece, exact
 _SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _check_syntax = msgspec.json.Decoder(msgspec.defstruct("_Line", [(name, Any, None) for name in _MUST_BE])).decode
 
 
-def parse(body: bytes, first_line: int = 1, *, refuses_padding: bool = False, trims: bool = True) -> Parsed:
-    """Blank lines are skipped, but numbered. It `trims` the spaces around every string but the text and the time.
+def parse(body: bytes, first_line: int = 1, *, refuses_padding: bool = False, ids: IdForm = IdForm.SPELT) -> Parsed:
+    """Blank lines are skipped, but numbered. It trims the spaces around every string but the text and the time.
 
-    Release 0.4.0 does not, so a file's reader `refuses_padding` to find the lines that it must trim itself.
+    A file's reader `refuses_padding` to find the lines that it must trim itself.
     """
-    blob, rows, relay_names, problems = lines.parse(body, first_line, _RULES, refuses_padding, trims)
+    blob, rows, relay_names, problems, stripped = lines.parse(body, first_line, _RULES, refuses_padding, ids)
     rejected = [RejectedLine(number, _reason(problem, detail)) for number, problem, detail in problems]
-    return Parsed(blob, np.frombuffer(rows, ROW), relay_names, rejected)
+    return Parsed(blob, np.frombuffer(rows, ROW), relay_names, rejected, np.frombuffer(stripped, np.int64))
 
 
 def _reason(problem: str, detail: Any) -> str:

@@ -1,56 +1,22 @@
 """Finds words, links and phrases among texts' tokens. A word is found in any disguise, and a link in any spelling."""
 
 from collections.abc import Collection, Sequence
-from functools import lru_cache
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.records.hosts import enclosing, from_punycode, host_and_path, host_in
-from shoal.records.keywords import END_OF_RUN, LETTER_TOKENS, Hashes, runs_in, tokens_of
+from shoal.records.hosts import enclosing, host_and_path
+from shoal.records.keyword_columns import Hashes
+from shoal.records.keywords import END_OF_RUN, LETTER_TOKENS, tokens_of
 from shoal.records.typed_terms import Phrase as Phrase
-from shoal.records.typed_terms import runs_of
+from shoal.records.typed_terms import readings_of
 
 
-class PhraseReading(NamedTuple):
-    """A text has a phrase if it has these `tokens` in a row, which are those of the `runs`."""
-
-    runs: tuple[str, ...]
-    tokens: tuple[int, ...]
-
-    @classmethod
-    def of(cls, runs: Sequence[str]) -> "PhraseReading":
-        tokens = [token for run in runs for token in tokens_of(run)]
-        return cls(tuple(runs), tuple(tokens[:-1] if tokens[-1] == END_OF_RUN else tokens))
-
-    @property
-    def rarest(self) -> int:
-        """A guess: the first token of the longest run."""
-        return tokens_of(max(self.runs, key=len))[0]
-
-
-@lru_cache(maxsize=4096)
-def readings_of(phrase: Phrase) -> tuple[PhraseReading, ...]:
-    """It has more than one if a link in it would be read as words in a text that gives it no scheme.
-
-    Another script ends a link inside a segment, unless it is escaped. So a link and what follows may also be one.
-    """
-    runs = list(map(from_punycode, given := runs_of(phrase)))
-    bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
-    whole = ["".join(runs)] if host_in(runs[0]) and "/" in runs[0] and not "".join(runs[1:2]).isascii() else runs
-    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare, given, whole))))
-
-
-def _without_scheme(link: str) -> list[str]:
-    return parts if len(parts := runs_in(link)) > 1 else [link]
-
-
-def letter_pairs(tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    """A number for each two neighbouring characters of a script without spaces. Few texts share such a pair."""
+def letter_pairs(tokens: NDArray[np.uint64]) -> tuple[NDArray[np.uint64], NDArray[np.intp]]:
+    """A number for each two neighbouring characters of a script without spaces, and its place. Few texts share one."""
     is_letter = (tokens < LETTER_TOKENS) & (tokens != END_OF_RUN)
     firsts = np.flatnonzero(is_letter[:-1] & is_letter[1:])
-    return tokens[firsts] * np.uint64(3) + tokens[firsts + 1]
+    return tokens[firsts] * np.uint64(3) + tokens[firsts + 1], firsts
 
 
 def clues_to(phrase: Phrase) -> list[tuple[int, ...]]:
@@ -58,7 +24,7 @@ def clues_to(phrase: Phrase) -> list[tuple[int, ...]]:
     first, *others = readings_of(phrase)
     clues = list[tuple[int, ...]]()
     for run in first.runs:
-        pairs = letter_pairs(np.array(tokens := tokens_of(run), np.uint64)).tolist()
+        pairs = letter_pairs(np.array(tokens := tokens_of(run), np.uint64))[0].tolist()
         clues += [(pair,) for pair in pairs] or [(tokens[0], tokens_of(host_and_path(run)[0])[0])]
     longest = (max(each.runs, key=len) for each in others)
     instead = dict.fromkeys(tokens_of(part)[0] for run in longest for part in (run, host_and_path(run)[0]))

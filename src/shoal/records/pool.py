@@ -14,14 +14,14 @@ import numpy as np
 
 from shoal.native import blobs
 from shoal.native.copies import distinct
-from shoal.records.marks import SIGHTED_LEVEL
+from shoal.records.folding import IdForm
 from shoal.records.parse import parse
 from shoal.records.periods import by_period
 from shoal.records.readers.files import Chunk, Inputs, OnUnread
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.receipt import RejectedLine
-from shoal.records.record import Alias, Heard
+from shoal.records.record import PRESENCE_PREFIX, Alias, Heard
 from shoal.records.reported import aliases_among, aliases_in, notes_on
 from shoal.records.sightings import united
 from shoal.records.table import Table
@@ -38,12 +38,13 @@ _WAITING_BYTES = 64 << 20  # of a lane's sightings, before their copies are drop
 
 @dataclass(frozen=True)
 class Lane:
-    """Its distinct messages and aliases, and how many messages are in the period with each start."""
+    """Its distinct messages, aliases, joins and parts, and how many messages are in the period with each start."""
 
     table: Mapped[Table]
     aliases: list[Alias]
     periods: dict[int, int]
     size_bytes: int
+    presences: bytes
 
 
 @dataclass
@@ -64,6 +65,7 @@ def pooled(
     on_progress: OnProgress,
     layout: Layout = OWN_LAYOUT,
     on_unread: OnUnread | None = None,
+    ids: IdForm = IdForm.SPELT,
 ) -> Pooled:
     """Reads each file once. A relay is heard at the start of each `window_s` in which it sighted something."""
     pool = Pooled()
@@ -71,7 +73,7 @@ def pooled(
     with ExitStack() as stack:
         files = [stack.enter_context(pile.open("wb")) for pile in piles]
         inputs = Inputs(paths, CHUNK_BYTES, layout, on_unread=on_unread)
-        for dealt in _every_chunk_dealt(workers, inputs, partial(_deal, lanes, window_s)):
+        for dealt in _every_chunk_dealt(workers, inputs, partial(_deal, lanes, window_s, ids)):
             for file, hand in zip(files, dealt.hands, strict=True):
                 if hand:
                     file.writelines((len(hand).to_bytes(_LENGTH_BYTES), hand))
@@ -107,11 +109,11 @@ def _every_chunk_dealt(workers: Workers, inputs: Inputs, deal: Callable[[Chunk],
     yield from map(deal, inputs.finish())
 
 
-def _deal(lanes: int, window_s: int, chunk: Chunk) -> _Dealt:
-    parsed = parse(chunk.body, refuses_padding=chunk.is_sampled)
+def _deal(lanes: int, window_s: int, ids: IdForm, chunk: Chunk) -> _Dealt:
+    parsed = parse(chunk.body, refuses_padding=chunk.is_sampled, ids=ids)
     hands = [list[bytes]() for _ in range(lanes)]
     of_rows = (parsed.name_hash % np.uint64(lanes)).view(np.int64)
-    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s), level=SIGHTED_LEVEL)
+    dealt, sighted = parsed.deal(of_rows, parsed.spans(window_s))
     for (lane, _), blob in dealt:
         hands[lane].append(blob)
     for row, note in notes_on(parsed):
@@ -140,4 +142,5 @@ def _tabulate(window_s: int, period_s: int, pile: Path) -> Lane:
     del hands
     table = Table.of_blob(records)
     aliases = aliases_in(aliases_among(records))
-    return Lane(Mapped.of(table, pile.with_suffix(".table")), aliases, by_period(table.ts, period_s), len(records))
+    mapped, presences = Mapped.of(table, pile.with_suffix(".table")), blobs.starting_with(records, PRESENCE_PREFIX)
+    return Lane(mapped, aliases, by_period(table.ts, period_s), len(records), presences)

@@ -30,7 +30,7 @@ _decode = msgspec.msgpack.Decoder(ReportedAlias).decode
 
 def notes_on(parsed: Parsed) -> Iterator[tuple[int, bytes]]:
     """The row of each alias that names its relay, and its note."""
-    if not len(rows := (~parsed.is_message).nonzero()[0]):
+    if not len(rows := parsed.is_alias.nonzero()[0]):
         return
     some = parsed.only(rows)
     for row, each, relay in zip(rows.tolist(), map(_decode, some.records), some.relays, strict=True):

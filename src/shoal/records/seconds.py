@@ -1,4 +1,4 @@
-"""Copies from before level 5 that differ only in the fraction of their second, as when each relay stamps its own.
+"""Old records that differ only in the fraction of their second, as when each relay stamps its own.
 
 Ranges begin and end on whole seconds, so only the earliest of such copies can ever count. The rest are dropped before
 a table is made, and so they need next to no memory and are not charged to a quota.

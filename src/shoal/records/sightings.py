@@ -1,8 +1,8 @@
 """Who reported a saved message: each relay's mark, with the time that the relay gave it.
 
-From level 5, all copies of a message in one slot are one record, which has the set of their sightings and the earliest
-of their times. A set ignores order and repeats, so it does not matter who unites the copies, or how often.
-An older record reads as one sighting, although other relays may have reported it too.
+All copies of a message in one slot are one record, which has the set of their sightings and the earliest of their
+times. A set ignores order and repeats, so it does not matter who unites the copies, or how often.
+An old record, from before format level 5, reads as one sighting, although other relays may have reported it too.
 """
 
 from collections import defaultdict
@@ -64,7 +64,7 @@ class Sightings(NamedTuple):
 
 
 def is_old(record: bytes) -> bool:
-    """Whether a message was saved before level 5."""
+    """Whether a message has no set of sightings."""
     return record[0] != SIGHTED_PREFIX[0]
 
 
@@ -93,7 +93,7 @@ def sighted(message: Message, by: Iterable[tuple[str | int | None, float]]) -> b
     """The record of a message that these relays, given by name or mark, reported at these times of one slot."""
 
     def alone(relay: str | int | None, ts: float) -> bytes:
-        fields = message.user, message.id, float(ts), message.room, message.text, message.nick
+        fields = message.user, message.id, float(ts), message.room, message.text, message.shown
         mark = relay if isinstance(relay, int) else mark_for(relay)
         return encode((0, *fields, 0, mark.to_bytes(4, "little")))
 

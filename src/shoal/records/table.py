@@ -16,8 +16,9 @@ from shoal.arrays.runs import firsts
 from shoal.native import blobs, columns, counting, spans
 from shoal.records.caps import beyond_rate, beyond_share
 from shoal.records.columnar import Columnar
-from shoal.records.keywords import Hashes, keyword_hashes, keyword_hashes_in
-from shoal.records.record import Message, decode_message, mixed, stable_hashes
+from shoal.records.fact_columns import FactColumns
+from shoal.records.keyword_columns import Hashes, keyword_hashes, keyword_hashes_in
+from shoal.records.record import Message, decode_message, decode_messages, mixed, stable_hashes
 from shoal.records.sightings import DIGEST, RowSummary, Sightings, relay_counts, summed_by_mark
 
 UNREAD = np.uint64(1)
@@ -87,7 +88,7 @@ class Located(NamedTuple):
         return tuple(chain.from_iterable(zip(records, (each.starts for each in self.stores), strict=True)))
 
     def records(self) -> list[bytes]:
-        return records_at(*self)
+        return blobs.split(blob_at(*self))
 
     def sightings(self) -> Sightings:
         return Sightings.of_blob(blob_at(*self))
@@ -270,6 +271,32 @@ class Table:
         """`record` of each row."""
         return records_at(self.stores, self.places[rows])
 
+    def decoded(self, rows: NDArray[np.intp]) -> Iterator[Message]:
+        """Each row's record as it was saved. Only a few are in memory at a time."""
+        blocks = np.split(self.places[rows], range(_ROWS_IN_CACHE, len(rows), _ROWS_IN_CACHE))
+        return chain.from_iterable(decode_messages(blob_at(self.stores, each), len(each)) for each in blocks)
+
+    def sent_as(self) -> dict[str, set[str]]:
+        """The ids that each name's rows were sent under. It leaves out a name whose only id is the name itself."""
+        hashes = np.frombuffer(
+            b"".join(blobs.sent_as_hashes(blob_at(self.stores, e)) for e in self._blocks()), np.uint64
+        )
+        rows = np.flatnonzero(np.isin(self.user, self.user[hashes != stable_hashes(self.names)[self.user]]))
+        rows = rows[np.unique(mixed(hashes[rows]) + self.user[rows].astype(np.uint64), return_index=True)[1]]
+        ids = defaultdict[str, set[str]](set)
+        for user, record in zip(self.user[rows].tolist(), self.records(rows), strict=True):
+            ids[self.names[user]].add(decode_message(record).sent_as)
+        return dict(ids)
+
+    def facts(self) -> FactColumns:
+        """Of every row. Copies may differ in them, so a message's are those of all its rows before counting."""
+        return self._facts
+
+    @cached_property
+    def _facts(self) -> FactColumns:
+        parts = [FactColumns.of(blob_at(self.stores, places)) for places in self._blocks()]
+        return FactColumns.joined(e._replace(row=e.row + block * _ROWS_IN_CACHE) for block, e in enumerate(parts))
+
     def summary(self, rows: NDArray[np.intp] | None = None) -> RowSummary:
         """Of these rows' sightings, or of every row's. It reads no record."""
         return self._summary if rows is None else RowSummary.of(digests_at(self.stores, self.places[rows]))
@@ -410,6 +437,11 @@ class Stack:
             [t.summary() for t in self._tables] if rows is None else [t.summary(own) for t, own in self._split(rows)]
         )
         return RowSummary.joined(parts)
+
+    def facts(self) -> FactColumns:
+        """Of every row. Each table's records are read only once, however often it is stacked."""
+        each = zip(map(Table.facts, self._tables), self._bounds, strict=False)
+        return FactColumns.joined(facts._replace(row=facts.row + first) for facts, first in each)
 
     def sightings(self, rows: NDArray[np.intp]) -> Sightings:
         """Of these rows, which must ascend."""

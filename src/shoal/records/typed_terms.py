@@ -1,39 +1,35 @@
 """Reads what somebody types into a search, a watch, a rule or a look-up."""
 
 import re
-import unicodedata
 from collections.abc import Collection, Sequence
 from functools import lru_cache
-from urllib.parse import quote, unquote
+from typing import NamedTuple
+from urllib.parse import unquote
 
 from shoal.records.folding import fold
-from shoal.records.hosts import host_and_path, host_in, in_punycode
+from shoal.records.hosts import from_punycode, host_in
 from shoal.records.keywords import END_OF_RUN, keywords, runs_in, tokens_of
+from shoal.records.link_readings import refanged
 
 QUOTES = '"“”„'
 _APART = ""  # between two keywords that would otherwise be taken for one run
 _MASKED = re.compile(r"\[([^\s\[\]:]+)\]\(([^\s()\[\]]+)\)")
-_PATH = re.compile(r"""(?<=\w)[/?](?:(?!://)[^\s<>"|\[\]])*""")
 
 Phrase = tuple[str, ...]
 """Keywords that follow each other. Most phrases have only one."""
 
 
 def phrases_in(typed: str) -> list[Phrase]:
-    """What is between quotes is one phrase, and every other term is its own.
-
-    A host that is typed in punycode stays so, since a node of release 0.5.0 finds it in no other way.
-    """
-    parts = re.split(f"[{QUOTES}]", typed)
+    """What is between quotes is one phrase, and every other term is its own. A defanged link means the whole one."""
+    parts = re.split(f"[{QUOTES}]", refanged(typed))
     quoted = (_phrase_of(runs) for part in parts[1::2] if (runs := runs_in(_announced(part.strip()))))
-    phrases = dict.fromkeys([*(term for part in parts[::2] for term in terms_in(part)), *quoted])
-    return [tuple(_as_typed(word, typed.lower()) for word in phrase) for phrase in phrases]
+    return list(dict.fromkeys([*(term for part in parts[::2] for term in terms_in(part)), *quoted]))
 
 
 @lru_cache(maxsize=1024)  # every watch is read again for every window
 def terms_in(typed: str) -> tuple[Phrase, ...]:
     """Each word, link and site. What touches a script without spaces is one term with it, as in `QQ群`."""
-    terms, folded = list[list[str]](), fold(typed)
+    terms, folded = list[list[str]](), fold(refanged(typed))
     for run in runs_in(_with_schemes(typed)):
         last = terms[-1][-1] if terms else None
         if last and (_is_unspaced(last) or _is_unspaced(run)) and fold(last + run) in folded:
@@ -69,23 +65,9 @@ def labels_in(text: str) -> list[tuple[str, str]]:
     return [(word, target[0]) for label, target in masked for word in label if target and word not in elsewhere]
 
 
-def run_on_links(text: str) -> frozenset[str]:
-    """The links that another script or a symbol ends inside a segment, as they are if it belongs to the address.
-
-    Nothing tells `t.example/Rw7을`, which has a particle, from `pages.example/2024抽奖`, which is one page.
-    """
-    escaped = text if text.isascii() else _PATH.sub(lambda path: "".join(map(_escaped, path[0])), text)
-    links = set(keywords(escaped)).difference(keywords(text)) if escaped != text else set()
-    return frozenset(link for link in links if host_in(link) and host_and_path(link)[1])
-
-
 def cut_short(link: str) -> list[str]:
-    """The keywords of such a link when it is typed with no escapes."""
+    """The keywords of a link that runs on in another script, when it is typed with no escapes."""
     return keywords(f"http://{unquote(link)}")
-
-
-def _escaped(character: str) -> str:
-    return character if character.isascii() or unicodedata.category(character)[0] not in "LMNS" else quote(character)
 
 
 def runs_of(phrase: Phrase) -> list[str]:
@@ -101,12 +83,8 @@ def runs_of(phrase: Phrase) -> list[str]:
     return runs
 
 
-def _as_typed(word: str, typed: str) -> str:
-    return coded if (host := host_in(coded := in_punycode(word))) and host in typed else word
-
-
 def _phrase_of(runs: Sequence[str]) -> Phrase:
-    """A phrase travels as keywords, which a node of any release can search for."""
+    """A phrase travels as keywords."""
     phrase = list[str]()
     for run in runs:
         if phrase[-1:] == ["#"] and _is_unspaced(run):
@@ -128,7 +106,7 @@ def _is_unspaced(run: str) -> bool:
 
 
 def _with_schemes(typed: str) -> str:
-    return re.sub(r"\S+", lambda piece: _announced(piece[0]), typed)
+    return re.sub(r"\S+", lambda piece: _announced(piece[0]), refanged(typed))
 
 
 def _announced(piece: str) -> str:
@@ -136,3 +114,36 @@ def _announced(piece: str) -> str:
     host, link = re.split(r"[/\\?]", piece)[0].lower(), f"http://{piece}"
     is_cut = "@" not in host and host_in(host) and len(keywords(piece)) > len(keywords(link)) == 1
     return link if is_cut and host_in(keywords(link)[0]) else piece
+
+
+class PhraseReading(NamedTuple):
+    """A text has a phrase if it has these `tokens` in a row, which are those of the `runs`."""
+
+    runs: tuple[str, ...]
+    tokens: tuple[int, ...]
+
+    @classmethod
+    def of(cls, runs: Sequence[str]) -> "PhraseReading":
+        tokens = [token for run in runs for token in tokens_of(run)]
+        return cls(tuple(runs), tuple(tokens[:-1] if tokens[-1] == END_OF_RUN else tokens))
+
+    @property
+    def rarest(self) -> int:
+        """A guess: the first token of the longest run."""
+        return tokens_of(max(self.runs, key=len))[0]
+
+
+@lru_cache(maxsize=4096)
+def readings_of(phrase: Phrase) -> tuple[PhraseReading, ...]:
+    """It has more than one if a link in it would be read as words in a text that gives it no scheme.
+
+    Another script ends a link inside a segment, unless it is escaped. So a link and what follows may also be one.
+    """
+    runs = list(map(from_punycode, given := runs_of(phrase)))
+    bare = [part for run in runs for part in (_without_scheme(run) if host_in(run) else [run])]
+    whole = ["".join(runs)] if host_in(runs[0]) and "/" in runs[0] and not "".join(runs[1:2]).isascii() else runs
+    return tuple(dict.fromkeys(map(PhraseReading.of, (runs, bare, given, whole))))
+
+
+def _without_scheme(link: str) -> list[str]:
+    return parts if len(parts := runs_in(link)) > 1 else [link]

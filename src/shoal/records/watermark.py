@@ -40,12 +40,16 @@ class Watermarks(msgspec.Struct, omit_defaults=True):
 
 
 class DeliveryGap(msgspec.Struct, frozen=True):
-    """A stretch for which this `source` of the relay has not vouched, or if that is empty, for which nobody has."""
+    """A stretch for which this `source` of the relay has not vouched, or if that is empty, for which nobody has.
+
+    The source's own latest `watermark` is the time at which to end it.
+    """
 
     relay: str
     source: str
     since: float
     before: float
+    watermark: float = 0.0
 
 
 class WatermarksTaken(msgspec.Struct, omit_defaults=True):

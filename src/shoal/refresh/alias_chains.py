@@ -63,7 +63,7 @@ class AliasChains:
         self._name, self._calendar, self._network, self._reader = name, calendar, network, reader
         self.handlers: Handlers = {
             ReadAliasPairs: lambda call: self._answer(call.of, partial(_pairs, call.most)),
-            ReadAliasedHashes: lambda call: self._answer(call.of, _aliased),
+            ReadAliasedHashes: lambda call: self._answer(call.of, lambda table: aliased_in(table).tobytes()),
             SpellAliased: lambda call: self._answer(call.of, lambda table: table.names_with(_hashes(call.hashes))),
         }
 
@@ -114,7 +114,7 @@ class AliasChains:
         return await self._ask(own.lane, SpellAliased(own, hashes.tobytes())) if len(hashes) else set()
 
     async def _ask(self, lane: int, call: Call[Reply]) -> Reply:
-        """A node of release 0.5.0 does not know the calls, but any node can read any lane."""
+        """This node asks itself last, since any node can read any lane."""
         nodes = dict.fromkeys((*sorted(self._calendar.placement().crews[lane], key=self._network.is_down), self._name))
         return await first_answer((partial(self._network.call, name, call) for name in nodes), CREW_PATIENCE_S)
 
@@ -133,9 +133,10 @@ def _hashes(packed: bytes) -> Hashes:
     return np.frombuffer(packed, np.uint64)
 
 
-def _aliased(table: NameTable) -> bytes:
+def aliased_in(table: NameTable) -> Hashes:
+    """At least the names that have an alias."""
     newest = stable_hashes(each.user for each in table.aliases)
-    return distinct(np.concatenate([newest, *(each.names for each in table.checkpoints)])).tobytes()
+    return distinct(np.concatenate([newest, *(each.names for each in table.checkpoints)]))
 
 
 def _pairs(most: int, table: NameTable) -> bytes:

@@ -12,7 +12,9 @@ from shoal.records.watermark import NEVER, label_of
 MOST_SPANS = 32  # of each relay; the oldest go, which can only make a relay seem behind
 MOST_LATE = 256
 MOST_SOURCES = 1024  # of each relay; one that has so many is never complete, since more are not kept
+MOST_ENDED = 32  # expired sources of each relay; a node that missed their end must not bring them back
 MOST_GAPS = 8
+MOST_COUNTERS = 1024  # of each relay's rejected lines; older slots then keep only their totals
 OVERLAP_S = 60.0  # a log vouches for up to so long a silence before its first line
 
 Stretch = tuple[float, float]
@@ -23,12 +25,14 @@ class RelayDelivery(msgspec.Struct, frozen=True):
 
     Those are the stretches of the range for which the result may lack its records: they are yet to be delivered, came
     too late for this result, or were lost. `watermark` is the latest time up to which its sender had vouched.
+    So many of its lines of the range's slots were rejected as `over_quota`, and those slots are among the gaps.
     """
 
     relay: str
     state: Literal["complete", "behind", "unknown"]
     watermark: float | None = None
     gaps: tuple[Stretch, ...] = ()
+    over_quota: int = 0
 
     @property
     def lacking_s(self) -> float:
@@ -47,6 +51,10 @@ class VouchingSource(msgspec.Struct, array_like=True, frozen=True):
     started: float = NEVER
     heard_at: float = 0.0
     ended_at: float = -1.0
+
+    @property
+    def was_ended(self) -> bool:
+        return self.ended_at >= self.last
 
     def joined(self, other: "VouchingSource") -> "VouchingSource":
         return VouchingSource(
@@ -67,16 +75,34 @@ class VouchingSource(msgspec.Struct, array_like=True, frozen=True):
         return is_later and bool(self.spans) and self.spans[0][0] >= other.last - OVERLAP_S
 
 
+class OverQuota(msgspec.Struct, array_like=True, frozen=True):
+    """A relay's lines of one slot that were rejected for want of room. Each run of a node has its own counter."""
+
+    stretch: Stretch
+    counters: dict[str, int]
+    at_least: int = 0
+
+    @property
+    def lines(self) -> int:
+        return max(sum(self.counters.values()), self.at_least)
+
+    def joined(self, other: "OverQuota") -> "OverQuota":
+        higher = {run: max(lines, self.counters.get(run, 0)) for run, lines in other.counters.items()}
+        return OverQuota(self.stretch, self.counters | higher, max(self.at_least, other.at_least))
+
+
 class Vouched(msgspec.Struct, array_like=True, frozen=True):
     """What is known of one relay. Two nodes' knowledge joins in any order, and any number of times.
 
     Senders that name no source have vouched for the `spans`. For each slot that took late records of it before their
-    sender had vouched for them, `late` has a stretch that holds their times. Release 0.5.0 passes over the `sources`.
+    sender had vouched for them, `late` has a stretch that holds their times.
     """
 
     spans: tuple[Stretch, ...] = ()
     late: dict[int, Stretch] = {}
     sources: dict[str, VouchingSource] = {}
+    over_quota: dict[int, OverQuota] = {}
+    """By the slot of the lines' own times."""
 
     def joined(self, other: "Vouched") -> "Vouched":
         late = dict(self.late)
@@ -87,22 +113,42 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True):
             late[second] = _around(late.pop(first), late[second])
         sources = self.sources | {name: it.joined(self.sources.get(name, it)) for name, it in other.sources.items()}
         sources = {name: sources[name] for name in sorted(sources)[:MOST_SOURCES]}
-        return Vouched(tuple(_merged([*self.spans, *other.spans])[-MOST_SPANS:]), late, sources)
+        spans = tuple(_merged([*self.spans, *other.spans])[-MOST_SPANS:])
+        return Vouched(spans, late, sources, _both(self.over_quota, other.over_quota))
 
     def since(self, oldest: float, first_slot: int) -> "Vouched":
-        """Without what ends by the `oldest` time, or the late records of windows before `first_slot`."""
+        """Without what ends by the `oldest` time, or the late records of windows before `first_slot`.
+
+        A source that has not ended stays, however long its feed has been stopped. Of the ended ones, those that an
+        admin ended go last, since no later source would end them again if they came back.
+        """
         spans = tuple(span for span in self.spans if span[1] > oldest)
-        sources = {name: each for name, each in self.sources.items() if each.last > oldest}
-        return Vouched(spans, {slot: stretch for slot, stretch in self.late.items() if slot >= first_slot}, sources)
+        ended = ((self.sources[name], name) for name in self._ended())
+        expired = sorted((each.was_ended, each.last, name) for each, name in ended if each.last <= oldest)
+        dropped = {name for *_, name in expired[:-MOST_ENDED]}
+        sources = {name: each for name, each in self.sources.items() if name not in dropped}
+        late = {slot: stretch for slot, stretch in self.late.items() if slot >= first_slot}
+        over_quota = {slot: each for slot, each in self.over_quota.items() if each.stretch[1] > oldest}
+        return Vouched(spans, late, sources, over_quota)
+
+    def has_watermark_after(self, oldest: float) -> bool:
+        return any(span[1] > oldest for span in self.spans) or any(it.last > oldest for it in self.sources.values())
+
+    @property
+    def notes(self) -> "Vouched":
+        """Without the watermarks, so that it cannot make the relay seem complete."""
+        sources = {name: msgspec.structs.replace(each, spans=()) for name, each in self.sources.items()}
+        return Vouched((), self.late, sources, self.over_quota)
 
     @property
     def caveats(self) -> object:
         """What must not be forgotten while the watermarks are known, because the relay would then seem complete."""
-        return self.late, {name: each.first for name, each in self.sources.items()}, self._ended()
+        return self.late, {name: each.first for name, each in self.sources.items()}, self._ended(), {*self.over_quota}
 
     def in_slots(self, window_s: int) -> object:
         """Changes whenever the answer may for some range of whole slots."""
-        return [(since // window_s, -(-before // window_s)) for _, (since, before) in self.gaps()], self.caveats
+        gaps = [(since // window_s, -(-before // window_s)) for _, (since, before) in self.gaps()]
+        return gaps, self.caveats, self.over_quota
 
     def gaps(self) -> Iterator[tuple[str, Stretch]]:
         """Those that nobody has vouched for, under no name, and those of each source in the time that it counts for.
@@ -124,45 +170,56 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True):
         return {
             name
             for name, one in self.sources.items()
-            if one.ended_at >= one.last or (newest > one.heard_at and self._has_successor(name, one))
+            if one.was_ended or (newest > one.heard_at and self._has_successor(name, one))
         }
 
     def _has_successor(self, name: str, one: VouchingSource) -> bool:
-        """Where feeds run side by side, a new one may be one more. It must be named like this and no other."""
-        later = {_kind_of(its) for its, each in self.sources.items() if each.last > one.last and each.follows(one)}
-        beside = {_kind_of(its) for its, each in self.sources.items() if later and its != name and each.ran_beside(one)}
-        return _kind_of(name) in later - beside if beside else bool(later)
+        """A new feed may be one more. It must be named like this one, and like none that ran beside it."""
+        alike = [each for its, each in self.sources.items() if its != name and _kind_of(its) == _kind_of(name)]
+        is_followed = any(each.last > one.last and each.follows(one) for each in alike)
+        return is_followed and not any(each.ran_beside(one) for each in alike)
 
     def _all_spans(self) -> list[Stretch]:
         return _merged([*self.spans, *(span for each in self.sources.values() for span in each.spans)])
 
     def delivery(self, relay: str, start: int, end: int, first_unread: float, missed_to: int = 0) -> RelayDelivery:
+        rejected = [each for each in self.over_quota.values() if each.stretch[0] < end and start < each.stretch[1]]
+        over_quota = sum(each.lines for each in rejected)
         if not (spans := self._all_spans()) or spans[0][0] >= end:
-            return RelayDelivery(relay, "unknown")
+            return RelayDelivery(relay, "unknown", over_quota=over_quota)
         lacking = [gap for _, gap in self.gaps()]
         watermark = min((since for since, before in lacking if before == NEVER), default=spans[-1][1])
         lacking += (stretch for slot, stretch in self.late.items() if slot >= first_unread)
+        lacking += (each.stretch for each in rejected)
         gaps = _merged((max(since, start), min(before, end)) for since, before in [*lacking, (start, missed_to)])
         if gaps[MOST_GAPS:]:
             gaps[MOST_GAPS - 1 :] = [_around(gaps[MOST_GAPS - 1], gaps[-1])]
-        return RelayDelivery(relay, "behind" if gaps else "complete", watermark, tuple(gaps))
+        return RelayDelivery(relay, "behind" if gaps else "complete", watermark, tuple(gaps), over_quota)
 
 
 def deliveries(
     known: Mapping[str, Vouched], start: int, end: int, first_unread: float, missed_to: int
 ) -> list[RelayDelivery]:
-    """Of the relays that are not unknown, for a result that read no window from the slot `first_unread` on.
+    """Of the relays of which something is known, for a result that read no window from the slot `first_unread` on.
 
     Its last missing window ends at `missed_to`, and may hold any relay's records of any earlier time.
     """
     each = (vouched.delivery(relay, start, end, first_unread, missed_to) for relay, vouched in known.items())
-    return [delivery for delivery in each if delivery.state != "unknown"]
+    return [delivery for delivery in each if delivery.state != "unknown" or delivery.over_quota]
 
 
 def with_unknown(listed: Iterable[RelayDelivery], relays: Iterable[str]) -> list[RelayDelivery]:
     """With a row for each of these relays too, in order of name."""
     rows = {relay: RelayDelivery(relay, "unknown") for relay in relays} | {each.relay: each for each in listed}
     return [rows[relay] for relay in sorted(rows)]
+
+
+def _both(ours: dict[int, OverQuota], theirs: dict[int, OverQuota]) -> dict[int, OverQuota]:
+    both, counters = ours | {slot: each.joined(ours.get(slot, each)) for slot, each in theirs.items()}, 0
+    for slot in sorted(both, reverse=True):
+        if (counters := counters + len(both[slot].counters)) > MOST_COUNTERS:
+            both[slot] = OverQuota(both[slot].stretch, {}, both[slot].lines)
+    return both
 
 
 @lru_cache(MOST_SOURCES)

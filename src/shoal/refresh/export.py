@@ -2,13 +2,12 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
 import msgspec
 import numpy as np
-from msgspec.structs import asdict
 
 from shoal.collectives.team import Team
 from shoal.identity.measuring import ClockReadings
@@ -16,9 +15,11 @@ from shoal.identity.name_table import NameTable
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import counted, observe
 from shoal.native.blobs import count as count_of
+from shoal.native.blobs import split
+from shoal.records.facts import Facts
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
-from shoal.records.record import Alias, Message, decode_message, stable_hashes
+from shoal.records.record import Alias, Message, Presence, decode_message, decode_presence, pooled_facts, stable_hashes
 from shoal.records.seconds import first_in_each_second
 from shoal.records.table import Table
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES, ListingMemory, Load
@@ -38,9 +39,10 @@ T = TypeVar("T")
 
 LANES_AT_ONCE = 4  # compressed, these take less memory than the one that is being listed
 FETCHES_AT_ONCE = 32
-WAITING_COST = 2  # times the memory, since the messages of aliased names are made into a table too
+PIECE_BYTES = 1 << 20  # of records that are decoded and written at once
 MEASURED_FROM = 16  # a listing is measured unless it would fit with messages so many times as large as usual
 _NOTHING = Contents(b"", [], [], [])
+_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 async def survey(
@@ -68,8 +70,9 @@ async def lines(
     start: float,
     end: float,
     memory: ListingMemory,
+    with_facts: bool = False,
 ) -> AsyncIterator[bytes]:
-    """The scope's messages with `start <= ts < end`, as JSON Lines.
+    """The scope's messages with `start <= ts < end`, as JSON Lines. Joins and parts come only `with_facts`.
 
     Only a name in an alias can have a copy in another lane, so only those wait until every lane has been read.
     Where the lanes have grown, it goes by the fewest, so that no window is fetched for more than two.
@@ -98,13 +101,14 @@ async def lines(
         return [*(each[lane] for each in windows if lane in each), *late_of[lane]]
 
     def parted(lane: int, blobs: list[bytes]) -> tuple[Contents, Contents]:
-        """The lane's records under names in no alias, and under the others."""
+        """The lane's records under names in no alias, and under the others. All joins and parts are with the first."""
         windows = windows_of(lane, blobs)
         whole = Contents(b"".join(each.blob for each in windows), [], [], [s for each in windows for s in each.stamps])
         shares = (
             shares_of(whole, lambda names: np.isin(names, aliased_hashes).astype(np.int64)) if aliased else {0: whole}
         )
-        return shares.get(0, _NOTHING), shares.get(1, _NOTHING)
+        presences = b"".join(each.presences for each in windows if with_facts)
+        return shares.get(0, _NOTHING)._replace(presences=presences), shares.get(1, _NOTHING)
 
     def arguments(parts: Sequence[Contents], known: list[Alias]) -> tuple[list[Table], list[Alias], Question, Lifetime]:
         return [Table.without_words(each.blob) for each in parts], known, question, settings.alias_life
@@ -112,17 +116,24 @@ async def lines(
     def nearby(parts: Sequence[Contents]) -> Nearby:
         return around._replace(stamps=[stamp for each in parts for stamp in each.stamps])
 
-    def written(parts: Sequence[Contents], known: list[Alias]) -> bytes:
+    def written(parts: Sequence[Contents], known: list[Alias]) -> Iterator[bytes]:
         table = counted(*arguments(parts, known), Team.solo(), nearby(parts)).table
-        rows = np.flatnonzero((table.ts >= start) & (table.ts < end))
-        people = map(table.names.__getitem__, table.user[rows].tolist())
-        messages = zip(map(decode_message, table.records(rows)), people, table.ts[rows].tolist(), strict=True)
-        return msgspec.json.Encoder().encode_lines(_listed(*each) for each in messages)
+        listed = np.flatnonzero((table.ts >= start) & (table.ts < end))
+        facts = pooled_facts(record for part in parts if with_facts for record in part.messages)
+        ends = np.cumsum(table.sizes[listed], dtype=np.int64)
+        for rows in np.split(listed, np.flatnonzero(np.diff(ends // PIECE_BYTES)) + 1):
+            people = map(table.names.__getitem__, table.user[rows].tolist())
+            said = zip(map(decode_message, table.records(rows)), people, table.ts[rows].tolist(), strict=True)
+            yield _encode_lines(
+                _listed(it, who, ts) | _counted(facts[it.essence]) if with_facts else _listed(it, who, ts)
+                for it, who, ts in said
+            )
+        yield _encode_lines(_comings_and_goings(b"".join(each.presences for each in parts), start, end))
 
-    def of_lane(lane: int, blobs: list[bytes]) -> bytes:
+    def of_lane(lane: int, blobs: list[bytes]) -> Iterator[bytes]:
         plain, rest = parted(lane, blobs)
         waiting.append(rest)
-        return written([plain], [])
+        yield from written([plain], [])
 
     def measure(lane: int, blobs: list[bytes]) -> None:
         plain, rest = parted(lane, blobs)
@@ -131,7 +142,7 @@ async def lines(
 
     def kept_of(lane: int, blobs: list[bytes]) -> int:
         blob = parted(lane, blobs)[1].blob
-        return WAITING_COST * Load(count_of([blob]), len(blob)).memory
+        return Load(count_of([blob]), len(blob)).waiting_memory
 
     def memory_for(lane: int, blobs: list[bytes]) -> int:
         nbytes = sum(map(unpacked_size, blobs)) + sum(len(each.blob) for each in late_of[lane])
@@ -140,7 +151,7 @@ async def lines(
     records = {lane: sum(source.records for source in by_lane[lane]) for lane in cut.all}
     in_turn = partial(_lane_by_lane, objects, {lane: by_lane[lane] for lane in cut.all})
     memory.need(largest := Load.usual(max(records.values())).memory)
-    kept = WAITING_COST * Load.usual(sum(records.values())).memory if aliased else 0
+    kept = Load.usual(sum(records.values())).waiting_memory if aliased else 0
     if largest + kept > MOST_LISTING_BYTES // MEASURED_FROM:
         kept = 0
         async for each in in_turn():
@@ -157,8 +168,15 @@ async def lines(
         waiting.clear()
     async for each in in_turn():
         memory.need(memory_for(*each) + kept)
-        yield await _in_thread(partial(of_lane, *each))
-    yield await _in_thread(lambda: written(waiting, aliases))
+        async for piece in _made_in_thread(of_lane(*each)):
+            yield piece
+    async for piece in _made_in_thread(written(waiting, aliases)):
+        yield piece
+
+
+async def _made_in_thread(pieces: Iterator[bytes]) -> AsyncIterator[bytes]:
+    while (piece := await _in_thread(lambda: next(pieces, None))) is not None:
+        yield piece
 
 
 async def _in_thread(work: Callable[[], T]) -> T:
@@ -184,8 +202,24 @@ async def _lane_by_lane(objects: Objects, by_lane: dict[int, list[Source]]) -> A
             yield each
 
 
+def _comings_and_goings(presences: bytes, start: float, end: float) -> Iterator[dict[str, object]]:
+    """Each is under the name that it was sent with, at the earliest time of its copies."""
+    copies = defaultdict[tuple[str, str, str, str], list[Presence]](list)
+    for it in map(decode_presence, split(presences)):
+        copies[it.user, it.id, it.room, it.kind].append(it)
+    for (user, id_, room, kind), some in copies.items():
+        if start <= (ts := min(it.ts for it in some)) < end:
+            facts = _counted(Facts.united(it.facts for it in some))
+            yield {"user": user, "id": id_, "ts": ts, "room": room, "kind": kind, **facts}
+
+
+def _counted(facts: Facts) -> dict[str, object]:
+    """A listing is an export, so it has only the number of the tags."""
+    return msgspec.structs.replace(facts, tags=()).fields | ({"tag_count": len(facts.tags)} if facts.tags else {})
+
+
 def _listed(message: Message, person: str, ts: float) -> dict[str, object]:
-    fields = asdict(message) | {"user": person, "ts": ts}
-    if not message.nick:
-        del fields["nick"]
+    fields: dict[str, object] = {"user": person, "id": message.id, "ts": ts, "room": message.room, "text": message.text}
+    if nick := message.nick:
+        fields["nick"] = nick
     return fields

@@ -8,6 +8,7 @@ from shoal.runtime.memory import memory_limit
 
 MOST_LISTING_BYTES = memory_limit() // 2  # of all listings together
 BYTES_A_MESSAGE, COPIES_OF_TEXT = 600, 5  # as objects; and unpacked, cut out, decoded and written
+COPIES_OF_WAITING_TEXT = 3  # kept; and cut out and decoded, for its facts. It is written a piece at a time
 USUAL_TEXT_BYTES = 85
 
 
@@ -22,6 +23,11 @@ class Load(NamedTuple):
     @property
     def memory(self) -> int:
         return self.messages * BYTES_A_MESSAGE + self.nbytes * COPIES_OF_TEXT
+
+    @property
+    def waiting_memory(self) -> int:
+        """Of messages that are kept until every lane has been read, and are then counted by their aliases."""
+        return 2 * self.messages * BYTES_A_MESSAGE + self.nbytes * COPIES_OF_WAITING_TEXT
 
 
 class ListingMemory:

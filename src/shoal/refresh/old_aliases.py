@@ -14,7 +14,6 @@ from shoal.refresh.alias_chains import AliasChains
 from shoal.refresh.alias_search import AliasSearch, Reach, lanes_to_ask
 from shoal.refresh.result import AliasGap
 from shoal.refresh.work.alias_reading import AliasReader
-from shoal.refresh.work.checkpoints import CHECKPOINTS_LEVEL
 from shoal.refresh.work.reading import Reading
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
@@ -107,8 +106,7 @@ class OldAliasSearch:
         return names
 
     async def _ask_crew(self, call: ReadOldAliases) -> _OldAliases:
-        """A node of 0.4.0 does not know the call."""
-        crew = self._calendar.placement().crews[call.lane] if self._calendar.page.level >= CHECKPOINTS_LEVEL else ()
+        crew = self._calendar.placement().crews[call.lane]
         nodes = dict.fromkeys((*sorted(crew, key=self._network.is_down), self._name))
         return await first_answer((partial(self._network.call, name, call) for name in nodes), CREW_PATIENCE_S)
 

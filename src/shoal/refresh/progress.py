@@ -15,12 +15,16 @@ PROGRESS_HEADER = "Shoal-Progress"
 QueryStep = Literal["measuring clocks", "resolving names", "searching", "searching for slow groups", "counting groups"]
 
 
-class QueryProgress(msgspec.Struct, frozen=True):
-    """The query has `done` so many `of` its range's stretches in this step. It may skip a step, or come back to one."""
+class QueryProgress(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The query has `done` so many `of` its range's stretches in this step. It may skip a step, or come back to one.
+
+    Until its turn has come, it is one of so many that are `waiting` at its node.
+    """
 
     step: QueryStep
     done: int
     of: int
+    waiting: int = 0
 
 
 class ProgressLine(msgspec.Struct):
@@ -35,6 +39,8 @@ OnQueryProgress = Callable[[QueryProgress], object]
 
 WATCHER = ContextVar[OnQueryProgress | None]("watcher", default=None)
 """Of whatever query the present call comes to need."""
+ASKER = ContextVar("asker", default="")
+"""The name of the present call's token. Queries take turns by it."""
 
 
 class ProgressBoard:

@@ -2,12 +2,15 @@
 
 import asyncio
 import math
-from collections.abc import Hashable
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
 
-from shoal.identity.clocks import Clocks
+from shoal.identity.clocks import FOREVER, Clocks
 from shoal.identity.twins import TwinLink, TwinLinks, are_capped
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
@@ -15,7 +18,7 @@ from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.ranges import RunJob
 from shoal.refresh.overload import Overload
-from shoal.refresh.progress import ProgressBoard
+from shoal.refresh.progress import ASKER, ProgressBoard, QueryProgress
 from shoal.refresh.result import Result
 from shoal.refresh.shared_gaps import without_its_gaps
 from shoal.refresh.short_coverage import with_short_coverage
@@ -24,7 +27,13 @@ from shoal.refresh.unread_twins import UnreadTwins
 from shoal.refresh.watermarks import AskDelivery
 from shoal.refresh.work.patience import doubt_gaps
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.scope import Scope, look_ahead, look_back_retained, look_elsewhere
+from shoal.refresh.work.scope import (
+    Scope,
+    look_ahead,
+    look_back_retained,
+    look_elsewhere,
+    with_only_the_edge_of_open_slots,
+)
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import together
 from shoal.runtime.terminal import counted, moment
@@ -36,6 +45,7 @@ from shoal.windows.settings import Settings
 
 MISSING_RETRY_S = 5
 MOST_KEPT = 4
+TELL_EVERY_S = 0.5  # that a query is still waiting
 MOST_OWED = 1024  # slots that a reader searches for the lead. It owes more only after an upgrade or a quick replay
 MOST_TRIED = 8  # of the windows that may have a range's twins
 
@@ -50,6 +60,31 @@ class NotRetained(Exception):
     pass
 
 
+class Findings(Protocol):
+    """What the sealed windows add to the lead's findings, from one who keeps that up for every reader."""
+
+    def as_of(self, page: Page, end: float) -> Page: ...
+
+    async def links(self, slots: Sequence[int], is_deep: bool, page: Page) -> FoundLinks: ...
+
+    async def clocks(self, head: Head, page: Page, links: TwinLinks) -> Clocks: ...
+
+
+class InRooms(NamedTuple):
+    """A query of some rooms goes by these `findings`. It is first tried `alone`, which may give None."""
+
+    findings: Findings
+    alone: Callable[[Job], Awaitable[Result | None]]
+
+
+@dataclass
+class _Waiting:
+    """A query that has yet to read anything, so that its answer will do for all who ask the same meanwhile."""
+
+    answer: "asyncio.Task[bytes]"
+    askers: int = 0
+
+
 class Queries:
     def __init__(
         self,
@@ -61,11 +96,14 @@ class Queries:
         overload: Overload,
         run_job: RunJob,
         ask_delivery: AskDelivery,
+        turn: Callable[[str], AbstractAsyncContextManager[None]],
     ) -> None:
         self._calendar, self._liveness, self._twins = calendar, liveness, twins
         self._archive, self._overload, self._run_job = archive, overload, run_job
         self._ask_delivery, self._recall = ask_delivery, recall
         self.progress, self._long = ProgressBoard(), dict[Hashable, bytes]()
+        self._turn, self._waiting = turn, dict[Hashable, _Waiting]()
+        self.in_rooms: InRooms | None = None
 
     async def answer(
         self,
@@ -77,24 +115,56 @@ class Queries:
         *,
         is_short: bool = False,
     ) -> Result:
-        """With the `last` answer to the question, the range is read again, but analysed only if it has changed.
+        """It waits for its turn among this node's queries. It is stopped once all who asked for it have given up.
 
+        With the `last` answer to the question, the range is read again, but analysed only if it has changed.
         A long query's answer is kept here, and serves until what it read has changed. Its coverage is then as it was.
         """
+        question = Question(start, end, rooms)
+        key = question, allow_missing, is_short, last and last.signature
+
+        async def in_turn() -> bytes:
+            try:
+                async with self._turn(ASKER.get()):
+                    del self._waiting[key]
+                    return msgspec.msgpack.encode(await self._answer(question, allow_missing, last, is_short))
+            finally:
+                if self._waiting.get(key) is waiting:
+                    del self._waiting[key]
+
+        if key not in self._waiting:
+            self._waiting[key] = _Waiting(asyncio.create_task(in_turn()))
+        (waiting := self._waiting[key]).askers += 1
+        try:
+            with self.progress.watching(question):
+                while not (await asyncio.wait([waiting.answer], timeout=TELL_EVERY_S))[0]:
+                    if self._waiting.get(key) is waiting:
+                        self.progress.tell(question, QueryProgress("searching", 0, 1, len(self._waiting)))
+            return msgspec.msgpack.decode(waiting.answer.result(), type=Result)
+        finally:
+            waiting.askers -= 1
+            if not waiting.askers and waiting.answer.cancel() and self._waiting.get(key) is waiting:
+                del self._waiting[key]
+
+    async def _answer(self, question: Question, allow_missing: bool, last: Result | None, is_short: bool) -> Result:
+        start, end, rooms = question.start, question.end, question.rooms
+        in_rooms = self.in_rooms if rooms else None
         with_delivery = await self._ask_delivery()
         (scope, links), started = (
-            await self.scope_with_links(start, end, allow_missing),
+            await self.scope_with_links(start, end, allow_missing, in_rooms and in_rooms.findings),
             asyncio.get_running_loop().time(),
         )
-        question, unless, erased = Question(start, end, rooms), last.signature if last else None, self._calendar.erased
+        unless, erased = last.signature if last else None, self._calendar.erased
         key = question, is_short, self._calendar.page.erasure_step
         kept = msgspec.msgpack.decode(self._long[key], type=Result) if key in self._long else None
         job = replace(_job_for(scope, links, rooms), unless=unless, is_short=is_short)
+        if in_rooms:
+            job = replace(job, measured_to=FOREVER, measures_from=None)
 
         async def run(job: Job) -> Result | None:
-            with self.progress.watching(question):
-                job = replace(job, unless_inputs=(kept and kept.inputs) or None)
-                made = await without_its_gaps(self._run_job, job, self._calendar.settings)
+            job = replace(job, unless_inputs=(kept and kept.inputs) or None)
+            made = await in_rooms.alone(job) if in_rooms else None
+            made = made or await without_its_gaps(self._run_job, job, self._calendar.settings)
             if made and made.inputs:
                 self._keep(key, made, erased)
             return made or kept or last
@@ -117,18 +187,12 @@ class Queries:
         kept_from = self._calendar.page.floor * self._calendar.settings.window_s
         coverage.clocks_capped |= are_capped((*head.links, *links), start, end, kept_from)
         result.coverage = coverage.for_clients()
-        return with_short_coverage(result, self._calendar.settings) if is_short else result  # 0.4.0 may have made it
-
-    async def clocks_in(self, scope: Scope, links: TwinLinks) -> Clocks:
-        """The scope's table, with what its range shows. Clocks are measured in every room, and none is analysed."""
-        result = await self._run_job(replace(_job_for(scope, links, ()), measured_to=0, is_short=True))
-        assert result
-        return result.coverage.clock_findings
+        return with_short_coverage(result, self._calendar.settings) if is_short else result
 
     def _keep(self, key: Hashable, result: Result, erased_before: Erased) -> None:
         """A long query may well outlast an erasure, and must not then name the person."""
         erased = Erased([each for each in self._calendar.erased.each if each not in erased_before.each])
-        members = (member for group in result.groups for member in group.members)
+        members = result.members
         if any(erased.after(result.start).is_member(member, result.end) for member in erased.maybe_members(members)):
             raise RetryLater("a member of a group was erased while the range was being read")
         if not result.coverage.unread and erased_before.each == self._calendar.erased.each:
@@ -138,12 +202,14 @@ class Queries:
     def forget(self) -> None:
         self._long.clear()
 
-    async def scope(self, start: int, end: int, allow_missing: bool = False) -> Scope:
+    async def scope(self, start: int, end: int, allow_missing: bool = False, findings: Findings | None = None) -> Scope:
         """Every window, closed or open, that may hold a record of the range that has been acknowledged by now."""
-        return (await self.scope_with_links(start, end, allow_missing))[0]
+        return (await self.scope_with_links(start, end, allow_missing, findings))[0]
 
-    async def scope_with_links(self, start: int, end: int, allow_missing: bool) -> tuple[Scope, TwinLinks]:
-        self._overload.admit_query()
+    async def scope_with_links(
+        self, start: int, end: int, allow_missing: bool, findings: Findings | None = None, *, may_be_shed: bool = True
+    ) -> tuple[Scope, TwinLinks]:
+        """Without `findings`, its clocks are the lead's, and the reader must measure the windows since."""
         page = await self._calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
@@ -158,20 +224,25 @@ class Queries:
             )
         if slots.start < kept_from:
             raise NotRetained(f"messages from before {moment(kept_from * settings.window_s)} are no longer retained")
+        if may_be_shed:
+            self._overload.admit_query()
         open_slots = OpenSlots.as_of(page, page.open_to_late_records())
         head = await self._archive.fresh_head()
-        found, doubts = await self._new_links(start, end, head, page, allow_missing)
+        known = findings.as_of(page, end) if findings else page
+        found, doubts = await self.new_links(start, end, head, known, allow_missing, findings)
         links = (*head.links, *found, *doubts)
-        elsewhere = look_elsewhere(start, end, closed_through, links, head.clocks, page, open_slots.slots)
+        clocks = await findings.clocks(head, known, (*head.links, *found)) if findings else head.clocks
+        elsewhere = look_elsewhere(start, end, closed_through, links, clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
-        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, head.clocks, measured_to)
+        scope = Scope(start, end, closed_through, since, open_slots, elsewhere, clocks, measured_to)
         twinned = await UnreadTwins(head, page, self._archive, self._run_job).of(_job_for(scope, (), None), found)
         scope = replace(scope, twinned=twinned.rows, gaps=twinned.gaps)
+        scope = with_only_the_edge_of_open_slots(scope, links, page) if findings else scope
         return scope, tuple(link for link in links if any(link.across(start, end)) or are_capped((link,), start, end))
 
-    async def _new_links(
-        self, start: int, end: int, head: Head, page: Page, allow_missing: bool
+    async def new_links(
+        self, start: int, end: int, head: Head, page: Page, allow_missing: bool, findings: Findings | None
     ) -> tuple[TwinLinks, TwinLinks]:
         """Those that the lead has yet to find, and those that say where there may be more.
 
@@ -185,7 +256,9 @@ class Queries:
             opened = list(page.opened_in(owed.start, owed.stop))
             slots += opened[:MOST_OWED]
             doubts += (TwinLink(slot * settings.window_s, head.owed[1]) for slot in opened[MOST_OWED:][:1])
-        found = await self._twins.links(slots, True, lambda: True, is_deep)
+        found = await (
+            findings.links(slots, is_deep, page) if findings else self._twins.links(slots, True, lambda: True, is_deep)
+        )
         since = min(slots, default=0) * settings.window_s
         if await self._may_lack_twins(start, end, head, found, since, allow_missing):
             doubts.append(TwinLink(start, end))
@@ -238,6 +311,6 @@ def waiting_spans(head: Head, since: int, until: int, settings: Settings) -> lis
 def lead_measured_to(head: Head, since: int, until: int, settings: Settings) -> int:
     """The lead has measured what the windows before this time hold of the stretch.
 
-    That is none while a range in it waits to be made again, or while the versions are those of 0.3.0 or earlier.
+    That is none while a range in it waits to be made again, or while the head has no table of clocks.
     """
     return head.reviewed if head.has_clocks and not waiting_spans(head, since, until, settings) else 0

@@ -6,15 +6,13 @@ from typing import Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from shoal.detector.findings import Group, Rejected
-from shoal.detector.index.loud import Capped
-from shoal.identity.clocks import Clocks, from_errors
+from shoal.detector.findings import Capped, Group, Rejected, Surge
+from shoal.detector.skipped import Skipped
 from shoal.identity.doubts import Doubts
-from shoal.identity.names import founding_name, held_until
-from shoal.records.record import fold
+from shoal.identity.names import as_shown, founding_name, held_until, name_key
+from shoal.identity.wrong_clock import Clocks, from_errors
 from shoal.refresh.delivery import RelayDelivery
-from shoal.refresh.work.scope import Scope
-from shoal.windows.calendar import Outage
+from shoal.windows.outage import Outage
 from shoal.windows.settings import Settings, Window
 
 
@@ -90,6 +88,7 @@ class Coverage(msgspec.Struct):
     are those from which a query took late records, or could not.
 
     `delivery` says of each relay whether the result has all its records, going by its sender's watermarks.
+    So many lines of the range's slots were rejected as `over_quota`, with any that named no relay.
 
     In the `short` form, `windows` has only those that are missing or lie after the runs, and `relays` is empty.
     """
@@ -113,6 +112,7 @@ class Coverage(msgspec.Struct):
     twinned: bytes | UnsetType = UNSET
     short: ShortCoverage | UnsetType = UNSET
     awaits_until: int | UnsetType = UNSET
+    over_quota: int = 0
 
     @property
     def clocks(self) -> Clocks:
@@ -239,12 +239,36 @@ class LongRun(msgspec.Struct, frozen=True):
     erasure: int = 0
 
 
+class Making(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Who made a group, and from what. `by` is a token's name, and `signed` is for those who share one."""
+
+    source: Literal["names", "search", "near_miss", "surge"]
+    by: str
+    at: int
+    as_of: int
+    """The chat's time at which it was made."""
+    reason: str = ""
+    signed: str = ""
+    q: str = ""
+    """A search's terms."""
+    room: str | None = None
+    """That of a search."""
+    has_tag: bool = False
+    """Whether a search was for a tag. The tag is not kept."""
+    version: int | None = None
+    """The one that had the near miss or the surge."""
+    rooms: tuple[str, ...] = ()
+    """The group's busiest."""
+
+
 class Result(msgspec.Struct, kw_only=True):
     """`other_names` maps a group member to the other names that they spoke under, and `tracking` a published
     group's id to its past. `held_since` has the members whose name has been freed, and the last such time before it was
     theirs, or 0. A query's groups got their ids from the versions up to `ids_from`.
 
     The other names include the folded `nicks`, and `names_among_nicks` has those of them that were names as well.
+    `sent_as` has the ids of a member's messages, capitals included, unless those are only the member's name.
+    With `exact_ids`, no name or nick was folded.
 
     `signature` is a hash of the counted messages, the relays heard and the windows missed. Only a query
     inside some rooms has `rooms`: the messages in each that was asked for. Only a long query or a `long` result has
@@ -262,26 +286,67 @@ class Result(msgspec.Struct, kw_only=True):
     end: int = msgspec.field(name="to")
     read_through: int
     interim: bool = False
+    exact_ids: bool = False
     messages: int
     users: int
     rooms: dict[str, int] | UnsetType = UNSET
     fit: float
     groups: list[Group]
     rejected: list[Rejected] = []
+    surges: list[Surge] = []
+    """In the order in which to read them. The fields about members' names cover theirs too."""
+    lone_rooms: int | UnsetType = UNSET
+    """The limit for lone accounts that it went by, unless that was the usual one."""
     other_names: dict[str, list[str]] = {}
     nicks: dict[str, list[str]] = {}
     names_among_nicks: dict[str, list[str]] | UnsetType = UNSET
+    sent_as: dict[str, list[str]] | UnsetType = UNSET
     held_since: dict[str, float] = {}
     tracking: dict[str, Track] = {}
     ids_from: int | UnsetType = UNSET
     coverage: Coverage
     capped: Capped = msgspec.field(default_factory=Capped)
+    skipped: list[Skipped] = []
+    """The parts of the search that a bound on its work left out."""
     signature: str = ""
     inputs: str | UnsetType = UNSET
     cost: Cost | None = None
     failure: str | None = None
     erased: Erasures | UnsetType = UNSET
     long: LongRun | UnsetType = UNSET
+    made: Making | UnsetType = UNSET
+    """Only for the result that holds a group which an analyst has made, and nothing else."""
+
+    @property
+    def members(self) -> set[str]:
+        """Of its groups and its surges."""
+        return set[str]().union(*(each.members for each in self.groups), *(each.members for each in self.surges))
+
+    def name_key(self, id: str) -> str:
+        return name_key(id, self.exact_ids)
+
+    def as_shown(self, typed: str) -> str:
+        return as_shown(typed, self.exact_ids)
+
+    def ids_of(self, member: str) -> list[str]:
+        """The `user` values under which the member's messages were sent, which are what a ban tool needs.
+
+        A result without `sent_as` has only folded names, and does not say whether the first of them spoke as well.
+        """
+        if self.sent_as is not UNSET:
+            return self.sent_as.get(member, [member])
+        later, had_left = self.spoken_names(member), (held_until(member) or self.start) < self.start
+        return later if had_left and later else sorted([founding_name(member), *later])
+
+    @property
+    def merges_holders(self) -> bool:
+        """Whether it took everybody who began under a name for one person."""
+        return self.version is not None and self.release == "0.1.0"
+
+    @property
+    def predates_kept_aliases(self) -> bool:
+        """Whether its release left the aliases out of a backup without messages."""
+        return self.release in ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
 
     def spoken_names(self, member: str) -> list[str]:
         """The member's other names, without those that were only nicks.
@@ -293,17 +358,18 @@ class Result(msgspec.Struct, kw_only=True):
         if len(others) == 1 and (held_until(member) or self.start) < self.start:
             return [name for name in others if name != first]
         both = (self.names_among_nicks or {}).get(member, ())
-        only_nicks = set(map(fold, self.nicks.get(member, ()))).difference(both)
+        only_nicks = set(map(self.name_key, self.nicks.get(member, ()))).difference(both)
         return [name for name in others if name != first and name not in only_nicks]
-
-    @property
-    def scope(self) -> Scope:
-        """What a recount goes by."""
-        own, known = Scope(self.start, self.end, self.read_through, self.since), self.coverage
-        own = msgspec.structs.replace(own, elsewhere=known.copies_elsewhere, clocks=known.clocks)
-        return msgspec.structs.replace(own, twinned=known.given_twinned, awaits_until=known.awaits_until or 0)
 
     @property
     def since(self) -> int:
         """How far back it looked for earlier copies. A result without `copies_from` looked for none."""
         return self.start if self.coverage.copies_from is None else self.coverage.copies_from
+
+
+FIRST_LONG = 100_000_000_001
+"""Long results are numbered from here, far above any period's version. So a number alone says which result it is."""
+
+
+def is_long(version: int) -> bool:
+    return version >= FIRST_LONG

@@ -1,5 +1,6 @@
 """One node's part in making and serving results, wired together."""
 
+from collections.abc import Callable
 from functools import partial
 
 from shoal.refresh.alias_chains import AliasChains
@@ -10,23 +11,25 @@ from shoal.refresh.churn import Churn
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.recall import GroupRecall
 from shoal.refresh.lead.attempts import Attempts
-from shoal.refresh.lead.early import EarlyPasses
+from shoal.refresh.lead.driver import Lead
 from shoal.refresh.lead.failures import LeadErrors
-from shoal.refresh.lead.leading import Lead
+from shoal.refresh.lead.lead_check import LeadCheck
 from shoal.refresh.lead.publishing import Publisher
 from shoal.refresh.lead.ranges import Ranges, RunJob
 from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.review import Review
-from shoal.refresh.long.leading import LongLead
+from shoal.refresh.lead.upkeep import Upkeep
+from shoal.refresh.long.passes import LongPasses
 from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.old_aliases import OldAliasSearch
 from shoal.refresh.overload import Overload
 from shoal.refresh.queries import Queries
-from shoal.refresh.setbacks import Setbacks
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import AskDelivery, WatermarkBoard, WithDelivery, without_delivery
 from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
+from shoal.refresh.work.early import EarlyPasses
+from shoal.refresh.work.hosting import Hosting
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.patience import allowing_for_new_nodes
 from shoal.refresh.work.precedence import NICENESS, Precedence
@@ -39,13 +42,15 @@ from shoal.refresh.work.worker import Worker
 from shoal.runtime.duties import Duties
 from shoal.runtime.memory import free_bytes_at_best
 from shoal.runtime.network import Handlers
-from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
 from shoal.windows.keeper import Keeper
 from shoal.windows.restores import LastRestore
 from shoal.windows.segments.indexing import Indexer
 from shoal.windows.segments.planning import SegmentPlans
 from shoal.windows.segments.searching import SegmentSearch
+
+NewPool = Callable[[Callable[[], int]], Pool]
+"""Makes what runs a node's tasks, given a way to ask for the node's number of cores."""
 
 
 class Results:
@@ -73,40 +78,27 @@ class Results:
         self.twins = TwinSearch(name, calendar, network, twin_keys, seals, keeper.sealer, objects)
         self.review = Review(calendar, self.twins, objects, seals, liveness, archive, remains)
         self.publisher = Publisher(name, calendar, keeper.ledger, objects, archive, recall)
-        self.churn = Churn(name, calendar, network, lambda: liveness.uptime_s)
-        self.setbacks = Setbacks(name, calendar, network, lambda: archive.head.version)
+        self.churn = Churn(name, calendar, lambda: liveness.uptime_s)
         errors = LeadErrors(name, calendar, network)
         examine = partial(allowing_for_new_nodes, calendar, with_delivery(run_job))
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, examine, errors)
+        upkeep = self.upkeep = Upkeep(calendar, archive, self.review, ranges, self.publisher)
+        lead_check = LeadCheck(network, liveness)
         self.lead = Lead(
-            name,
-            calendar,
-            network,
-            liveness,
-            archive,
-            self.review,
-            self.publisher,
-            ranges,
-            self.churn,
-            self.setbacks,
-            lambda: keeper.load.is_shedding,
+            name, calendar, lead_check, liveness, archive, ranges, upkeep, self.churn, lambda: keeper.load.is_shedding
         )
-        self._early = EarlyPasses(name, calendar, network, liveness, archive, run_job, lambda: keeper.load.is_shedding)
-        self._overload = Overload(calendar, lambda: self.lead.late_s, partial(self._shed, keeper))
-        self.queries = Queries(calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery)
+        self._overload = Overload(calendar, keeper.load, lambda: self.lead.late_s)
+        self.queries = Queries(
+            calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery, self.lead.query_turn
+        )
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
-        self.handlers |= self._early.handlers
         keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
         keeper.storage.catalogs.append(archive.groups.storage)
-
-    def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
-        keeper.load.is_shedding = is_shedding
 
     def duties(self) -> Duties:
         return {
             "follow the results": self.archive.follow,
             "lead refreshes": self.lead.run,
-            "lead early passes": self._early.run,
             "file the groups": self.filing.run,
             "watch its load": self._overload.watch,
         }
@@ -115,16 +107,16 @@ class Results:
 class Refresher(Results):
     """With the analysis, in child processes."""
 
-    def __init__(self, keeper: Keeper, forker: Forker) -> None:
+    def __init__(self, keeper: Keeper, new_pool: NewPool) -> None:
         name, calendar, network, objects = keeper.name, keeper.calendar, keeper.network, keeper.objects
         planner = self._planner = Planner(name, calendar, keeper.liveness, keeper.seals)
         releases = Releases(name, calendar, network)
-        self.watermarks = WatermarkBoard(name, calendar, network)
+        self.watermarks = WatermarkBoard(name, calendar, network, lambda: keeper.load.slowness)
         self.last_restore = LastRestore(keeper.ledger)
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around, self.watermarks.as_of_now)
-        attempts: Attempts = Attempts(name, calendar, network, planner, releases, self.churn, self.setbacks)
-        self.pool = Pool(forker, planner.own_cores)
+        self.pool = new_pool(planner.own_cores)
+        self._overload.on_shedding = self.pool.take_turns
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self._name, chains = name, AliasChains(name, calendar, network, self.reader)
@@ -142,22 +134,22 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        budget = MemoryBudget(lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here))
+        budget = self.budget = MemoryBudget(lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here))
         budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
         # Without room for a reissue beside them, a mate's tables would be evicted and made again in every period.
         self.tables.room_for_spares = lambda: budget.room_for(Rank.MATES_TABLE) - self.residences.bytes_a_seat
         self.residences = Residences(calendar, budget, planner.records_a_seat)
         planner.cores_in_use = self.residences.cores
-        precedence = self._precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
+        precedence = Precedence(partial(setattr, keeper.load, "is_refreshing"))
         self.tables.between_refreshes = self.reader.checkpoints.between_refreshes = precedence.between_refreshes
-        self.lead.in_use_since = lambda: precedence.long_queries_since
-        self.handlers |= releases.handlers | self.churn.handlers | self.setbacks.handlers | self.watermarks.handlers
+        self.upkeep.in_use_since = lambda: precedence.long_queries_since
+        self.handlers |= releases.handlers | self.watermarks.handlers
         keeper.storage.catalogs.append(ResultCatalog(self.archive, calendar.settings.founding_lanes, long=True))
         hours, results = HourFiles(name, calendar, network, derived), (self.archive, self.recall, self.publisher)
-        run_job = self.watermarks.around(attempts.run)
-        self._long_lead = LongLead(name, calendar, keeper.liveness, *results, run_job, lambda: keeper.load.is_shedding)
+        run_job = self.watermarks.around(lambda job: attempts.run(job))
+        self._long_passes = LongPasses(name, calendar, keeper.liveness, *results, run_job)
         self.handlers |= hours.handlers
-        self.handlers |= Worker(
+        worker = Worker(
             name,
             calendar,
             network,
@@ -173,23 +165,27 @@ class Refresher(Results):
             hours,
             self.residences,
             self._last_windows,
-            planner.lanes_of_a_mate,
             budget,
-        ).handlers
+        )
 
-    def _shed(self, keeper: Keeper, is_shedding: bool) -> None:
-        super()._shed(keeper, is_shedding)
-        self.pool.take_turns(is_shedding)
-        self._precedence.is_shedding = is_shedding
+        def is_shedding() -> bool:
+            return keeper.load.is_shedding
+
+        hosting = Hosting(name, network, worker.run, worker.mail.route, is_shedding)
+        self.handlers |= hosting.handlers
+        planner.slow_nodes, planner.quick_nodes = lambda: hosting.slow, lambda: hosting.quick
+        attempts: Attempts = Attempts(name, calendar, network, keeper.liveness, planner, releases, self.churn, hosting)
+        self._early = EarlyPasses(name, calendar, network, keeper.liveness, self.archive, planner, worker, is_shedding)
 
     def duties(self) -> Duties:
         return super().duties() | {
             "prepare the last windows": self._last_windows.run,
+            "make early passes": self._early.run,
             "dismiss idle children": self.residences.run,
             "share its cores": self._planner.keep_sharing_cores,
             "prepare the tables": self.tables.keep_ready,
             "index the messages": self._indexer.run,
             "checkpoint aliases": partial(self.reader.checkpoints.keep_up, self._name),
             "follow the long results": self.archive.long.follow,
-            "lead long results": self._long_lead.run,
+            "lead long results": partial(self.lead.run_long, self._long_passes),
         }

@@ -43,21 +43,20 @@ _OBJECT_KEYS = 50  # as long to search as one more object is
 
 
 class _Found(msgspec.Struct, array_like=True):
-    """A lane's twins, as the later slot, the earlier one and their number. Its largest object has so many `records`.
+    """A lane's twins, as the later slot, the earlier one and their number.
 
     A search that is `gapped` has ended without the `unread` windows. `sizes` has the records in its twins' slots.
-    Release 0.5.0 gives neither, and its search is not `thorough`.
     """
 
     lane: int
     state: Literal["done", "gapped", "at work"]
     twins: list[tuple[int, int, int]] = []
-    records: int = 0
+    unused: int = 0  # it keeps the places of those after it
     strays: list[Stray] = []
     homes: list[tuple[Stray, int]] = []
     unread: list[Window] = []
     sizes: dict[int, int] = {}
-    is_thorough: bool = False
+    is_thorough: bool = True  # only the last release reads it
 
 
 class FindTwins(Call[list[_Found]]):
@@ -135,7 +134,7 @@ class TwinSearch:
         twins, sizes = borne_out(home for each in homes for home in each.homes), Counter[int]()
         for each in (answers := [*found, *homes]):
             twins.update({(later, earlier): count for later, earlier, count in each.twins})
-            sizes |= Counter(each.sizes if each.is_thorough else {slot: each.records for _, slot, _ in each.twins})
+            sizes |= Counter(each.sizes)
 
         def horizon_at(slot: int) -> int:
             return settings.at((slot + 1) * settings.window_s).horizon_s // settings.window_s
@@ -145,7 +144,7 @@ class TwinSearch:
             links_for(twins, settings.window_s, sizes, MOST_FAR_RECORDS, horizon_at),
             has_ended and are_all,
             frozenset(window for each in answers for window in each.unread),
-            not is_shallow and all(each.is_thorough for each in answers),
+            not is_shallow,
         )
 
     async def is_lost(self, window: Window) -> bool:
@@ -299,9 +298,8 @@ class _LaneSearch:
                 twins += found
         async for some in self._batches(dict.fromkeys((*new, *sources[:STRAYS_OBJECTS]))):
             strays = few_of([*strays, *(stray for each in some for stray in each.strays)], LANES_STRAYS)
-        records = max((each.records for each in new), default=0)
         ended = self._found(lane, {earlier for _, earlier in twins}, sources)
-        return replace(ended, twins=[(*slots, count) for slots, count in twins.items()], records=records, strays=strays)
+        return replace(ended, twins=[(*slots, count) for slots, count in twins.items()], strays=strays)
 
     def _found(self, lane: int, linked: Set[int], sources: list[Source]) -> _Found:
         sizes = Counter[int]()
@@ -309,7 +307,7 @@ class _LaneSearch:
             slots = range(source.first, source.last + 1)
             sizes.update({slot: source.records // len(slots) for slot in slots if slot in linked})
         unread = sorted(self._unread)
-        return _Found(lane, "gapped" if unread else "done", unread=unread, sizes=sizes, is_thorough=True)
+        return _Found(lane, "gapped" if unread else "done", unread=unread, sizes=sizes)
 
     def _far_from(self, slots: Array, sources: list[Source]) -> list[Source]:
         """Those that may hold twins of messages in these slots."""

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from shoal.runtime import reaper
+from shoal.runtime.signals import uninterrupted
 
 WANTED_OPEN_FILES = 65_536
 
@@ -29,6 +30,7 @@ class Children:
             start_new_session=True,
         )
 
+    @uninterrupted()
     def start(self, argv: Sequence[str], log: Path | None, pass_fds: Sequence[int] = ()) -> subprocess.Popen[bytes]:
         """With no `log`, the child shares this process's output."""
         with log.open("ab") if log else contextlib.nullcontext() as output:
@@ -37,6 +39,7 @@ class Children:
         self._tell_reaper(f"+{child.pid}")
         return child
 
+    @uninterrupted()
     def reap(self) -> list[subprocess.Popen[bytes]]:
         """The children that have ended since the last call."""
         ended = [child for child in self._running if child.poll() is not None]

@@ -119,7 +119,7 @@ class MemoryFile:
             self.path = Path(name)
             weakref.finalize(self, os.unlink, name)
         weakref.finalize(self, os.close, number)  # a copy that was pickled owns nothing
-        self._inode = os.fstat(number).st_ino
+        self._number, self._inode = number, os.fstat(number).st_ino
         self._all.add(self)
 
     def add(self, value: T) -> Mapped[T]:
@@ -136,7 +136,8 @@ class MemoryFile:
 
     @classmethod
     def bytes_in_all(cls) -> int:
-        return sum(file.nbytes for file in cls._all)
+        """Of this process's own, which it need not look up by their paths. A node may have thousands."""
+        return sum(os.fstat(file._number).st_size for file in cls._all)
 
 
 async def pickled_once(value: T) -> T:

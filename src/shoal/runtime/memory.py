@@ -19,7 +19,7 @@ SWEEP_AFTER_BYTES, SWEEP_AFTER_S = 16 << 20, 0.1
 MOST_KEPT_FREE_BYTES = 512 << 20
 RESERVE_SHARE, MOST_RESERVE_BYTES = 1 / 8, 1 << 30  # for the system, and for what is taken between two looks
 COUNT_NODES_EVERY_S = 30
-TIGHT_BYTES, GIVE_BACK_EVERY_S = 64 << 20, 2
+TIGHT_BYTES, GIVE_BACK_EVERY_S = 256 << 20, 0.5  # a backlog leaves up to 150 MiB of holes in a few seconds
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -3, -4, -8  # from glibc's malloc.h
 
 

@@ -188,3 +188,22 @@ class Once(Generic[K, T]):
     def _forget(self, key: K, run: asyncio.Task[T]) -> None:
         if self._runs.get(key) is run:
             del self._runs[key]
+
+
+class LastAnswers(Generic[T]):
+    """The last few answers that were whole. Those who want the same one at the same time share the work."""
+
+    def __init__(self, most: int = 8) -> None:
+        self._most, self._answers, self._making = most, dict[Hashable, T](), Once[Hashable, T]()
+
+    async def get(
+        self, key: Hashable, make: Callable[[], Coroutine[Any, Any, T]], is_whole: Callable[[T], bool] = lambda _: True
+    ) -> T:
+        if key in self._answers:
+            return self._answers[key]
+        if is_whole(answer := await self._making.run(key, make)):
+            self._answers = dict([*self._answers.items(), (key, answer)][-self._most :])
+        return answer
+
+    def clear(self) -> None:
+        self._answers = {}

@@ -98,3 +98,11 @@ def printing_harmlessly() -> Iterator[None]:
         contextlib.redirect_stderr(_HarmlessStream(sys.stderr)),
     ):
         yield
+
+
+def is_confirmed(question: str) -> bool:
+    """False unless somebody at a terminal says yes."""
+    if not sys.stdin.isatty():
+        return False
+    print(f"{question} [y/N] ", end="", file=sys.stderr, flush=True)
+    return sys.stdin.readline().strip().lower() in ("y", "yes")

@@ -4,12 +4,14 @@ import math
 
 from msgspec.structs import replace
 
-from shoal.casework.history import AFTER_EVERY_LONG, Match
+from shoal.casework.history import AFTER_EVERY_LONG
 from shoal.casework.names import Person
-from shoal.casework.search import Term
 from shoal.casework.service import Casework
-from shoal.identity.names import MOST_NICKS, as_shown
-from shoal.runtime.network import RetryLater
+from shoal.casework.term import Term
+from shoal.casework.versions import Match
+from shoal.identity.spellings import MOST_NICKS
+from shoal.refresh.archive.continuity import NameNote
+from shoal.runtime.tasks import or_none
 from shoal.search.answers import Account, AccountGroup
 from shoal.search.service import MessageSearch, SearchAsked, SearchOutcome
 from shoal.search.tally import busiest
@@ -23,15 +25,15 @@ async def account(
     search: MessageSearch, casework: Casework, name: str, allow_missing: bool, at: float | None = None
 ) -> Account:
     """Of the person whom results call so, or a range that ends `at` that time. Or else of its last user who spoke."""
-    asked, meanings = SearchAsked(allow_missing=allow_missing, older=RECENT), Meanings(search)
+    asked, meanings = SearchAsked(allow_missing=allow_missing, older=RECENT, is_prompt=True), Meanings(search)
 
     async def of(name: str) -> SearchOutcome:
-        then = at and await _called(casework, as_shown(name), allow_missing, at)
+        then = at and await search.person_called(casework.settings.as_shown(name), at, allow_missing)
         return await search.find_by(then.shown if then else name, asked)
 
     found = await of(name)
     if not found.total and (meant := await meanings.name(name)) != name:
-        if await casework.has_nothing_on(Term("user", name)):
+        if await casework.has_nothing_on(Term.of_user(name, casework.settings)):
             found = await of(meant)
         else:  # somebody of just that name is known, although their messages have expired
             meanings.notes.clear()
@@ -39,7 +41,9 @@ async def account(
     if others := [each for each in found.users if each != person]:
         found = await search.find(asked._replace(people={person}))
     first, last = (found.newer[0].ts, found.older[0].ts) if found.total else (None, None)
-    groups, unreadable = await _groups_of(casework, person, allow_missing)
+    who = await search.person_called(person, None, allow_missing)
+    groups, unreadable = await _groups_of(casework, person, who)
+    notes = {person: NameNote(max(who.since, 0.0), tuple(found.names))}
     hours = max(last - first, SHORTEST_PACED_S) / HOUR_S if first and last and found.total > 1 else 1
 
     def while_seen(group: AccountGroup) -> AccountGroup:
@@ -67,30 +71,22 @@ async def account(
         groups=list(map(while_seen, groups)),
         unreadable=unreadable,
         recent=found.older,
+        standing=await casework.verdicts.standings(await casework.names.lineup_of(notes, math.ceil(found.end))),
+        made_groups=await or_none(casework.made.with_member(who)),
     )
 
 
-async def _called(casework: Casework, label: str, allow_missing: bool, end: float | None = None) -> Person:
-    try:
-        return await casework.names.person_called(label, end)
-    except RetryLater:
-        if not allow_missing:
-            raise
-        return Person(label, label)
-
-
-async def _groups_of(casework: Casework, person: str, allow_missing: bool) -> tuple[list[AccountGroup], list[int]]:
+async def _groups_of(casework: Casework, person: str, who: Person) -> tuple[list[AccountGroup], list[int]]:
     """Newest first, with the versions that could not be searched. An old one may mean somebody else by the name."""
-    who = await _called(casework, person, allow_missing)
     seen, unreadable, pages = dict[str, list[Match]](), list[int](), [None, AFTER_EVERY_LONG]
     while pages:
-        page = await casework.history.look_up(Term("user", person), pages.pop(), people={who})
+        page = await casework.history.look_up(Term.of_user(person, casework.settings), pages.pop(), people={who})
         for match in page.matches:
             if who.is_member(match.member, match.result.end):
                 seen.setdefault(match.current_id, []).append(match)
         unreadable += page.unreadable
         pages += filter(None, [page.next])
-    verdicts = {each.group: each.standing for each in await casework.decisions.verdicts_of(sorted(seen))}
+    verdicts = {each.group: each.standing for each in await casework.verdicts.verdicts_of(sorted(seen))}
 
     async def group(id_: str, matches: list[Match]) -> AccountGroup:
         last = max(matches, key=lambda each: (each.result.end, each.result.version))

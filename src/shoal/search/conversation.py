@@ -22,6 +22,7 @@ async def conversation(
         newer=around + 1,
         since=place,
         names_as_now=True,
+        is_prompt=True,
     )
     while True:
         first, last = await search.retained()

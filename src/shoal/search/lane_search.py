@@ -1,459 +1,311 @@
-"""Searches one lane, on a node of its crew.
+"""Searches one lane.
 
-Segments say which objects to scan, and the scan gives the keys of the records that match. All the records under those
-keys are then read, also from the objects around whose segments have them, and are counted a stretch of time at once.
+The row index answers for the messages that nothing has touched since it was made. The rest are counted from their
+records: those in the objects that it lacks, those whose keys such an object has too, and the page's.
 """
 
-import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
-from itertools import groupby
 from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
-import zstandard
+from msgspec.structs import replace
 
-from shoal.identity.name_table import NameTable
-from shoal.identity.twins import TwinLinks, far_spans
+from shoal.identity.name_table import NameTable, ResolvedNames
 from shoal.native import blobs
+from shoal.reading.objects import Hits, Sought, WantedKeys
+from shoal.reading.scan import USUAL_RECORD_BYTES, KeysAt, LaneScan, Snapshot, all_keys, keys_at
+from shoal.reading.steps import COUNTED_RECORD
+from shoal.reading.windows import SlotRun, within
 from shoal.records.caps import QUARTER_S
-from shoal.records.record import encode, stable_hash
+from shoal.records.record import stable_hash
 from shoal.records.reported import ReportedAlias
-from shoal.refresh.work.checkpoints import lanes_with_names_of
-from shoal.refresh.work.reading import Reader, Reading
 from shoal.refresh.work.scope import Scope
-from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, quarters_of, stretches_of
-from shoal.runtime.mapped import Mapped, MemoryFile
-from shoal.runtime.memory import memory_limit
-from shoal.runtime.tasks import few_at_a_time
-from shoal.search.clocks import Unmeasured
-from shoal.search.counting import RangeNames, TallyAsked, tally_of
-from shoal.search.coverage import LaneWindows, SlotRun
-from shoal.search.disputes import RECORD_TIMES, RecordTimes, aliased_unless_disputed, are_disputed, times_in
-from shoal.search.scanning import Extract, ObjectHits, Sought, WantedKeys, hits_in, hits_under, records_under
-from shoal.search.shared_keys import named_keys
-from shoal.search.steps import SearchSteps
+from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, stretches_of
+from shoal.search import indexed
+from shoal.search.counting import AlreadySummed, RangeNames, TallyAsked, tally_of
+from shoal.search.index import ODD, Lookup
+from shoal.search.indexed import BlockMatches, IndexRows
+from shoal.search.indexing import Block, BlockGone, RowIndex, own_slots
+from shoal.search.shared_keys import Suspects, named_keys
 from shoal.search.tally import MatchTally
-from shoal.windows.rows import by_slot
-from shoal.windows.seal.contents import Opened, digest_of, stored
-from shoal.windows.seal.sources import Source, StoredObject
-from shoal.windows.segments.planning import RUN_SLOTS, run_of
-from shoal.windows.segments.searching import SegmentSearch
-from shoal.windows.segments.terms import Numbers, Terms
-from shoal.windows.settings import Window
+from shoal.windows.seal.sources import Source
+from shoal.windows.segments.planning import run_of
+from shoal.windows.segments.terms import Numbers
 
 T = TypeVar("T")
-_UnderKeys = Callable[[WantedKeys, Iterable[Opened]], T]
 
-STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour of a full lane
-USUAL_RECORD_BYTES = 256
-STEP_BYTES = min(memory_limit() // 32, 256 << 20)  # of records that are read or counted at once
-USUAL_COMPRESSION = 4
-KEYS_FOR_A_RECORD = 100  # of an extract, which are checked in the time that one record takes
-MOST_LOOKED_UP = 2048  # keys in one run's segments. With more, too many of its objects would match by chance
+BLOCK_WORK = 100  # as much as scanning so many records
 
 
 class SearchPlan(msgspec.Struct, frozen=True, array_like=True):
     """What every lane is asked. A search for some people has all their `aliases`, and contested names' `speeches`.
 
-    No refresh has measured the clocks in the windows from `scope.measured_to` on.
+    Each lane gives only so many messages of each side as `lane_pages` says.
     """
 
     id: int
-    scope: Scope
-    links: TwinLinks
+    snapshot: Snapshot
     runs: list[SlotRun]
-    erasure_step: int
     sought: Sought
     asked: TallyAsked
+    lane_pages: tuple[int, int]
     aliases: list[ReportedAlias] | None = None
     speeches: list[tuple[str, float]] = []
 
-
-class KeysAt(NamedTuple):
-    """The keys of some matches, whose times are in the slots from `first` to `last`."""
-
-    first: int
-    last: int
-    keys: bytes
-
-    @classmethod
-    def merged(cls, parts: Iterable["KeysAt"]) -> list["KeysAt"]:
-        alike = groupby(sorted(parts), lambda each: each[:2])
-        return [cls(first, last, b"".join(each.keys for each in some)) for (first, last), some in alike]
-
-    def share(self, number: int, shares: int) -> "KeysAt":
-        keys = np.frombuffer(self.keys, np.uint64)
-        return self._replace(keys=keys[keys % np.uint64(shares) == number].tobytes())
-
-
-class SourceHits(NamedTuple):
-    source: Source
-    found: ObjectHits
-
     @property
-    def keys(self) -> KeysAt:
-        return KeysAt(self.source.first, self.source.last, self.found.keys.tobytes())
+    def scope(self) -> Scope:
+        return self.snapshot.scope
 
-    def under(self, wanted: WantedKeys) -> "SourceHits":
-        own, names, nbytes, _ = self.found
-        rows = np.flatnonzero(wanted.has(own))
-        return self._replace(found=ObjectHits(own[rows], names[rows], nbytes * len(rows) // len(own)))
+
+class _Matches(NamedTuple):
+    """The `rows` of the index, the `hits` in the objects that it lacks, and the blocks that are only `summed`."""
+
+    rows: IndexRows
+    hits: dict[Source, Hits]
+    summed: list[BlockMatches]
 
 
 class LaneSearch:
-    """The lane `may_share` a person with another if it has any alias, or the lanes have grown."""
+    """`take_room` is told how many matches it is about to hold, and may raise."""
 
-    def __init__(
-        self,
-        plan: SearchPlan,
-        lane: int,
-        windows: LaneWindows,
-        reader: Reader,
-        segments: SegmentSearch,
-        steps: SearchSteps,
-    ) -> None:
-        self._plan, self.lane, self._windows, self._reader = plan, lane, windows, reader
-        self._segments, self._steps, self._settings = segments, steps, reader.calendar.settings
-        self._hits, self._open, self._in_open = list[SourceHits](), list[Source](), dict[str, bytes]()
+    def __init__(self, plan: SearchPlan, scan: LaneScan, index: RowIndex) -> None:
+        self._plan, self.scan, self._index, self._settings = plan, scan, index, scan.settings
+        self._asked = replace(plan.asked, pages=plan.lane_pages)
         self._names = RangeNames(NameTable(plan.aliases or ()), plan.scope, self._settings, plan.speeches)
-        self._late_aliases = NameTable()
-        self._aliases: NameTable | None = None
-        self._copies, self.may_share, self.unmeasured = list[SourceHits](), False, Unmeasured()
-        self._extracts, self._times = dict[Source, Mapped[Extract]](), list[RecordTimes]()
+        self._blocks, self._unseen, self._fresh = list[BlockMatches](), list[Source](), list[Source]()
+        names, first = plan.sought.names, scan.windows.slots.start
+        own = self._settings.names_by_lane(names, first).get(scan.lane) if names else None
+        self._may_match = not names or bool(own)
+        self._lookup = Lookup.of(replace(plan.sought, names=frozenset(own)) if own else plan.sought)
+        self.take_room: Callable[[int], None] = lambda _: None
+
+    async def begin(self, resolved: ResolvedNames) -> None:
+        """A search for some people reads nothing in the lanes that have none of their names."""
+        if self._may_match:
+            await self.scan.read_open()
+            if self._plan.aliases is None:
+                self._names = RangeNames(await self.scan.aliases(), self._plan.scope, self._settings, (), resolved)
+            await self._choose_blocks()
 
     @property
-    def keys(self) -> list[KeysAt]:
-        return [each.keys for each in self._hits]
+    def late_digest(self) -> int:
+        """Of what it has from open windows, which alone may differ between two searches of the lane by one plan."""
+        digests = sorted(each.objects[0].digest for each in self.scan.open)
+        return stable_hash(repr((digests, sorted(map(repr, self.scan.late.aliases)))))
 
-    async def find(self, take_room: Callable[[int], None]) -> Numbers:
-        """Scans for the matches, and returns their `named_keys`. `take_room` is told of each few, and may raise."""
-        sought, windows = self._plan.sought, self._windows
-        await windows.find()
-        await self._reader.add_open(late := Reading[None, None](), self.lane, self._plan.scope)
-        self._open += self._open_sources(late)
-        self.unmeasured, self._late_aliases = await self._unmeasured(late), NameTable(late.aliases)
-        if self._lacks_the_names():
-            return np.empty(0, np.uint64)
-        if terms := sought.terms():
-            among_them = windows.slots, [windows.slots], windows.missing, terms[1:]
-            sources = await self._segments.sources_with(self.lane, terms[0], *among_them)
-        else:
-            sources = await windows.sources(windows.stretches)
-
-        def keep(some: list[Source], found: list[ObjectHits]) -> None:
-            take_room(sum(len(each.keys) for each in found))
-            self._hits += (hits := [each for each in map(SourceHits, some, found) if len(each.found.keys)])
-            self._extracts.update((source, own.extract) for source, own in hits if own.extract)
-
-        def scan(some: list[Source]) -> Callable[[Iterable[bytes]], list[ObjectHits]]:
-            return partial(hits_in, sought, file=self._steps.file_for_extracts(_records(some)))
-
-        await self._read(_within([*sources, *self._open], windows.stretches), scan, keep)
-        if self._plan.aliases is None and (self._hits or sought.phrases):
-            self._names = await self._own_names()
-        self.may_share = self._has_grown() or self._names.has_any
-        return await self._named(self._hits)
-
-    async def find_copies(self, matches: list[KeysAt]) -> tuple[bytes, list[Window]]:
-        """The `named_keys` of all its records under the keys of any lanes' matches, and the windows that it misses."""
-
-        def keep(some: list[Source], found: list[ObjectHits]) -> None:
-            copies.extend(each for each in map(SourceHits, some, found) if len(each.found.keys))
-
-        copies = list[SourceHits]()
-        if not self._lacks_the_names():
-            await self._read_under(_all_of(matches), await self._holding(matches, self._hits), hits_under, keep)
-        self._copies += await asyncio.to_thread(_but_for, self._hits, copies)
-        return (await self._named(copies)).tobytes(), self._windows.lacked
-
-    async def aliased_times(self, slots: list[range], kept: dict[str, RecordTimes], most_bytes: int) -> bytes | None:
-        """As `aliased_unless_disputed`, or None if these slots have too many records.
-
-        The times of their objects replace those that were `kept`, so that the next search reads only new ones.
-        """
-        sources = [*await self._windows.sources(slots), *_within(self._open, slots)]
-        if _records(sources) * RECORD_TIMES.itemsize > most_bytes:
-            return None
-        times = {digest: kept[digest] for each in sources if (digest := each.objects[0].digest) in kept}
-
-        def keep(some: list[Source], found: list[RecordTimes]) -> None:
-            times.update(zip((each.objects[0].digest for each in some), found, strict=True))
-
-        await self._read([each for each in sources if each.objects[0].digest not in times], lambda _: times_in, keep)
-        kept.clear()
-        kept.update(times)
-        self._times, names = list(times.values()), await self._own_names()
-        work = partial(aliased_unless_disputed, self._times, None if self._has_grown() else names)
-        return None if self._windows.lacked else await self._steps.run_in_turn(work, self._times_as_records())
-
-    async def disputes(self, aliased: bytes) -> bool:
-        records = self._times_as_records() + len(aliased) // RECORD_TIMES.itemsize // KEYS_FOR_A_RECORD
-        return await self._steps.run_in_turn(partial(are_disputed, self._times, aliased), records)
-
-    def _times_as_records(self) -> int:
-        return sum(map(len, self._times)) // KEYS_FOR_A_RECORD
-
-    async def _own_names(self) -> RangeNames:
-        if self._aliases is None:
-            self._aliases = NameTable.joined([await self._own_aliases(), self._late_aliases])
-        return RangeNames(self._aliases, self._plan.scope, self._settings, self._plan.speeches)
-
-    async def _unmeasured(self, late: Reading[None, None]) -> Unmeasured:
-        window_s, windows = self._settings.window_s, self._windows
-        sources = [*await windows.sources(windows.stretches, self._plan.scope.measured_to // window_s), *self._open]
-        quarters = {at for each in sources for at in quarters_of(each.first * window_s, (each.last + 1) * window_s)}
-        quarters.update(int(each.ts // QUARTER_S) for each in late.aliases)
-        inputs = *(each.objects[0].digest for each in sources), *map(repr, late.aliases)
-        return Unmeasured(quarters, sum(map(stable_hash, inputs)) % 2**64)
-
-    def _lacks_the_names(self) -> bool:
-        names = self._plan.sought.names
-        return bool(names and self.lane not in self._settings.names_by_lane(names, self._windows.slots.start))
+    @property
+    def may_share(self) -> bool:
+        """Whether any of its names may be of a person who also has one in another lane."""
+        return self._has_grown() or self._names.has_any
 
     def _has_grown(self) -> bool:
-        return len(self._settings.lanes_between(self._windows.slots.start)) > 1
+        return len(self._settings.lanes_between(self.scan.windows.slots.start)) > 1
 
-    async def _named(self, hits: list[SourceHits]) -> Numbers:
-        if not (found := [each.found for each in hits]):
-            return np.empty(0, np.uint64)
-        work = partial(named_keys, found, None if self._has_grown() else self._names)
-        return await self._steps.run_in_turn(work, sum(len(each.keys) for each in found))
-
-    def _open_sources(self, late: Reading[None, None]) -> Iterator[Source]:
-        """The late records that wait in open windows, as if each slot's were an object."""
-        settings = self._settings
-        self._windows.missing.update(settings.slot(each.start) for each in late.windows if each.state == "missing")
-        records = b"".join(part for each in late.late for part in (*map(encode, each.stamps), each.blob))
-        for slot, blob in by_slot(records, settings.window_s).items() if records else ():
-            sealed = stored(Window(self.lane, -slot), blobs.ordered(blob), is_kept=False)
-            self._in_open[digest := digest_of(sealed)] = sealed
-            yield Source(self.lane, slot, slot, slot, blobs.count([blob]), (StoredObject(digest, ()),))
-
-    async def _own_aliases(self) -> NameTable:
-        """Where the lanes have grown, some of its names' are in other lanes."""
-        settings, windows, tables = self._settings, self._windows, list[NameTable]()
-        slots = range(settings.first_alias_slot(self._plan.scope.since), windows.slots.stop)
-        cuts = {settings.lanes_in(each.source.slot): each.source.slot for each in self._hits}.values()
-        for lane in {
-            lane for slot in (*cuts, slots[-1]) for lane in lanes_with_names_of(self.lane, slot, slots, settings)
-        }:
-            table, gaps = await self._reader.aliases.unless_lost(
-                lane, slots, windows.missing if lane == self.lane else ()
+    async def _choose_blocks(self) -> None:
+        """An object is `fresh` if no block stands for its time, or if it is `unseen` by one that it may bear on."""
+        scan, scope, window_s = self.scan, self._plan.scope, self._settings.window_s
+        blocks = [] if self._plan.sought.rooms_alike else self._index.usable(scan)
+        saved_from = min((each.through for each in blocks), default=scan.windows.slots.stop)
+        newer, unseen = await scan.windows.sources(scan.windows.stretches, saved_from), dict[Source, None]()
+        late = within(scan.open, scan.windows.stretches)
+        self._blocks = []
+        for block in blocks:
+            own = [
+                e
+                for e in (*late, *(e for e in newer if e.slot >= block.through))
+                if any(map(e.overlaps, block.header.slots))
+            ]
+            unseen |= dict.fromkeys(own)
+            self._blocks.append(
+                BlockMatches(block.reader(), block.run.start * window_s, block.run.stop * window_s, not own)
             )
-            windows.lack(Window(lane, settings.slot(gap.start)) for gap in gaps)
-            tables.append(table)
-        return NameTable.joined(tables)
+        bare = [gap for slots in scan.windows.stretches for gap in _gaps(slots, blocks)]
+        inside = ((max(gap.start * window_s, scope.start), min(gap.stop * window_s, scope.end)) for gap in bare)
+        parts = (replace(scope, start=start, end=end) for start, end in inside if start < end)
+        stamped = [slots for part in parts for slots in own_slots(part, self._settings)]
+        self._unseen = list(unseen)
+        self._fresh = list(unseen | dict.fromkeys([*late, *await scan.sources([*bare, *stamped])]))
 
-    async def tally(self) -> MatchTally:
-        return await self._count(self._hits, lambda _: None)
+    async def _with_sound_blocks(self, read: Callable[[], Awaitable[T]]) -> T:
+        """It begins again if a block has gone, or if a window that one may have read turns out to be missing."""
+        while True:
+            missing = set(self.scan.windows.missing)
+            try:
+                found = await read()
+            except BlockGone as error:
+                await self._index.drop(str(error))
+            else:
+                if missing == self.scan.windows.missing or not self._blocks:
+                    return found
+            await self._choose_blocks()
 
-    async def recount(self, keys: Numbers) -> tuple[bytes, MatchTally]:
-        """The records under these keys, and their part of the tally. For that, it reads the same objects again."""
-        hits, copies = await asyncio.to_thread(lambda: (_under(keys, self._hits), _under(keys, self._copies)))
-        records = set[bytes]()  # stretches overlap
-        tally = await self._count(hits, lambda parts: records.update(blobs.split(_joined(parts))))
-        sources = [each.source for each in copies]
-        await self._read_under(keys, sources, records_under, lambda _, blob: records.update(blobs.split(blob)))
-        return b"".join(records), tally
+    async def tally(self, most_suspects: int) -> tuple[MatchTally, Suspects | None, int]:
+        """With the suspects, unless there are too many matches or some are only summed, and a bound on the matches."""
 
-    async def _count(self, hits: list[SourceHits], on_read: Callable[[list[Mapped[bytes]]], None]) -> MatchTally:
-        asked, whole = self._plan.asked, MatchTally()
-        for stretch in self._stretches():
-            sought = stretch.stretches(self._settings)
-            for own in _in_parts([each for each in hits if any(map(each.source.overlaps, sought))]):
-                on_read(parts := await self._with_copies(own, sought, file := MemoryFile()))
-                work = partial(_added, whole, parts, asked, stretch, self._names)
-                whole = await self._steps.run_in_turn(work, len(whole.speakers) + file.nbytes // USUAL_RECORD_BYTES)
-        return whole
+        async def read() -> tuple[MatchTally, Suspects | None, int]:
+            found = await self._matches(self._blocks, self._fresh, may_sum=not self._plan.aliases)
+            number = len(found.rows.ts) + sum(len(each.keys) for each in found.hits.values())
+            suspects = None if found.summed or number > most_suspects else await self._suspects(found)
+            return await self._tally(found), suspects, number + sum(each.most for each in found.summed)
 
-    def _stretches(self) -> list[Scope]:
+        return await self._with_sound_blocks(read) if self._may_match else (MatchTally(), Suspects(), 0)
+
+    async def suspects(self, slots: range) -> Suspects:
+        """Those of these slots."""
+
+        async def read() -> Suspects:
+            spans = (
+                [slots]
+                if self._plan.sought.may_miss_copies
+                else self.scan.around([KeysAt(slots.start, slots[-1], b"")])
+            )
+            found = await self._suspects(await self._matches(self._blocks_in(spans), within(self._fresh, spans), False))
+            return replace(found, keys=[each for each in found.keys if each.first in slots])
+
+        return await self._with_sound_blocks(read)
+
+    async def names_under(self, keys: list[KeysAt]) -> Numbers:
+        """The `named_keys` of all its records under the keys of any lanes' matches."""
+
+        async def read() -> Numbers:
+            near = defaultdict[range, list[KeysAt]](list)
+            for each in keys if self._blocks else ():
+                for run in {run_of(slot) for slots in self.scan.around([each]) for slot in (*slots[::8], slots[-1])}:
+                    near[run].append(each)
+            work = partial(_named_under, self._blocks_in(list(near)), near, self._settings.window_s)
+            scanned = await self.scan.hits_under(keys, within(self._fresh, self.scan.around(keys)))
+            work = partial(work, list(scanned.values()), None if self._has_grown() else self._names)
+            return await self.scan.steps.run_in_turn(work, len(all_keys(keys)) + BLOCK_WORK * len(near))
+
+        return await self._with_sound_blocks(read) if self._may_match else Hits().keys
+
+    async def recount(self, keys: list[KeysAt]) -> tuple[bytes, MatchTally]:
+        """The records under these keys, and their part of the tally."""
+
+        async def read() -> tuple[bytes, MatchTally]:
+            spans, wanted = self.scan.around(keys), WantedKeys(all_keys(keys))
+            rows, hits, _ = await self._matches(self._blocks_in(spans), within(self._fresh, spans), may_sum=False)
+            hits = {source: each.take(wanted.has(each.keys)) for source, each in hits.items()}
+            tally = await self._tally(_Matches(rows.take(wanted.has(rows.keys)), hits, []))
+            return b"".join([each async for each in self.scan.records_under(keys, self.scan.windows.stretches)]), tally
+
+        return await self._with_sound_blocks(read)
+
+    def _blocks_in(self, spans: list[range]) -> list[BlockMatches]:
+        window_s = self._settings.window_s
+        times = [(each.start * window_s, each.stop * window_s) for each in set(spans)]
+        return [each for each in self._blocks if any(since < each.end and each.start < until for since, until in times)]
+
+    async def _matches(self, blocks: list[BlockMatches], fresh: list[Source], may_sum: bool) -> _Matches:
+        steps, summed = self.scan.steps, list[BlockMatches]()
+        if blocks:
+            blocks = await steps.run_in_turn(
+                partial(indexed.with_postings, blocks, self._lookup), BLOCK_WORK * len(blocks)
+            )
+            blocks, summed = indexed.parted(blocks, self._lookup, self._asked) if may_sum else (blocks, summed)
+        self.take_room(most := sum(each.most for each in blocks))
+        read = partial(indexed.matching_rows, blocks, bool(self._asked.people))
+        rows = await steps.run_in_turn(read, 2 * most + BLOCK_WORK * len(blocks)) if blocks else read()
+        return _Matches(rows, await self.scan.hits(self._plan.sought, fresh, self.take_room), summed)
+
+    async def _suspects(self, found: _Matches) -> Suspects:
+        if not (len(found.rows.ts) or found.hits):
+            return Suspects()
+        if self._plan.sought.may_miss_copies:
+            work = partial(_all_suspects, found.rows, found.hits)
+        else:
+            work = partial(_aliased_suspects, self.scan.lane, None if self._has_grown() else self._names, *found[:2])
+        return await self.scan.steps.run_in_turn(partial(work, self._settings.window_s), len(found.rows.ts))
+
+    async def _tally(self, found: _Matches) -> MatchTally:
+        (rows, hits, summed), steps, window_s = found, self.scan.steps, self._settings.window_s
+        recounted, parts = keys_at(hits), list[MatchTally]()
+        if len(rows.ts) or summed:
+            unsettled = rows.keys_at(~rows.is_settled, window_s)
+            recounted += keys_at(await self.scan.hits_under(unsettled, self._unseen)) if unsettled else []
+            work = partial(_indexed, rows, summed, all_keys(recounted), self._lookup.is_exact, self._asked, self._names)
+            parts, more = await steps.run_in_turn(partial(work, window_s), len(rows.ts) + BLOCK_WORK * len(summed))
+            recounted += more
+        whole, is_odd = MatchTally(), rows.flagged & ODD > 0
+        skipped = AlreadySummed(tuple((e.start, e.end) for e in summed)).but_for(rows.keys[is_odd], rows.ts[is_odd])
+        for stretch in self._stretches(recounted):
+            spans = stretch.stretches(self._settings)
+            own = [each for each in recounted if any(it.start <= each.last and each.first < it.stop for it in spans)]
+            async for blob in self.scan.records_under(own, spans):
+                step = partial(_added, [whole, *parts], blob, self._asked, stretch, self._names, skipped)
+                records = max(blobs.count([blob]), len(blob) // USUAL_RECORD_BYTES)
+                whole, parts = await steps.run_in_turn(step, len(whole.speakers) + COUNTED_RECORD * records), []
+        return MatchTally.merged([whole, *parts], self._asked.pages) if parts else whole
+
+    def _stretches(self, keys: list[KeysAt]) -> list[Scope]:
         weights, scope = Counter[int](), self._plan.scope
-        for source, found in self._hits:
-            weight = max(len(found.keys), found.nbytes // USUAL_RECORD_BYTES)
-            weights[source.last * self._settings.window_s // QUARTER_S] += weight
+        for each in keys:
+            weights[each.last * self._settings.window_s // QUARTER_S] += len(each.numbers)
         if weights.total() <= STRETCH_RECORDS:
             return [scope]
-        return stretches_of(scope, RangeSurvey(weights), self._plan.links, self._settings)
-
-    async def _with_copies(self, hits: list[SourceHits], sought: list[range], file: MemoryFile) -> list[Mapped[bytes]]:
-        """Every record under the keys of these hits. Without phrases, a copy is itself a hit."""
-        keys, parts = np.concatenate([each.found.keys for each in hits]), list[Mapped[bytes]]()
-        sources = [each.source for each in hits]
-        if self._plan.sought.phrases:
-            sources = _within(await self._holding([each.keys for each in hits], hits), sought)
-        nbytes = sum(each.found.nbytes for each in hits)
-        await self._read_under(keys, sources, partial(_written, file), lambda _, part: parts.append(part), nbytes)
-        return parts
-
-    async def _holding(self, matches: list[KeysAt], known: list[SourceHits]) -> list[Source]:
-        """The objects that may have copies of these matches. Those of the `known` hits need no look-up."""
-        by_run, spans = await asyncio.to_thread(self._around, matches)
-        found, unknown = {each.source for each in known}, defaultdict[range, set[Source]](set)
-        for source in set(_within(await self._windows.sources(spans), self._windows.stretches)) - found:
-            unknown[run_of(source.slot)].add(source)
-        for run, sources in unknown.items():
-            times = {run for each in sources for run in _runs_in(range(each.first, each.last + 1))}
-            if len(keys := _all_of(each for time in times for each in by_run[time])) <= MOST_LOOKED_UP:
-                others = set(run).difference(each.slot for each in sources)
-                having = self._segments.objects_with(self.lane, Terms(keys=keys), run, others)
-                digests = {each.digest async for some in having for each in some}
-                sources = {each for each in sources if each.objects[0].digest in digests}
-            found |= sources
-        return [*found, *_within(_within(self._open, spans), self._windows.stretches)]
-
-    def _around(self, matches: list[KeysAt]) -> tuple[dict[range, list[KeysAt]], list[range]]:
-        """Where the counting rules look for copies: the matches for each run of slots, and all of the slots."""
-        plan, horizon_s, window_s = self._plan, self._settings.longest_horizon_s, self._settings.window_s
-        by_run, spans = defaultdict[range, list[KeysAt]](list), list[range]()
-        for each in matches:
-            start, end = each.first * window_s, (each.last + 1) * window_s
-            far = far_spans(start, end, plan.links, plan.scope.clocks, horizon_s)
-            spans += (own := [self._settings.slots(*span) for span in ((start - horizon_s, end + horizon_s), *far)])
-            for run in {run for slots in own for run in _runs_in(slots)}:
-                by_run[run].append(each)
-        return by_run, spans
-
-    async def _read_under(
-        self,
-        keys: Numbers,
-        sources: list[Source],
-        scan: _UnderKeys[T],
-        keep: Callable[[list[Source], T], None],
-        nbytes: int = 0,
-    ) -> None:
-        """From the objects' extracts, as far as those have all the records under the keys, which take `nbytes`."""
-        unread = set(sources)
-        if extracts := {each: self._extracts[each] for each in unread & self._extracts.keys()}:
-            work, records = partial(_in_extracts, keys, extracts, scan), _records(list(extracts)) // KEYS_FOR_A_RECORD
-            done, found = await self._steps.run_in_turn(work, max(len(keys), nbytes // USUAL_RECORD_BYTES) + records)
-            keep(done, found)
-            unread.difference_update(done)
-        await self._read(list(unread), lambda _: partial(_in_objects, keys, scan), keep)
-
-    async def _read(
-        self,
-        sources: list[Source],
-        scan_for: Callable[[list[Source]], Callable[[Iterable[bytes]], T]],
-        keep: Callable[[list[Source], T], None],
-    ) -> None:
-        """Each object once, a step's worth at a time. The window of one that no node can give is missing."""
-
-        async def read(some: list[Source]) -> None:
-            unread, (first,) = {each.objects[0].digest: each for each in some}, some[0].objects
-            found = {unread.pop(digest): self._in_open[digest] for digest in unread.keys() & self._in_open.keys()}
-            async with self._steps.turn(_records(some)):
-                async for more in self._reader.objects.fetch_many(list(unread), first.holders, self.lane):
-                    found.update((unread.pop(digest), blob) for digest, blob in more.items())
-                    if sum(map(_unpacked_bytes, found.values())) >= STEP_BYTES:
-                        await scan(found)
-                await scan(found)
-            self._windows.missing.update(each.slot for each in unread.values())
-
-        async def scan(found: dict[Source, bytes]) -> None:
-            """Takes them out as it goes. A few records may be very long, so their bytes count too."""
-            while found:
-                step, nbytes = dict[Source, bytes](), 0
-                while found and nbytes < STEP_BYTES:
-                    source, blob = found.popitem()
-                    step[source], nbytes = blob, nbytes + _unpacked_bytes(blob)
-                records = max(_records(some := list(step)), nbytes // USUAL_RECORD_BYTES)
-                keep(some, await self._steps.run(partial(scan_for(some), list(step.values())), records))
-
-        await few_at_a_time(read, _in_steps(sources), self._steps.cores)
+        return stretches_of(scope, RangeSurvey(weights), self._plan.snapshot.links, self._settings)
 
 
-def _within(sources: list[Source], spans: Sequence[range]) -> list[Source]:
-    return [each for each in sources if any(map(each.overlaps, spans))]
+def _gaps(slots: range, blocks: list[Block]) -> Iterator[range]:
+    first = slots.start
+    for run in (*(each.run for each in blocks), range(slots.stop, slots.stop)):
+        if gap := range(first, min(run.start, slots.stop)):
+            yield gap
+        first = max(first, run.stop)
 
 
-def _runs_in(slots: range) -> Iterator[range]:
-    return map(run_of, range(run_of(slots.start).start, slots.stop, RUN_SLOTS))
+def _indexed(
+    rows: IndexRows,
+    summed: list[BlockMatches],
+    recounted: Numbers,
+    is_exact: bool,
+    asked: TallyAsked,
+    names: RangeNames,
+    window_s: int,
+) -> tuple[list[MatchTally], list[KeysAt]]:
+    tally, is_doubtful = indexed.rows_tally(rows, recounted, is_exact, asked, names, summed)
+    return [tally, *([indexed.summed_tally(summed, asked, names)] if summed else [])], rows.keys_at(
+        is_doubtful, window_s
+    )
 
 
-def _all_of(matches: Iterable[KeysAt]) -> Numbers:
-    return np.frombuffer(b"".join(each.keys for each in matches), np.uint64)
+def _all_suspects(rows: IndexRows, hits: dict[Source, Hits], window_s: int) -> Suspects:
+    return Suspects(KeysAt.merged([*rows.keys_at(np.ones(len(rows.ts), np.bool_), window_s), *keys_at(hits)]))
 
 
-def _under(keys: Numbers, hits: list[SourceHits]) -> list[SourceHits]:
-    wanted = WantedKeys(keys)
-    return [some for each in hits if len((some := each.under(wanted)).found.keys)]
+def _aliased_suspects(
+    lane: int, names: RangeNames | None, rows: IndexRows, hits: dict[Source, Hits], window_s: int
+) -> Suspects:
+    """Without `names`, any may be aliased."""
+    every = Hits.joined([own := rows.hits(), *hits.values()])
+    aliased = WantedKeys(names.aliased_among(every.names) if names else every.names)
+    scanned = {source: each.take(aliased.has(each.names)) for source, each in hits.items()}
+    keys = KeysAt.merged([*rows.keys_at(aliased.has(own.names), window_s), *keys_at(scanned)])
+    return Suspects(keys, {lane: named_keys(every, names).tobytes()})
 
 
-def _but_for(hits: list[SourceHits], copies: list[SourceHits]) -> list[SourceHits]:
-    """The copies whose keys do not match in their own objects."""
-    known = {source: found.keys for source, found in hits}
-    unknown = ((each, np.setdiff1d(each.found.keys, known.get(each.source, each.found.keys[:0]))) for each in copies)
-    return [each.under(WantedKeys(keys)) for each, keys in unknown if len(keys)]
+def _named_under(
+    blocks: list[BlockMatches],
+    near: dict[range, list[KeysAt]],
+    window_s: int,
+    scanned: list[Hits],
+    names: RangeNames | None,
+) -> Numbers:
+    wanted = dict[tuple[range, ...], WantedKeys]()
 
+    def keys_for(block: BlockMatches) -> WantedKeys:
+        runs = tuple(dict.fromkeys(map(run_of, range(block.start // window_s, block.end // window_s))))
+        if runs not in wanted:
+            wanted[runs] = WantedKeys(all_keys({each for run in runs for each in near.get(run, ())}))
+        return wanted[runs]
 
-def _in_parts(hits: list[SourceHits]) -> Iterator[list[SourceHits]]:
-    """All the hits under a key are in one part."""
-    parts = sum(each.found.nbytes for each in hits) // STEP_BYTES + 1
-    if parts == 1:
-        yield from filter(None, [hits])
-        return
-    keys = np.concatenate([each.found.keys for each in hits])
-    for part in range(parts):
-        if len(some := keys[keys % np.uint64(parts) == part]):
-            yield _under(some, hits)
-
-
-def _unpacked_bytes(stored: bytes) -> int:
-    return max(zstandard.frame_content_size(stored), USUAL_COMPRESSION * len(stored))
-
-
-def _records(sources: list[Source]) -> int:
-    """An object that does not say how many it has may be large."""
-    return sum(each.records or STEP_RECORDS for each in sources)
-
-
-def _in_steps(sources: list[Source]) -> Iterator[list[Source]]:
-    """The objects of a step have the same holders."""
-
-    def holders(source: Source) -> list[str]:
-        return sorted(source.objects[0].holders)
-
-    once = {each.objects[0].digest: each for each in sources}
-    for _, alike in groupby(sorted(once.values(), key=lambda each: (holders(each), each.first)), holders):
-        step, records = list[Source](), 0
-        for source in alike:
-            if records >= STEP_RECORDS:
-                yield step
-                step, records = [], 0
-            step.append(source)
-            records += _records([source])
-        yield step
-
-
-def _in_extracts(keys: Numbers, extracts: dict[Source, Mapped[Extract]], scan: _UnderKeys[T]) -> tuple[list[Source], T]:
-    """With the sources whose extracts would do."""
-    wanted, done = WantedKeys(keys), list[Source]()
-
-    def whole() -> Iterator[Opened]:
-        for source, mapped in extracts.items():
-            if not wanted.has((extract := mapped.read()).other_keys).any():
-                done.append(source)
-                yield extract.opened()
-
-    return done, scan(wanted, whole())
-
-
-def _in_objects(keys: Numbers, scan: _UnderKeys[T], objects: Iterable[bytes]) -> T:
-    return scan(WantedKeys(keys), map(Opened.of, objects))
-
-
-def _written(file: MemoryFile, wanted: WantedKeys, objects: Iterable[Opened]) -> Mapped[bytes]:
-    return file.add(records_under(wanted, objects))
-
-
-def _joined(parts: list[Mapped[bytes]]) -> bytes:
-    return b"".join(part.read()[:] for part in parts)
+    return named_keys(Hits.joined([indexed.hits_under([(each, keys_for(each)) for each in blocks]), *scanned]), names)
 
 
 def _added(
-    so_far: MatchTally, parts: list[Mapped[bytes]], asked: TallyAsked, stretch: Scope, names: RangeNames
+    so_far: list[MatchTally], blob: bytes, asked: TallyAsked, stretch: Scope, names: RangeNames, skipped: AlreadySummed
 ) -> MatchTally:
-    return MatchTally.merged([so_far, tally_of(_joined(parts), asked, stretch, names)], asked.pages)
+    return MatchTally.merged([*so_far, tally_of(blob, asked, stretch, names, skipped)], asked.pages)

@@ -19,6 +19,7 @@ class SearchedPeople:
     def __init__(self, survey: Survey, scope: Scope, settings: Settings, allow_missing: bool) -> None:
         self._survey, self._scope, self._settings, self._allow_missing = survey, scope, settings, allow_missing
         self.are_unread, self.speeches = False, list[tuple[str, float]]()
+        self.other_holders = set[str]()  # of the names that `names_of` was asked for
 
     async def including(self, names: Set[str]) -> RangeNames:
         """With the aliases of these names, and of all that were asked for before."""
@@ -41,6 +42,7 @@ class SearchedPeople:
         while own != asked:
             holders = await asyncio.to_thread((await self.including(asked := own)).holders)
             own = own | {name for name, person in holders if person in people}
+        self.other_holders = {person for name, person in holders if name in people} - people
         others = own | {person for name, person in holders if name in own}
         return own, own | {name for name, person in holders if person in others}
 

@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from shoal.records.facts import Facts
 from shoal.records.record import Message, stable_hash
 
 K = TypeVar("K", int, str)
@@ -54,6 +55,7 @@ class PageEntry(msgspec.Struct, array_like=True):
     message: Message
     key: int
     speaker: NameInUse
+    facts: Facts = Facts()  # of all its copies
 
     @property
     def place(self) -> PagePlace:
@@ -88,8 +90,7 @@ class PageSide(msgspec.Struct, array_like=True):
 class MatchTally(msgspec.Struct, array_like=True):
     """`bins` counts by each bin's start. The `unsure` keys have messages that other lanes' aliases may make one.
 
-    No record after `timed_to` could count otherwise by another table of clocks. If it `has_texts_beyond` the range, one
-    of those may be an edit or a copy, which also goes by whether the clocks there have been measured.
+    The bins are at least `bin_s` wide, even if narrower ones were asked for.
     """
 
     bins: dict[int, int] = {}
@@ -100,8 +101,7 @@ class MatchTally(msgspec.Struct, array_like=True):
     after: PageSide = msgspec.field(default_factory=PageSide)
     unsure: list[int] = []
     is_capped: bool = False
-    timed_to: float = -math.inf
-    has_texts_beyond: bool = False
+    bin_s: int = 1
 
     @classmethod
     def merged(cls, parts: Sequence["MatchTally"], pages: tuple[int, int]) -> "MatchTally":
@@ -109,8 +109,9 @@ class MatchTally(msgspec.Struct, array_like=True):
         for speaker, count in (each for part in parts for each in part.speakers):
             times[spell := speaker[:2]] = speaker
             speakers[spell] += count
+        bin_s = max((part.bin_s for part in parts), default=1)
         return cls(
-            _added(part.bins for part in parts),
+            _added(part.bins if part.bin_s == bin_s else _widened(part.bins, bin_s) for part in parts),
             [(times[spell], count) for spell, count in speakers.items() if count > 0],
             _added(part.rooms for part in parts),
             _added(part.nicks for part in parts),
@@ -118,8 +119,7 @@ class MatchTally(msgspec.Struct, array_like=True):
             PageSide.merged([part.after for part in parts], pages[1], is_back=False),
             [key for part in parts for key in part.unsure],
             any(part.is_capped for part in parts),
-            max((part.timed_to for part in parts), default=-math.inf),
-            any(part.has_texts_beyond for part in parts),
+            bin_s,
         )
 
     def negated(self) -> "MatchTally":
@@ -145,6 +145,13 @@ def _added(parts: Iterable[Mapping[K, int]]) -> dict[K, int]:
     for part in parts:
         whole.update(part)
     return dict(+whole)
+
+
+def _widened(bins: Mapping[int, int], bin_s: int) -> dict[int, int]:
+    wide = Counter[int]()
+    for start, count in bins.items():
+        wide[start // bin_s * bin_s] += count
+    return wide
 
 
 def _negated(counts: Mapping[K, int]) -> dict[K, int]:

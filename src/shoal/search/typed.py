@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import product
 
 from msgspec.structs import replace
 
-from shoal.casework.readings import name_readings, room_readings, was_read_as
-from shoal.records.phrases import Phrase
+from shoal.records.readings import name_readings, room_readings, rooms_like, was_read_as
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.tasks import PASSING
@@ -17,6 +17,8 @@ from shoal.search.service import MessageSearch, SearchAsked, SearchOutcome
 
 RECENT_S = 900  # a busy room is found there, which spares counting all its messages
 ROOMS_PATIENCE_S = 8.0
+_ANY = SearchAsked(older=1, is_prompt=True)
+_CANNOT_SEARCH = *PASSING, NotSealed, NotRetained, TooLarge
 
 
 class Meanings:
@@ -25,16 +27,13 @@ class Meanings:
     def __init__(self, search: MessageSearch) -> None:
         self._search, self.notes = search, list[str]()
 
-    async def result(self, asked: SearchAsked, user: str | None, mended: tuple[Phrase, ...]) -> SearchResult:
-        """`mended` are its phrases with any broken link made whole. Spammers break links too, so those go second."""
+    async def result(self, asked: SearchAsked, user: str | None) -> SearchResult:
         if not (found := await self._search.result(asked, user)).total:
             room, who = asked.room and await self.room(asked.room), user and await self.name(user)
             if (room, who) != (asked.room, user):
-                found = await self._search.result(asked := asked._replace(room=room), user := who)
-        if mended != asked.phrases and (whole := await self._search.result(asked._replace(phrases=mended), user)).total:
-            also = f"This is for the text as typed. The unbroken link is in {counted(whole.total, 'message')}."
-            self.notes.append(also if found.total else "The link was read without its disguise.")
-            found = found if found.total else whole
+                found = await self._search.result(asked._replace(room=room), who)
+        for holder, count in found.other_holders.items():
+            self.notes.append(f'That name has had another holder, "{holder}", with {counted(count, "such message")}.')
         return replace(found, notes=self.notes)
 
     async def name(self, typed: str) -> str:
@@ -43,43 +42,60 @@ class Meanings:
         return meant or typed
 
     async def room(self, typed: str) -> str:
-        meant, hint = (
-            await _first(room_readings(typed), self._may_be_room),
-            " Give one room at a time." * ("," in typed),
-        )
-        self.notes += was_read_as(typed, meant) if meant else [f'No sealed message is in a room "{typed}".{hint}']
-        return meant or typed
+        """It stays as typed, and nothing is denied, while some messages cannot be searched."""
+        with contextlib.suppress(*_CANNOT_SEARCH):
+            if meant := await self._room_like(typed):
+                self.notes += was_read_as(typed, meant)
+                return meant
+            self.notes.append(
+                f'No sealed message is in a room "{typed}".' + " Give one room at a time." * ("," in typed)
+            )
+        return typed
 
     async def rooms(self, typed: Sequence[str], *, may_be_lists: bool = True) -> tuple[str, ...]:
-        """One that nobody has heard of stays as typed, since a rule may be made before its room is."""
-        meant = dict[str, list[str]]()
+        """One that nobody has heard of stays as typed, since a rule may be made before its room is.
+
+        A text with commas is a list, unless a room of just that name is found in time.
+        """
+        meant = {each: _listed(each) if may_be_lists else [each] for each in typed}
+        left = list(meant)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(ROOMS_PATIENCE_S):
-                for each in dict.fromkeys(typed):
-                    parts = [part.strip() for part in each.split(",") if part.strip()]
-                    if not (may_be_lists and parts[1:]) or await _first(room_readings(each), self._may_be_room):
-                        parts = [each]
-                    meant[each] = [await self.room(part) for part in parts]
-                    self.notes += was_read_as(each, *parts)
-        if left := [each for each in typed if each not in meant]:
+                while left:
+                    with contextlib.suppress(*_CANNOT_SEARCH):
+                        if meant[left[0]][1:] and await self._room_like(left[0]):
+                            meant[left[0]] = left[:1]
+                    self.notes += was_read_as(left[0], *meant[left[0]])
+                    meant[left[0]] = [await self.room(part) for part in meant[left[0]]]
+                    del left[0]
+        if left:
             self.notes.append(f'There was no time to look for the rooms from "{left[0]}" on, so they are as typed.')
-        return tuple(room for each in typed for room in meant.get(each, [each]))
+        return tuple(room for each in typed for room in meant[each])
 
     async def may_have_spoken(self, name: str) -> bool:
-        return await _may_find(self._search.find_by(name, SearchAsked(older=1)))
+        return await _may_find(self._search.find_by(name, _ANY))
 
-    async def _may_be_room(self, room: str) -> bool:
-        (first, last), asked = await self._search.retained(), SearchAsked(room=room, older=1)
-        if last - RECENT_S > first and await _may_find(self._search.find(asked._replace(start=last - RECENT_S))):
-            return True
-        return first < last and await _may_find(self._search.find(asked))
+    async def _room_like(self, typed: str) -> str | None:
+        """The room that has messages and is likeliest to be meant. Raises as a search does."""
+        first, last = await self._search.retained()
+        starts = [last - RECENT_S, None] if last - RECENT_S > first else [None] * (first < last)
+        exact = (_ANY._replace(room=room) for room in room_readings(typed))
+        for asked, start in product([*exact, _ANY._replace(room=typed, rooms_alike=True)], starts):
+            if rooms := rooms_like(typed, (await self._search.find(asked._replace(start=start))).tally.rooms):
+                return rooms[0]
+        return None
+
+
+def _listed(typed: str) -> list[str]:
+    parts = [part.strip() for part in typed.split(",") if part.strip()]
+    return parts if parts[1:] else [typed]
 
 
 async def _may_find(search: Awaitable[SearchOutcome]) -> bool:
     """So no other reading is tried, and nothing is denied, while some messages cannot be searched."""
     try:
         return (await search).total > 0
-    except (*PASSING, NotSealed, NotRetained, TooLarge):
+    except _CANNOT_SEARCH:
         return True
 
 

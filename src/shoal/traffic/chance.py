@@ -37,6 +37,8 @@ class About(IntEnum):
     CANNED = auto()
     DELAY = auto()
     CLOCK = auto()
+    EVENT = auto()
+    WALL = auto()
 
 
 def mix(values: NDArray[Any]) -> Bits:

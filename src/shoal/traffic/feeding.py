@@ -53,8 +53,8 @@ def feed_cluster(network: Network, relays: range, replay_s: int, options: FeedOp
 async def _feed(network: Network, relays: range, replay_s: int, options: FeedOptions) -> FeedReport:
     async with Cluster.open(options.cluster) as cluster:
 
-        async def save(body: bytes, relay: int) -> tuple[int, int]:
-            receipt = await cluster.save(body, prefer=relay)
+        async def save(body: bytes, relay: int, is_backlog: bool = False) -> tuple[int, int]:
+            receipt = await cluster.save(body, prefer=relay, is_backlog=is_backlog)
             return receipt.late, len(receipt.rejected)
 
         async def vouch() -> None:
@@ -75,7 +75,8 @@ async def _feed(network: Network, relays: range, replay_s: int, options: FeedOpt
         if not options.wall_clock:
             status = await cluster.get("/v1/status", Timetable)
         is_live = status.settings.clock is None
-        feed = Feed(network, relays, save, *_span(status, None if is_live else replay_s, options))
+        start, end = _span(status, None if is_live else replay_s, options)
+        feed = Feed(network, relays, save, start, end, partial(save, is_backlog=True), cluster.until_ready_to_save)
         # A feed of only some relays cannot know when the others are done, so it leaves a replay clock alone.
         mover = move_clock if len(relays) == network.scenario.relays else None
         nodes = len(cluster.urls)  # each relay speaks to the node that takes its records

@@ -64,7 +64,7 @@ class Network:
         self.people = Population(scenario, self._chance, self._puppets)
         self.weather = Weather(OUTAGES[scenario.outages], self.people, self._chance)
         self.clocks = RelayClocks(self.people, self._chance) if scenario.own_times else None
-        self.script = lru_cache(2)(self._write_script)
+        self.script = lru_cache(4)(self._write_script)  # a backlog's period, the present one and the next
 
     def _write_script(self, period: int) -> Script:
         decoys = gather_decoys(self.people, self._puppets, self._chance, period) if self.scenario.decoys else []
@@ -90,7 +90,8 @@ class Network:
             sight = spell.sight(self.people, relays)
             records = self._records(spell, np.logical_or.reduce(sight), opening and spell.start == start)
             if self.clocks:
-                lines, witnessed = map(without_times, (records.lines, records.witnessed_lines))
+                lines = without_times(records.lines)
+                witnessed = without_times(records.witnessed_lines) if spell.has_renames else lines
                 records = records._replace(lines=lines, witnessed_lines=witnessed)
             nearest = self.clocks.nearest(spell, records.cohort) if self.clocks else records.cohort
             for relay, cohorts in zip(relays, sight, strict=True):
@@ -103,10 +104,8 @@ class Network:
         scripted = self.script(spell.period).between(spell.start, spell.end, cohorts)
         ordinary = text.chat(scripted.posts, self.people, self._chance)
         planted = text.with_keywords(scripted.posts, ordinary, scripted.filler, scripted.keywords)
-        parts = [
-            self._messages(chatter, text.chat(chatter, self.people, self._chance), spell),
-            self._messages(scripted.posts, planted, spell),
-        ]
+        talk = text.with_walls(chatter, text.chat(chatter, self.people, self._chance), self.people, self._chance)
+        parts = [self._messages(chatter, talk, spell), self._messages(scripted.posts, planted, spell)]
         if spell.split and spell.has_renames:
             parts.append(self._aliases(spell.split, spell.split.start if opening else spell.start, spell.end, cohorts))
         return Records(*(np.concatenate(column) for column in zip(*parts, strict=True)))

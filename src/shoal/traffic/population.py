@@ -7,7 +7,7 @@ share one set of relays. So a relay can list its own speakers directly, and sees
 import numpy as np
 
 from shoal.traffic.chance import About, Bits, Chance, Ints, Mask, below, happens, pair, quarter, runs
-from shoal.traffic.scenario import Scenario
+from shoal.traffic.scenario import EVENT_ROOMS, Scenario
 from shoal.traffic.spelling import Posts
 from shoal.traffic.styles import PERIOD_S
 
@@ -30,7 +30,7 @@ class Population:
         """`puppets` are the users who take no part in ordinary chat."""
         self.users = scenario.users
         self.cohorts = min(scenario.users, MOST_COHORTS)
-        self._chance = chance
+        self._chance, self._rises, self._event = chance, np.array(scenario.rises, np.int64), scenario.event_span
         self.room_starts = _room_starts(scenario)
         self.home = np.repeat(np.arange(scenario.room_count, dtype=np.int32), np.diff(self.room_starts))
         self.cohort_relays = _choose_relays(self.cohorts, scenario, chance.stream(About.RELAYS))
@@ -52,17 +52,31 @@ class Population:
         away = np.flatnonzero(happens(stay, 1, SECOND_ROOM_SHARE))
         room = self.home[user].astype(np.int64)
         room[away] = self.home[below(self._chance.bits(About.SECOND_ROOM, user[away]), self.users)]
+        during = np.flatnonzero(self.is_event(second))
+        lot = self._chance.bits(About.EVENT, key[during])
+        drawn = during[below(lot, self._halves(second[during])) < 2]
+        room[drawn] = below(self._chance.bits(About.EVENT, user[drawn]), EVENT_ROOMS)
         mood = self._chance.bits(About.LIVELINESS, pair(room, (second + room * 37) // MOOD_S))
         pace = QUIETEST * 65536 + (1 - QUIETEST) * quarter(mood, 0)
         posts = Posts(key, second * 1000 + (quarter(key, 0) * 1000 >> 16), user, room)
         return posts.take(np.flatnonzero(quarter(key, 1) < pace))
+
+    def is_event(self, seconds: Ints) -> Mask:
+        return (seconds >= self._event.start) & (seconds < self._event.stop)
+
+    def _halves(self, seconds: Ints) -> Ints:
+        """The rate of chat, in halves of the usual one. An event adds two, and those go to its rooms."""
+        halves: Ints = 2 + 2 * self.is_event(seconds) + (seconds[:, None] >= self._rises).sum(axis=1)
+        return halves
 
     def _candidates(self, start: int, end: int, cohorts: Ints) -> tuple[Bits, Ints, Ints]:
         cohort, second = np.repeat(cohorts, end - start), np.tile(np.arange(start, end), len(cohorts))
         floor = self._by_cohort[cohort * self._depth]
         rate = self._by_cohort[(cohort + 1) * self._depth] - floor
         cell = pair(second, cohort << 20)
-        run, place = runs((rate + below(self._chance.bits(About.COUNT, cell), _ONE)) // _ONE)
+        run, place = runs(
+            (rate * self._halves(second) // 2 + below(self._chance.bits(About.COUNT, cell), _ONE)) // _ONE
+        )
         key = self._chance.bits(About.MESSAGE, cell[run] + place)
         seat = np.searchsorted(self._by_cohort, floor[run] + below(key, rate[run]), "right") - 1
         cohort = cohort[run]

@@ -6,6 +6,8 @@ from shoal.traffic.styles import EVERYDAY_KINDS, KINDS, PERIOD_S
 
 DEFAULT_START = 1_767_225_600
 MOST_USERS = 1 << 24
+EVENT_ROOMS = 4
+RAID_S = KINDS["raid"].spread_s
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,6 +42,10 @@ class Scenario:
     decoys: bool = True
     outages: str = "usual"
     own_times: bool = False  # each relay stamps its copies by its own clock
+    event: int | None = None  # when a live event begins, in seconds since 1970
+    event_seconds: int = PERIOD_S
+    raiders: int | None = None  # in the event's great raid: by default, one for every 20 users
+    rises: tuple[int, ...] = ()  # at each of these seconds, ordinary chat grows by half of its first rate
 
     def __post_init__(self) -> None:
         if not 1 <= self.users <= MOST_USERS:
@@ -60,6 +66,10 @@ class Scenario:
             raise ValueError(f"kinds must be among {', '.join(KINDS)}")
         if self.outages not in OUTAGES:
             raise ValueError(f"outages must be one of {', '.join(OUTAGES)}")
+        if self.event is not None and (self.event < 0 or self.event_seconds < RAID_S):
+            raise ValueError(f"an event begins after 1970, and lasts for at least {RAID_S} s")
+        if self.event is not None and (self.room_count < EVENT_ROOMS or self.raider_count < 2):
+            raise ValueError(f"an event needs at least {EVENT_ROOMS} rooms and 2 raiders")
 
     @property
     def room_count(self) -> int:
@@ -68,6 +78,14 @@ class Scenario:
     @property
     def group_count(self) -> int:
         return min(36, self.users // 100) if self.groups is None else self.groups
+
+    @property
+    def raider_count(self) -> int:
+        return self.users // 20 if self.raiders is None else self.raiders
+
+    @property
+    def event_span(self) -> range:
+        return range(0) if self.event is None else range(self.event, self.event + self.event_seconds)
 
 
 @dataclass(frozen=True)
@@ -79,6 +97,7 @@ class Preset:
 PRESETS = {
     "default": Preset(Scenario()),
     "lanternet": Preset(Scenario(users=2_000_000, relays=400)),
+    "live-event": Preset(Scenario(users=2_000_000, relays=400, event=DEFAULT_START)),
     "no-groups": Preset(Scenario(groups=0)),
     "netsplits": Preset(Scenario(outages="heavy")),
     "many-groups": Preset(

@@ -1,4 +1,4 @@
-"""The messages that the groups and decoys send in one period. They are few, so every relay makes them all."""
+"""The messages that the groups and decoys send in one period. Every relay makes them all."""
 
 from typing import NamedTuple
 
@@ -45,7 +45,10 @@ class Script:
 
 def _act(troupe: Troupe, index: int, people: Population, chance: Chance, period: int) -> np.ndarray:
     """One row for each of the troupe's messages."""
-    style, random = troupe.style, chance.stream(About.ACT, period, index)
+    style, opening = troupe.style, period * PERIOD_S
+    if troupe.once is not None and not -style.spread_s < troupe.once - opening < PERIOD_S:
+        return np.empty((0, _KEYWORDS + MOST_KEYWORDS), np.int32)
+    random = chance.stream(About.ACT, period if troupe.once is None else 0, index)
     joins = random.random((style.beats, len(troupe.members))) < style.turnout
     beat, member = (np.repeat(column, style.repeats) for column in np.nonzero(joins))
     rows = np.full((len(beat), _KEYWORDS + MOST_KEYWORDS), -1, np.int32)
@@ -61,7 +64,7 @@ def _act(troupe: Troupe, index: int, people: Population, chance: Chance, period:
     pools = np.array([draw_pool(style, random) if style.rotates else troupe.pool for _ in range(style.beats)])
     keywords = pools[beat] if style.verbatim else random.permuted(pools[beat], axis=1)[:, : style.says]
     rows[:, _KEYWORDS : _KEYWORDS + keywords.shape[1]] = keywords
-    return rows
+    return rows[(rows[:, _MS] >= 0) & (rows[:, _MS] < PERIOD_S * 1000)]
 
 
 def _beats(troupe: Troupe, chance: Chance, period: int) -> Ints:
@@ -71,6 +74,8 @@ def _beats(troupe: Troupe, chance: Chance, period: int) -> Ints:
     to period, and a short one stays inside a slot, so that a horizon of whole slots holds all of it, once.
     """
     style = troupe.style
+    if troupe.once is not None:
+        return np.array([(troupe.once - period * PERIOD_S) * 1000])
     if style.beats > 1:
         part_ms = PERIOD_S * 1000 // style.beats
         random = chance.stream(About.BEATS, troupe.clock, period)

@@ -6,6 +6,7 @@ import numpy as np
 
 from shoal.traffic.chance import About, Bits, Chance, Ints, below, happens, mix, pair, quarter, runs
 from shoal.traffic.population import Population
+from shoal.traffic.scenario import EVENT_ROOMS
 from shoal.traffic.spelling import CHEERS, COMMON, FIRST_CHEER, VOCABULARY, Posts, TokenizedTexts, mention
 
 LENGTH = NormalDist(1.94, 0.97)  # of the logarithm of a message's words
@@ -16,6 +17,8 @@ MENTIONS, STOCK_PHRASES = 0.52, 0.01
 BOT_LINES = 12
 TOPIC_STEP_S = 45  # a topic gains one word and loses one this often
 THOUGHT_S = 150
+WALL_EVERY_S, WALL_S, WALL_SHARE = 45, 9, 0.8  # each of an event's rooms has a wall, which most of its posts then join
+EMOTES, MOST_EMOTES_A_POST, FIRST_EMOTE = 12, 6, 500_000
 
 # Where a word comes from: its share of all words, and how many words that source holds at one time.
 _ANY, _JARGON, _TOPIC, _THOUGHT = range(4)
@@ -83,6 +86,23 @@ def chat(posts: Posts, people: Population, chance: Chance) -> TokenizedTexts:
     partners = _partners(posts.take(replies), people, chance)
     others = partners != posts.user[replies]
     tokens[firsts[replies[others]]] = mention(partners[others])
+    return TokenizedTexts(lengths, tokens)
+
+
+def with_walls(posts: Posts, ordinary: TokenizedTexts, people: Population, chance: Chance) -> TokenizedTexts:
+    """Now and then, most of what is posted in one of an event's rooms is the same emote, once or several times."""
+    second = posts.ms // 1000
+    wall, since = np.divmod(second + posts.room * 37, WALL_EVERY_S)
+    rows = np.flatnonzero(people.is_event(second) & (posts.room < EVENT_ROOMS) & (since < WALL_S))
+    if not len(rows):
+        return ordinary
+    luck = chance.bits(About.WALL, posts.key)
+    rows = rows[happens(luck, 0, WALL_SHARE)[rows]]
+    lengths, emote = ordinary.lengths.copy(), np.zeros(len(second), np.int64)
+    lengths[rows] = 1 + (quarter(luck, 1)[rows] ** 2 * MOST_EMOTES_A_POST >> 32)
+    emote[rows] = FIRST_EMOTE + below(chance.bits(About.WALL, pair(wall[rows], posts.room[rows])), EMOTES)
+    tokens = emote.repeat(lengths)
+    tokens[tokens == 0] = ordinary.tokens[(emote == 0).repeat(ordinary.lengths)]
     return TokenizedTexts(lengths, tokens)
 
 

@@ -47,8 +47,10 @@ class Truth(msgspec.Struct, kw_only=True):
     wrong_clocks: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
-def truth(network: Network, start: int, end: int, workers: int = 1, relays: Sequence[int] = ()) -> Truth:
-    """Of what these relays sighted, or else any."""
+def truth(
+    network: Network, start: int, end: int, workers: int = 1, relays: Sequence[int] = (), chatter: bool = True
+) -> Truth:
+    """Of what these relays sighted, or else any. Without `chatter`, which takes long, the counts leave that out."""
     check_range(start, end)
     spoke = np.zeros(network.scenario.users, bool)
     messages = 0
@@ -57,7 +59,8 @@ def truth(network: Network, start: int, end: int, workers: int = 1, relays: Sequ
         for spell in network.weather.spells(start, end):
             sight = spell.sight(network.people, range(network.scenario.relays))
             sighted = np.logical_or.reduce(sight[list(relays)] if relays else sight)
-            messages += _count_chatter(network, spell, np.flatnonzero(sighted), spoke, threads)
+            if chatter:
+                messages += _count_chatter(network, spell, np.flatnonzero(sighted), spoke, threads)
             script = network.script(spell.period)
             lines = script.between(spell.start, spell.end, sighted)
             messages += len(lines.troupe)

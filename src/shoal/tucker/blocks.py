@@ -1,11 +1,15 @@
 """Blocks of variables that the same subjects have. The tensor is nearly block diagonal, so each can be solved alone."""
 
+from itertools import pairwise
+from typing import NamedTuple
+
 import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import breadth_first_order, connected_components
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts
+from shoal.arrays.runs import distinct, firsts
+from shoal.native import cosines
 from shoal.tucker.summary import Summary
 from shoal.tucker.tensor import Matrix
 
@@ -23,6 +27,8 @@ LARGEST_CELLS = 2000
 
 No cell is dropped. A group that is cut gives a candidate from each piece, and confirming makes them one again.
 """
+PAIRS_AT_ONCE = 1 << 18
+"""A busy room's talkers each say thousands of its words, so the pairs of all words would not fit in memory."""
 
 
 def blocks_of(summary: Summary, bins: int) -> Array:
@@ -33,27 +39,60 @@ def blocks_of(summary: Summary, bins: int) -> Array:
     core = summary.core
     by_variable = Matrix((core.data.copy(), block[core.indices], core.indptr.copy()), (core.shape[0], block[-1] + 1))
     by_variable.sum_duplicates()
-    gram = by_variable.T.tocsr() @ by_variable
+    asked = np.arange(by_variable.shape[1])
     for _ in range(ROUNDS):
-        joined = _joined(gram, np.bincount(block))
-        block = joined[block]
+        pairs = _close_pairs(by_variable, asked)
+        if not len(pairs.one):
+            break
+        joined = _joined(pairs, np.bincount(block))
+        block, asked = joined[block], distinct(joined[pairs.best > 0])
         into = Matrix((np.ones(len(joined)), joined, np.arange(len(joined) + 1)))
-        gram = into.T.tocsr() @ gram @ into
+        by_variable = by_variable @ into
     return block
 
 
-def _joined(gram: Matrix, cells: Array) -> Array:
-    """The new block of each old one, from their Gram matrix and their numbers of cells."""
-    pairs, norm = gram.tocoo(), np.sqrt(gram.diagonal())
-    cosine = pairs.data / norm[pairs.row] / norm[pairs.col]
-    at = np.flatnonzero((cosine > LEAST_COSINE) & (pairs.row != pairs.col))
-    one, other, cosine = pairs.row[at], pairs.col[at], cosine[at]
-    best = np.zeros(len(norm))
-    np.maximum.at(best, one, cosine)
+class _Pairs(NamedTuple):
+    """Columns, each with those that are nearly as close to it as its closest. `best` is that cosine, or else 0."""
+
+    one: Array
+    other: Array
+    cosine: Array
+    best: Array
+
+
+def _close_pairs(columns: Matrix, asked: Array) -> _Pairs:
+    """Every close pair must have an `asked` column. Two that were close to none in the last round are still apart.
+
+    In a live event those are most of them, so only the first round is dear.
+    """
+    transposed, found = columns.T.tocsr(), list[tuple[Array, Array, Array]]()
+    norm = np.sqrt(np.bincount(columns.indices, columns.data**2, columns.shape[1]))
+    lengths, asked = np.diff(columns.indptr), asked.astype(np.int32)
+    products = np.diff(np.append(0, np.cumsum(lengths[transposed.indices], dtype=np.int64))[transposed.indptr])
+    pairs, best = np.cumsum(np.minimum(products[asked], len(norm))), np.zeros(len(norm))
+    matrix = *_arrays(transposed), *_arrays(columns), norm
+    room: list[Array] = [np.empty(PAIRS_AT_ONCE + len(norm), kind) for kind in (np.int32, np.int32, np.float64)]
+    for first, stop in pairwise([*np.flatnonzero(firsts(pairs // PAIRS_AT_ONCE)).tolist(), len(asked)]):
+        count = cosines.above(LEAST_COSINE, asked[first:stop], *matrix, room[0], room[1], room[2])
+        one, other, cosine = (each[:count] for each in room)
+        np.maximum.at(best, one, cosine)
+        np.maximum.at(best, other, cosine)
+        at = np.flatnonzero(cosine > NEARLY_BEST * best[one])
+        found.append((one[at], other[at], cosine[at]))
+    return _Pairs._make([*map(np.concatenate, zip(*found, strict=True)), best])
+
+
+def _arrays(matrix: Matrix) -> tuple[Array, Array, Array]:
+    return np.asarray(matrix.indptr, np.int32), np.asarray(matrix.indices, np.int32), np.asarray(matrix.data, float)
+
+
+def _joined(pairs: _Pairs, cells: Array) -> Array:
+    """The new block of each old one, from their numbers of cells."""
+    one, other, cosine, best = pairs
     linked = cosine > NEARLY_BEST * np.maximum(best[one], best[other])
     least = LEAST_COSINE
     while True:
-        links = scipy.sparse.coo_array((cosine[linked], (one[linked], other[linked])), shape=gram.shape)
+        links = scipy.sparse.coo_array((cosine[linked], (one[linked], other[linked])), shape=(len(cells), len(cells)))
         joined: Array = connected_components(links, directed=False)[1]
         least *= STRICTER
         too_large = (np.bincount(joined, cells) > MOST_CELLS)[joined[one]] & linked

@@ -1,5 +1,6 @@
 """Tucker3 of a tensor whose subjects are spread over a team. Subject factors never leave their seats."""
 
+import math
 from collections.abc import Callable, Sequence
 from itertools import chain, pairwise
 from typing import Generic, NamedTuple, TypeVar
@@ -33,12 +34,19 @@ class TuckerModel(NamedTuple, Generic[T]):
 
 
 def decompose(
-    tensor: Sparse, least_energy: float, team: Team, read: Callable[[Block], T], stands_for: Array | None = None
+    tensor: Sparse,
+    least_energy: float,
+    team: Team,
+    read: Callable[[Block], T],
+    stands_for: Array | None = None,
+    fitted: float = math.inf,
 ) -> TuckerModel[T] | None:
     """On the root, what `read` makes of each block. Every component with `least_energy` is kept, however many.
 
     For a sample of the subjects, `stands_for` says how many each entry stands for, or 0. Summaries climb the tree once,
     and the root shares the blocks out among its helpers. A team of one, or one that `pools_rows`, compresses none.
+    A block's energy is rounded, as what `read` gives should be, so that replicas on any processors send the same bytes.
+    The fit is that of the variables below `fitted`, which must have no subject in common with the others.
     """
     bins = tensor.shape[2]
 
@@ -47,15 +55,16 @@ def decompose(
 
     def solve(share: Sequence[Array]) -> list[tuple[int, float, T]]:
         blocks = _solved(Summary(*share[1:]), share[0], bins, least_energy)
-        return [(int(one.cells[0]), float(np.square(one.core).sum()), read(one)) for one in blocks]
+        return [(int(one.cells[0]), float(np.float32(np.square(one.core).sum())), read(one)) for one in blocks]
 
     own = uncompressed(tensor, np.ones(len(tensor.value)) if stands_for is None else stands_for)
-    whole = team.collect(own, merge)
+    whole = team.collect(own, merge, is_exact=False)
     shares = [] if whole is None else _shares(whole, blocks_of(whole, bins), least_energy, team.helpers)
     solved = sorted(chain.from_iterable(team.delegate(shares, solve)), key=lambda one: one[0])
     if whole is None:
         return None
-    fit = sum(energy for _, energy, _ in solved) / np.square(whole.core.data).sum() if solved else 0.0
+    held = sum(energy for cell, energy, _ in solved if cell < fitted * bins)
+    fit = held and held / np.square(whole.core.data[whole.cells[whole.columns] < fitted * bins]).sum()
     return TuckerModel([one for _, _, one in solved], min(float(fit), 1.0))
 
 

@@ -1,5 +1,6 @@
 """A seat's rows of the subjects x variables x time tensor."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,6 +30,16 @@ class Sparse:
                 raise ValueError(f"Each value needs a subject, a variable and a bin within the shape {self.shape}.")
         if not np.isfinite(self.value).all():
             raise ValueError("A tensor's values must be finite.")
+
+    @classmethod
+    def stacked(cls, parts: Sequence["Sparse"]) -> "Sparse":
+        """With the subjects of each in turn."""
+        if len(parts) == 1:
+            return parts[0]
+        subjects, variables, bins = zip(*(part.shape for part in parts), strict=True)
+        columns = ((e.subject + sum(subjects[:at]), e.variable, e.bin, e.value) for at, e in enumerate(parts))
+        subject, variable, bin_, value = map(np.concatenate, zip(*columns, strict=True))
+        return cls(subject, variable, bin_, value, (sum(subjects), max(variables), max(bins)))
 
     @property
     def cell(self) -> Array:

@@ -34,6 +34,7 @@ from numpy.typing import NDArray
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.calendar.position import LEAST_LEAP_S
+from shoal.windows.save.backlog import opened_ahead_s
 
 PROBATION_S = 600.0  # before records count for a step that no outage explains, since their feed may share the clock
 OTHER_MACHINES_S = 30.0  # how long a starting node waits to hear a second machine
@@ -73,8 +74,8 @@ class MachineClock:
         page = calendar.page
         self._last_opened = page.openings.last_before()
         if page.clock is None:
-            slots = page.opened_in(page.closed + 1, sys.maxsize)
-            self._prove((slot * page.settings.window_s for slot in slots), wall())
+            slots, ahead_s = page.opened_in(page.closed + 1, sys.maxsize), opened_ahead_s(page.settings)
+            self._prove((slot * page.settings.window_s - ahead_s for slot in slots), wall())
 
     def _prove(self, times: Iterable[float], leapt_to: float) -> None:
         """Records show that their times have come, unless they are strays.
@@ -220,6 +221,8 @@ class MachineClock:
         page = self._calendar.page
         least_s = page.least_leap_s
         open_until = page.closed_through + page.settings.window_s + page.settings.grace_s
+        if page.unproven and page.closed < (stop := page.unproven[-1][1]):  # an operator has seen that it is this late
+            open_until = stop * page.settings.window_s + PROBATION_S
         past_calendar_s = now - min(max(now, page.closed_through), open_until)
         if self._sure_offset is None:
             least_s = least_s if self._is_only_machine else 0  # other machines will soon say how long the stop was

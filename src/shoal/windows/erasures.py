@@ -18,10 +18,12 @@ from shoal.identity.names import founding_name
 from shoal.ledger.interface import Ledger
 from shoal.native import blobs
 from shoal.records import reported
+from shoal.records.folding import MASK
 from shoal.records.record import (
     STAMP_PREFIX,
     Alias,
     Message,
+    Presence,
     Stamp,
     decode,
     encode,
@@ -29,18 +31,17 @@ from shoal.records.record import (
     stable_hash,
     stable_hashes,
 )
+from shoal.records.renewals import Renewal, renewals_in, sent_by_relays
 from shoal.records.reported import packed_relays, with_relays
 from shoal.records.sightings import Sightings, only
 from shoal.records.table import Table
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
+from shoal.windows.rows import ALIAS_TAG, joined, rows_of, tags_of
 
 ERASURES = "erasure/"
 DUE = "due"  # the step that ends the erasures which a restore has brought along; nothing is shown before it
-LATE_RENAMES_LEVEL = 5  # a node of 0.4.0 reads an entry only once, and would drop the records that it has come to spare
 STEPS = 3
 FAR = 1e18  # seconds; JSON has no infinity
-MASK = "[erased]"
 
 _STAND_IN = re.compile(r"\(erased [0-9]+\)")
 # These scripts put no spaces between words, so a name may begin or end at any of their characters.
@@ -57,30 +58,33 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
 
     Nobody else has held the `own` names. The `shared` ones were theirs in some stretches, each from its start to
     before its end. Results call them `founder` if they end in one of `tenures`, and otherwise by a name in `shown`.
-    `words` are their names and nicks, whose `lengths` let them be found in a text.
+    `words` are their folded names and nicks, whose `lengths` let them be found in a text. Where ids are exact,
+    `folded_names` has those of the words that are their names in another case.
 
     An own name that they freed is anybody's from the time in `left`. `members` overrules the rule for results, where
     one had other aliases than are known now. The `unlisted` words are nobody else's name, and those that are
     `still_listed` may mean somebody else on the allowlist. Every message from `since` on was still retained, and
     `asked` is a hash of the request. A copy goes with its message, though a rename lies between their times: those in
     `also` are theirs, and those in `but` are not. An own name was anybody's in its `gaps`, before they took it
-    or took it back. `counted` has what versions had counted of them. Release 0.3.0 neither writes nor reads these ten.
+    or took it back. `counted` has what versions had counted of them. An old entry may lack these ten.
     One that `found_nobody` was of a name that no message, alias, result or case had. For each name that a restore
     has left `in_doubt` of being theirs, it has the count of messages and the time of the newest.
+
+    As it is stored, nearly all of this is `sealed`: see erasure_keys.py.
     """
 
     format: int = 1
     number: int
     until: float
-    messages: int
-    own: frozenset[int]
-    shared: dict[int, list[Stretch]]
-    aliases: frozenset[tuple[int, float, int]]
+    messages: int = 0
+    own: frozenset[int] = frozenset()
+    shared: dict[int, list[Stretch]] = {}
+    aliases: frozenset[tuple[int, float, int]] = frozenset()
     founder: int
-    tenures: list[Stretch]
-    shown: frozenset[int]
-    words: frozenset[int]
-    lengths: frozenset[int]
+    tenures: list[Stretch] = []
+    shown: frozenset[int] = frozenset()
+    words: frozenset[int] = frozenset()
+    lengths: frozenset[int] = frozenset()
     sightings: dict[int, bytes]
     left: dict[int, float] = {}
     members: dict[int, list[Run]] = {}
@@ -94,6 +98,8 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
     counted: dict[int, Counts] = {}
     found_nobody: bool = False
     in_doubt: dict[int, tuple[int, float]] = {}
+    folded_names: frozenset[int] = frozenset()
+    sealed: bytes = b""
 
     @property
     def key(self) -> str:
@@ -133,9 +139,16 @@ class Erasure(msgspec.Struct, frozen=True, kw_only=True):
         return (name, int(ts), id) not in self.but if self.held(name, ts) else (name, int(ts), id) in self.also
 
     def made(self, alias: Alias) -> bool:
+        if renewals := renewals_in(alias):
+            return any(map(self._renews_theirs, renewals))
         user, ts, same_as = stable_hash(alias.user), alias.ts, stable_hash(alias.same_as)
         is_theirs = self._owned(user, ts) or self._owned(same_as, ts) or (user, ts, same_as) in self.aliases
         return is_theirs and ts < self.until
+
+    def _renews_theirs(self, renewal: Renewal) -> bool:
+        user, ts = stable_hash(renewal.user), renewal.ts
+        is_theirs = self._owned(user, ts) or (renewal.user != renewal.same_as and self.held(user, ts))
+        return (is_theirs or (user, ts, stable_hash(renewal.same_as)) in self.aliases) and ts < self.until
 
     def is_news(self, alias: Alias) -> bool:
         """Whether it gave them a name before the erasure, and came after it."""
@@ -214,6 +227,10 @@ class Erased:
         kept = [erasure for erasure in self.each if ts < erasure.until]
         return self if len(kept) == len(self.each) else Erased(kept)
 
+    def since(self, ended: int) -> "Erased":
+        """What was read once that many erasures had ended may still have the people of the others."""
+        return Erased(erasure for erasure in self.each if erasure.number > ended)
+
     def is_member(self, member: str, end: float) -> bool:
         return any(erasure.is_member(member, end) for erasure in self.each)
 
@@ -258,7 +275,7 @@ class Erased:
         """What is left of each row that has anything of theirs, by its place. Each sighting is judged alone."""
         tags, names = tags_of(blob, rows), rows["name_hash"]
         is_named = self._names[np.searchsorted(self._names, names) % len(self._names)] == names
-        suspects = np.flatnonzero((is_named & (tags == MESSAGE_TAG)) | (tags == ALIAS_TAG) | (tags == STAMP_PREFIX[1]))
+        suspects = np.flatnonzero(is_named | (tags == ALIAS_TAG) | (tags == STAMP_PREFIX[1]))
         spans = zip(suspects.tolist(), rows[["start", "size"]][suspects].tolist(), strict=True)
         left = ((place, size, self._left_of(blob[start : start + size])) for place, (start, size) in spans)
         return {place: record for place, size, record in left if len(record) < size}
@@ -267,7 +284,10 @@ class Erased:
         if isinstance(record := decode(encoded), Message):
             name, id_, times = stable_hash(record.user), stable_hash(record.id), Sightings.of_blob(encoded).ts
             return only(encoded, np.array([not self._sighted(name, ts, id_) for ts in times.tolist()]))
-        return b"" if (self._stamped(record) if isinstance(record, Stamp) else self._made(record)) else encoded
+        if isinstance(record, Presence):
+            return b"" if self._sighted(stable_hash(record.user), record.ts, stable_hash(record.id)) else encoded
+        is_theirs = self._stamped(record) if isinstance(record, Stamp) else self._made(*reported.aliases_in(encoded))
+        return b"" if is_theirs else encoded
 
     def _sighted(self, name: int, ts: float, id: int) -> bool:
         return any(erasure.sighted(name, ts, id) for erasure in self._by_name.get(name, ()))
@@ -282,8 +302,7 @@ class Erased:
     def _others_seconds(self) -> set[tuple[int, int]]:
         return {(name, second) for erasure in self.each for name, second, _ in erasure.but}
 
-    def _made(self, alias: object) -> bool:
-        assert isinstance(alias, Alias)
+    def _made(self, alias: Alias) -> bool:
         ends = map(stable_hash, (alias.user, alias.same_as))
         return any(erasure.made(alias) for name in ends for erasure in self._by_name.get(name, ()))
 
@@ -292,7 +311,7 @@ class Erased:
         if not (self.each and (remains := self._remains(blob, rows := rows_of(blob)))):
             return blob
         gone = rows[places := list(remains)]
-        aliases = reported.aliases_in(joined(blob, gone[tags_of(blob, gone) == ALIAS_TAG]))
+        aliases = sent_by_relays(reported.aliases_in(joined(blob, gone[tags_of(blob, gone) == ALIAS_TAG])))
         stand_ins = (next(filter(None, (each.stand_in_for(alias) for each in self.each)), None) for alias in aliases)
         kept = joined(blob, np.delete(rows, places)) if len(places) < len(rows) else b""
         return b"".join([kept, *remains.values(), *map(encode, dict.fromkeys(filter(None, stand_ins)))])
@@ -313,8 +332,8 @@ class Erased:
         return table.take(stays)
 
     def has_name(self, name: str) -> bool:
-        """Whether it was one of their names, and not only a nick."""
-        return stable_hash(name) in self._by_name
+        """Whether this folded word was one of their names, and not only a nick."""
+        return (hashed := stable_hash(name)) in self._by_name or any(hashed in each.folded_names for each in self.each)
 
     def words_in(self, text: str) -> set[str]:
         """Those of their names and nicks that it has, other than as part of a longer word."""

@@ -16,7 +16,7 @@ from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
 from shoal.windows.load import NodeLoad
 from shoal.windows.outages import OutageWatch
-from shoal.windows.save.backlog import BacklogQueue
+from shoal.windows.save.backlog import BacklogQueue, may_give_way
 from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
@@ -71,8 +71,9 @@ class Keeper:
         self.nodes_here = 1  # on this node's host
         self.derived = DerivedFiles(derived_folder, calendar, lambda: not disk.is_full())
         self.liveness = Liveness(me.name, calendar, network, wall, lambda: self.load.is_shedding)
-        self._outage_watch = OutageWatch(me.name, calendar, ledger, self.liveness.clock.alive_at)
-        self.member.on_append = self._outage_watch.note_saving
+        self._outage_watch = OutageWatch(
+            me.name, calendar, ledger, network, self.liveness.clock.alive_at, lambda: self.liveness.heard_at
+        )
         self.live_relays = LiveRelays(self.liveness.clock.roughly)
         self.sealer = Sealer(me.name, calendar, network, disk, self.seals, self.objects)
         tallies = SlotTallies(
@@ -94,8 +95,9 @@ class Keeper:
         self.owner = Owner(calendar, network, tallies, self._own_gap_s, convoys, self.router.column_size)
         self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.load.is_shedding)
+        self.owner.on_saved = self.intake.on_saved = self._outage_watch.note_saving
         self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)
-        self.backlog_queue = BacklogQueue(lambda: self.load.is_refreshing or self.intake.is_full_of_backlog)
+        self.backlog_queue = BacklogQueue(self._must_backlog_give_way)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows
@@ -107,6 +109,7 @@ class Keeper:
             self.member,
             self.objects,
             self.liveness,
+            self._outage_watch,
             self.view,
             self.owner,
             self.router,
@@ -119,6 +122,10 @@ class Keeper:
             for role in roles
             for call, handler in role.handlers.items()
         }
+
+    def _must_backlog_give_way(self) -> bool:
+        is_refreshing = self.load.is_refreshing and may_give_way(self.liveness.now(), self.calendar.page)
+        return is_refreshing or self.intake.is_full_of_backlog
 
     def _gap_s(self) -> float:
         """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""
@@ -165,6 +172,7 @@ class Keeper:
 
     async def _catch_up(self) -> None:
         if not self.caught_up.is_set():  # it begins a new life, which a duty that is started again must not
+            await self.storage.reclaim_strays()
             await self.member.catch_up()
             self.caught_up.set()
         await self.member.note_recovery()

@@ -5,12 +5,13 @@ lane's users come from at most two old lanes. The line is laid out so that, amon
 with, a name's is its hash modulo their number.
 """
 
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
 
-_HALF = np.uint64(32)  # a hash's upper half places the name inside its founding lane
+_HALF = 32  # a hash's upper half places the name inside its founding lane
 
 
 class Lanes(NamedTuple):
@@ -21,12 +22,12 @@ class Lanes(NamedTuple):
     def all(self) -> range:
         return range(self.number)
 
-    def of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
-        lanes = name_hashes % np.uint64(self.founding)
+    def of(self, name_hashes: "NDArray[np.uint64]") -> "NDArray[np.int64]":
+        lanes = name_hashes % self.founding
         if self.number != self.founding:
             points = (lanes << _HALF) + (name_hashes >> _HALF)
-            lanes = (points * np.uint64(self.number) >> _HALF) // np.uint64(self.founding)
-        return lanes.view(np.int64)
+            lanes = (points * self.number >> _HALF) // self.founding
+        return lanes.view("i8")
 
     def overlapping(self, lane: int, other: "Lanes") -> range:
         """The other's lanes that share users with this one."""

@@ -82,7 +82,7 @@ class Leaving:
 
     def _all_sealed(self, name: str) -> bool:
         crewed = self._calendar.crewed_by(name, self._calendar.page.alias_floor)
-        return all(map(self._seals.is_sealed, crewed))
+        return all(self._seals.is_sealed(each) or self._calendar.page.is_written_off(each.slot) for each in crewed)
 
     async def _relying_on(self, name: str, lanes: Sequence[int]) -> Sequence[int]:
         return list(compress(lanes, await together(self._relies_on(name, lane) for lane in lanes)))

@@ -21,7 +21,7 @@ MOST_CLOSING_TURNS = 10
 SHEDDING_TURN_S, MOST_SHEDDING_TURNS = 0.5, 4  # more, since a close then takes that long to be made and heard of
 WARM_UP_S = 0.25  # etcd is sent a write at once only if it has answered this lately
 OPEN_AHEAD_S = 6.0
-FLOWING_WITHIN_S = 1.0
+FLOWING_WITHIN_S, SHEDDING_FLOWING_WITHIN_S = 1.0, 4.0  # a sender then waits up to 3 s longer for each answer
 
 log = logging.getLogger(__name__)
 
@@ -183,7 +183,8 @@ class Liveness:
 
     @property
     def _is_flowing(self) -> bool:
-        return self._loop.time() - self._calendar.used_at < FLOWING_WITHIN_S
+        within_s = SHEDDING_FLOWING_WITHIN_S if self._is_shedding() else FLOWING_WITHIN_S
+        return self._loop.time() - self._calendar.used_at < within_s
 
     async def open_ahead(self) -> None:
         """While records flow, a slot is opened before it starts. Or every node would ask for it while senders wait."""

@@ -3,14 +3,22 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+SWAMPED_FROM = 2.0
+
 
 @dataclass
 class NodeLoad:
-    """The refresh sets its two flags, and the roles that keep windows read them."""
+    """The refresh sets its fields, and the roles that keep windows read them."""
 
     has_backlog: Callable[[], bool]
     is_refreshing: bool = False  # while this node works on a period's first result
     is_shedding: bool = False  # while that result is late, and this node is short of CPU
+    slowness: float = 1.0  # how many times as long this node waits for others, since its own loop runs late
+
+    @property
+    def is_swamped(self) -> bool:
+        """Its own load then makes its calls late, so they say nothing about its link."""
+        return self.is_shedding or self.slowness >= SWAMPED_FROM
 
     @property
     def is_busy(self) -> bool:

@@ -10,13 +10,11 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.runtime.grid import Grid
-from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import CREW_SIZE, QUORUM, Member, Window
 
 MOST_SHARES = 4  # times an even share of the copies, that a small zone's nodes may be given
 MOST_SHARES_UNNAMED = 2  # where they name no zone beside two named ones, and so may well be in one of those
-SMALL_ZONES_LEVEL = 6  # every node must work out the same crews
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -39,12 +37,12 @@ class Roster(msgspec.Struct, frozen=True):
         ring = tuple(zones_in_turn(founders))
         return cls(ring, tuple(ring[lane % len(ring)].name for lane in range(lanes)))
 
-    def spanning_zones(self, level: int = NEWEST_LEVEL) -> "Roster":
+    def spanning_zones(self) -> "Roster":
         """With crews chosen by zone, if any nodes share one."""
         zones = {zone_key(member) for member in self.members}
         if len(zones) == len(self.members):
             return self
-        return replace(self, spans_zones=True, spans_small_zones=level >= SMALL_ZONES_LEVEL)
+        return replace(self, spans_zones=True, spans_small_zones=True)
 
     def joined_by(self, member: Member) -> "Roster":
         """A known name moves to its new address. A new one takes a share of the lanes, or gets a lane of its own."""

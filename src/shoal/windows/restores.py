@@ -12,8 +12,8 @@ class Restore(msgspec.Struct, frozen=True):
     """By the wall clock: when it was made, and when its backup had been taken.
 
     `lacked_slots` are the first and the last of which that backup lacked a window. `decisions` is the digest of
-    its verdicts and rules, for a backup of 0.5.0 or earlier does not say when it was taken.
-    Its windows were `closed_through` a time of the chat's clock, which a restore by 0.5.0 did not note.
+    its verdicts and rules, for an old backup may not say when it was taken.
+    Its windows were `closed_through` a time of the chat's clock, if that was noted.
     Only the last restore has the backup's `sources`.
     """
 

@@ -1,17 +1,21 @@
 """Changes a running cluster's period, horizon or retention, from a later period on."""
 
+from typing import TYPE_CHECKING
+
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.windows.calendar import Page
-from shoal.windows.settings import LONG_LEVEL, EarlierTiming, Settings, Timing
+from shoal.windows.settings import EarlierTiming, Settings, Timing
+
+if TYPE_CHECKING:
+    from shoal.windows.calendar import Page
 
 MOST_EARLIER = 64
 LONGEST_S = 10 * 366 * 86_400
 
 
 class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The settings to change, in seconds.
+    """The settings to change. Times are in seconds.
 
     Of the period and the horizon, one that is left out follows the other if it must, to keep every slot in a range.
     """
@@ -21,6 +25,7 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     retain_s: int | None = None
     long_every_s: int | None = None
     long_horizon_s: int | None = None
+    lone_rooms: int | None = None
 
     def applied_to(self, settings: Settings, in_force: Timing) -> tuple[Timing, str]:
         """With the setting that follows, if one does. Raises ValueError if the cluster could not run so.
@@ -29,7 +34,7 @@ class NewTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
         """
         every_s, horizon_s, retain_s = given = self.every_s, self.horizon_s, self.retain_s
         if given == (None, None, None):
-            raise ValueError("name at least one of every_s, horizon_s, retain_s, long_every_s and long_horizon_s")
+            raise ValueError(f"name at least one of {', '.join(self.__struct_fields__)}")
         for name, value in zip(("every", "horizon", "retain"), given, strict=True):
             if value is not None and not 1 <= value <= LONGEST_S:
                 raise ValueError(f"{name} must be from 1 to {LONGEST_S} s, not {value}")
@@ -62,13 +67,13 @@ class ShownSettings(Settings, frozen=True, kw_only=True):
     too_late: bool = False
 
     @classmethod
-    def of(cls, page: Page) -> "ShownSettings":
+    def of(cls, page: "Page") -> "ShownSettings":
         settings, kept_from = page.settings, max(page.readable_from, 0) * page.settings.window_s
         applies_after = settings.earlier_timings[-1].until if settings.earlier_timings else None
         return cls(**asdict(settings), applies_after=applies_after, kept_from=kept_from, too_late=_is_too_late(page))
 
 
-def _is_too_late(page: Page) -> bool:
+def _is_too_late(page: "Page") -> bool:
     settings = page.settings
     if len(settings.earlier_timings) < 2:
         return False
@@ -83,20 +88,20 @@ def _takes_back(before: Timing, changed: Timing, wanted: Timing) -> bool:
     return any(first != second != third for first, second, third in zip(*each, strict=True))
 
 
-def retuned(page: Page, asked: NewTiming) -> Page:
-    """The settings of long results apply from the next one on, since nothing that is stored depends on them."""
-    of_periods = replace(asked, long_every_s=None, long_horizon_s=None)
+def retuned(page: "Page", asked: NewTiming) -> "Page":
+    """The settings of long results and lone accounts apply from the next result on, since no range depends on them."""
+    if asked.lone_rooms is not None and page.is_upgrading:  # an earlier release would drop it from the page
+        raise ValueError("lone_rooms can be changed once the upgrade is finished")
+    of_periods = replace(asked, long_every_s=None, long_horizon_s=None, lone_rooms=None)
     if of_periods == asked:
         return _with_periods(page, asked)
-    if page.level < LONG_LEVEL:
-        raise ValueError("long results can be set only after `shoal upgrade --finish`")
     page = page if of_periods == NewTiming() else _with_periods(page, asked)
-    given = {name: value for name, value in asdict(asked).items() if name.startswith("long_") and value is not None}
+    given = {name: value for name, value in asdict(asked).items() if value != getattr(of_periods, name)}
     page.settings.check_long_horizon(asked.long_horizon_s)
     return replace(page, settings=Settings(**asdict(page.settings) | given))
 
 
-def _with_periods(page: Page, asked: NewTiming) -> Page:
+def _with_periods(page: "Page", asked: NewTiming) -> "Page":
     """A change that no node can have acted on yet is replaced. Asking for the same again changes nothing.
 
     A slot beyond a change may be open already. That stands in the way only if it could hold a late record which is too
@@ -116,7 +121,7 @@ def _with_periods(page: Page, asked: NewTiming) -> Page:
     return replace(page, settings=_changed(page, wanted, follower, soonest, soonest))
 
 
-def _changed(page: Page, wanted: Timing, follower: str, kept_through: int, soonest: int) -> Settings:
+def _changed(page: "Page", wanted: Timing, follower: str, kept_through: int, soonest: int) -> Settings:
     """Without the changes from `kept_through` on, and with one to the `wanted` timing from `soonest` or later."""
     in_force, earlier = page.settings.at(kept_through), _still_needed(page, kept_through)
     settings = _with(page.settings, in_force, earlier)
@@ -135,7 +140,7 @@ def _with(settings: Settings, timing: Timing, earlier: tuple[EarlierTiming, ...]
     return replace(settings, every_s=every_s, horizon_s=horizon_s, retain_s=retain_s, earlier_timings=earlier)
 
 
-def _still_needed(page: Page, kept_through: int) -> tuple[EarlierTiming, ...]:
+def _still_needed(page: "Page", kept_through: int) -> tuple[EarlierTiming, ...]:
     """Those that have ended or are about to, but for any so old that they bear on nothing that is retained."""
     settings = page.settings
     longest_s = max(each.retain_s for each in (settings.newest, *settings.earlier_timings))

@@ -11,8 +11,10 @@ from typing import NamedTuple
 
 import msgspec
 
+from shoal.detector.findings import LONE_ROOMS
+from shoal.identity.names import as_shown, name_key
+from shoal.records.folding import IdForm
 from shoal.records.lifetime import Lifetime
-from shoal.records.record import stable_hashes
 from shoal.windows.lanes import Lanes
 
 CREW_SIZE = 3
@@ -21,7 +23,7 @@ LEAST_LANES = 12
 QUICK_OVERLAP = 10  # where this many ranges overlap, only those that tile the time are reissued
 RESULTS_OUTLIVE_MESSAGES = 7
 LONGEST_LONG_HORIZON_S = 31 * 86_400
-LONG_LEVEL = 5  # a node of release 0.4.0 could neither sit in a long pass nor erase its result
+FEWEST_LONE_ROOMS, MOST_LONE_ROOMS = 5, 1_000_000
 MOST_SKIPPED = 3  # slots that a replayed record may move on, to find a crew that is up
 
 
@@ -70,6 +72,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     A `single_use` cluster gives one result for a user's own files. Nobody can be crowded out, so it has no quotas.
     Long results come every `long_every_s`, unless that is 0. They cover `long_horizon_s`, as far as that is retained.
+    With `exact_ids`, users' ids are not folded. It never changes, since it decides how names are saved.
+    An account that sends one lure to `lone_rooms` rooms is reported by itself, unless that is 0.
+    The calendar sets `is_upgrading`, for the analyses that must count as the older nodes do.
     """
 
     lanes: int
@@ -86,6 +91,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     single_use: bool = False
     long_every_s: int = 3_600
     long_horizon_s: int = 3 * 86_400
+    exact_ids: bool = False
+    is_upgrading: bool = False
+    lone_rooms: int = LONE_ROOMS
 
     def __post_init__(self) -> None:
         if min(self.lanes, self.window_s, self.every_s, self.horizon_s) < 1 or self.grace_s < 0:
@@ -102,12 +110,24 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
                 f"long-horizon ({self.long_horizon_s} s) must be from 1 to {LONGEST_LONG_HORIZON_S} s, "
                 f"and long-every ({self.long_every_s} s) from 0 to that"
             )
+        if self.lone_rooms and not FEWEST_LONE_ROOMS <= self.lone_rooms <= MOST_LONE_ROOMS:
+            raise ValueError(f"lone-rooms must be 0, or from {FEWEST_LONE_ROOMS} to {MOST_LONE_ROOMS}")
         msgspec.structs.force_setattr(self, "oldest_s", self.retain_s)
 
     def check_long_horizon(self, asked_s: int | None) -> None:
         """Raises ValueError if somebody has asked for long results over more than is retained."""
         if asked_s and asked_s > self.retain_s:
             raise ValueError(f"retain ({self.retain_s} s) must be at least the long horizon ({asked_s} s)")
+
+    def name_key(self, id: str) -> str:
+        return name_key(id, self.exact_ids)
+
+    def as_shown(self, typed: str) -> str:
+        return as_shown(typed, self.exact_ids)
+
+    @property
+    def id_form(self) -> IdForm:
+        return IdForm.EXACT if self.exact_ids else IdForm.SPELT
 
     def slot(self, ts: float) -> int:
         return int(ts // self.window_s)
@@ -134,6 +154,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     def names_by_lane(self, names: Iterable[str], first: int) -> dict[int, list[str]]:
         """Each name under every lane that it has had from that slot on."""
+        from shoal.records.record import stable_hashes  # a client reads settings without numpy
+
         names, by_lane = list(names), defaultdict[int, list[str]](list)
         lanes = [cut.of(stable_hashes(names)).tolist() for cut in self.lanes_between(first)]
         for name, *its_lanes in zip(names, *lanes, strict=True):
@@ -248,7 +270,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def alias_life(self) -> Lifetime:
-        return self.message_life if self.alias_s is None else Lifetime(self.alias_s)
+        return self.message_life if self.alias_s is None else Lifetime(self.alias_s, follows_speech=self.single_use)
 
     @property
     def result_life(self) -> Lifetime:

@@ -34,7 +34,6 @@ from shoal.windows.store.interface import Disk
 
 ROLL = "roll"  # every key of a roll call begins so
 ANSWERS = ROLL + "/"
-VIEW_LEVEL = 5  # release 0.4.0 answers no roll, and drops `full` when it rewrites the calendar
 
 LOOK_EVERY_S = 0.5
 SUSPECT_AFTER_S = 3.0  # of a peer's silence, or the disk's. With a roll's own wait, a quick restart marks nobody
@@ -78,7 +77,7 @@ _decode_answer = msgspec.json.Decoder(RollAnswer).decode
 
 
 class HasLedger(Call[bool]):
-    """Whether the node can read the ledger now. Release 0.4.0 refuses it."""
+    """Whether the node can read the ledger now."""
 
 
 class _Complaint(NamedTuple):
@@ -261,8 +260,7 @@ class View:
         page, now = self._calendar.page, self._loop.time()
         if page.standings.full != self._full:
             self._full, self._full_listed_at = page.standings.full, now
-        is_mislisted = (self._disk_state() == "full") != (self._name in self._full) and self._name not in page.away
-        return is_mislisted and page.level >= VIEW_LEVEL
+        return (self._disk_state() == "full") != (self._name in self._full) and self._name not in page.away
 
     async def _list_disk(self) -> None:
         entry = await self._ledger.get(key := ANSWERS + self._name)
@@ -279,8 +277,9 @@ class View:
 
     async def _has_ledger(self, _: HasLedger) -> bool:
         """The read also shows this node a roll that its watch has missed. One that fails may outlast the roll."""
+        is_in_doubt = self._calendar.lacks_ledger() or self._calendar.last_read_failed
         try:
-            async with asyncio.timeout(ASK_AFTER_S if self._calendar.lacks_ledger() else None):
+            async with asyncio.timeout(ASK_AFTER_S if is_in_doubt else None):
                 if entry := await self._ledger.get(ROLL):
                     self._learn(entry)
         except (LedgerUnavailable, TimeoutError):
@@ -357,10 +356,8 @@ class RollFindings:
     def applied_to(self, page: Page) -> Page:
         present = self._names.difference(page.away)
         unfit = {name for name, each in self._answers.items() if each.disk == "hung"}
-        full = set[str]()
-        if page.level >= VIEW_LEVEL:
-            unfit |= self._deaf & self._sides.heard
-            full = _full_by(self._answers).union(page.standings.full)
+        unfit |= self._deaf & self._sides.heard
+        full = _full_by(self._answers).union(page.standings.full)
         kept = self._sides.chosen(present, unfit, may_keep_bad_links=not full) or present
         if not any(each.is_sure for each in self._answers.values()):  # the roll was called for something else
             kept = kept | (present - unfit)

@@ -8,12 +8,10 @@ import time
 
 import pytest
 import uvloop
-from msgspec.structs import replace
 
 from shoal.casework.events import posting
-from shoal.casework.events.delivery import WebhookCalls
 from shoal.casework.events.receiver import post
-from shoal.casework.events.webhooks import NewWebhook, Webhook
+from shoal.casework.events.webhook import NewWebhook, Webhook
 from shoal.deploy.certificates import FILES, Authority
 
 DISCORD = "/api/webhooks/1/token"
@@ -115,9 +113,13 @@ def test_only_a_trusted_certificate_for_the_host_gets_a_call(host, is_trusted, t
         assert "certificate verify failed" in failure.trouble and not head
 
 
-def test_a_pause_ends_when_the_url_is_added_again_or_if_an_earlier_release_may_have_misread_it():
+def test_a_pause_ends_when_the_url_is_added_again():
     paused = Webhook(id="1", url=f"http://127.0.0.1{DISCORD}", by="", through=0, paused_until=time.time() + 1800)
-    assert paused.changed_by(NewWebhook(paused.url), True).paused_until is None
-    sender = WebhookCalls("1", "", None, None, None)
-    assert sender._resumed(paused) == paused
-    assert sender._resumed(replace(paused, format="discord")).paused_until is None
+    assert paused.changed_by(NewWebhook(paused.url)).paused_until is None
+
+
+@pytest.mark.parametrize("status", [400, 401, 404, 410, 429, 500])
+@pytest.mark.parametrize("format", ["json", "slack", "discord"])
+async def test_only_a_chat_service_can_say_that_its_webhook_is_gone(format, status):
+    failure, _ = await called(f"HTTP/1.1 {status} No\r\n\r\n", DISCORD, format)
+    assert failure.is_gone == (format != "json" and status in (401, 404, 410))

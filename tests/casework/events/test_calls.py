@@ -9,9 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shoal.casework.events.bodies import GroupEvent, MatchEvent, RuledGroup, VerdictEvent
-from shoal.casework.events.receiver import Backoff, new_secret, request_for, retry_after_s
+from shoal.casework.events.receiver import Backoff, request_for, retry_after_s
+from shoal.casework.events.webhook import new_secret
 from shoal.casework.member_list import Cover
-from shoal.casework.queue.related import Related
+from shoal.casework.queue.answers import Related
 from shoal.casework.watches.watch import TextWatch, WatchedMessage
 from shoal.detector.findings import Group
 

@@ -1,34 +1,22 @@
-"""What release 0.4.0 would misread waits for the upgrade to be finished."""
+"""The webhooks and verdicts of release 0.4.0, which had no events of verdicts."""
 
 from types import SimpleNamespace
 
 import shoal as library
 from tests.casework.test_lasting_verdicts import BOTS, acting, start_of
 from tests.casework.test_webhooks import receiver
-from tests.support.cluster import shoal, shoal_json, up, wait_for
+from tests.support.cluster import shoal, up, wait_for
 from tests.support.events import VERDICTS, subscribed
-from tests.support.release import RELEASE_0_4, release_environment, require_release
+from tests.support.release import RELEASE_0_4, release_environment
 from tests.support.scripted import START, chatter
 
 
-def test_a_plain_webhook_can_go_back_and_an_old_verdicts_withdrawal_has_its_members(tmp_path):
-    require_release(RELEASE_0_4)
-    site, old = tmp_path / "site", release_environment(tmp_path / "old", RELEASE_0_4)
+def test_an_old_webhook_can_get_a_secret_and_an_old_verdicts_withdrawal_has_its_members(tmp_path):
+    site, old = tmp_path / "site", release_environment(RELEASE_0_4)
     at, client = ("--cluster", site), library.Client(site)
     with receiver() as plain:
         with up(site, "--nodes", 1, "--clock", START, env=old):
-            pass
-        with up(site):
-            for command in (
-                ("webhook", "add", plain.url, "--events", *VERDICTS),
-                ("webhook", "add", plain.url, "--format", "slack"),
-                ("token", "add", "ivy", "--role", "investigator"),
-                ("watch", "add", "nitro", "--reason", "odd"),
-                ("rule", "add", "--script", "good game", "--rooms", "#a", "--reason", "ours"),
-            ):
-                assert "only after `shoal upgrade --finish`" in shoal(*command, *at, status=1).stderr
-            assert shoal_json("webhook", "add", plain.url, *at)["secret"] is None
-        with up(site, env=old):
+            shoal("webhook", "add", plain.url, *at, env=old)
             client.request("POST", "/v1/records", json=[*chatter(100), *acting(0, BOTS)])
             client.request("POST", "/v1/clock", json={"now": start_of(1) + 2})
             id = wait_for(lambda: plain.calls, "the old release's call")[0]["group"]["id"]

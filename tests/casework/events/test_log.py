@@ -8,6 +8,7 @@ from shoal.casework.events import log_feed
 from shoal.casework.events.log import LAST, LOG, EventLog, Logged, Subscription, Untaken, entries_for
 from shoal.ledger.encrypted import KeyLacked
 from shoal.ledger.opening import open_ledger
+from shoal.migrations.event_numbers import move_past_seen
 from tests.support.etcd import closing, patiently
 
 
@@ -25,6 +26,10 @@ async def write(ledger, numbers):
     await ledger.swap(events[0].id, 0, b"1", entries_for(events))
 
 
+async def each_apart(groups):
+    return {group: group for group in groups}
+
+
 async def take(log, id, is_taken):
     """One round of calls. Gives the ids of the events that were taken."""
 
@@ -32,7 +37,7 @@ async def take(log, id, is_taken):
         return event
 
     subscription, revision = await log.subscription(id)
-    feed, taken = log_feed.LogFeed(subscription, ["verdict.given"], log, lambda: 0, as_it_is), []
+    feed, taken = log_feed.LogFeed(subscription, ["verdict.given"], log, lambda: 0, as_it_is, each_apart), []
     await feed.queue_more()
     for owed in feed.owed():
         event = await owed.make()
@@ -74,7 +79,9 @@ async def test_a_collector_that_read_an_event_before_an_erasure_does_not_bring_t
 
 async def test_an_event_that_expires_during_a_round_is_counted(ledger):
     floor = [5]
-    feed = log_feed.LogFeed(Subscription(1, (Untaken(1, "w", 5),)), [], EventLog(ledger), lambda: floor[-1], None)
+    feed = log_feed.LogFeed(
+        Subscription(1, (Untaken(1, "w", 5),)), [], EventLog(ledger), lambda: floor[-1], None, each_apart
+    )
     (owed,) = feed.owed()
     floor.append(6)
     assert (await owed.make(), feed.expired) == (None, 1)
@@ -86,7 +93,7 @@ async def test_a_counter_that_began_again_moves_past_what_was_seen(ledger):
     await log.collect()
     assert len(await take(log, "sound", lambda _: True)) == 3
     await ledger.delete(LAST, LAST + " ")
-    await log.trim()
+    await move_past_seen(ledger)
     await write(ledger, [3])
     await log.collect()
     assert await take(log, "sound", lambda _: True) == ["e3"]

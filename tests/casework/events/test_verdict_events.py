@@ -4,7 +4,6 @@ import threading
 from itertools import pairwise
 
 from shoal.ledger.sqlite.database import entries_at_rest
-from tests.casework.test_covers import lists_on_disk
 from tests.casework.test_lasting_verdicts import BOTS, acting, publish, rule
 from tests.support.cluster import rig, shoal, up, wait_for
 from tests.support.events import VERDICTS, subscribed
@@ -48,7 +47,7 @@ def test_each_change_of_a_verdict_is_told_in_order_with_exactly_the_people_whom_
             ("withdrawn", "benign", BOTS),
             ("given", "coordinated", first),
             ("withdrawn", "coordinated", first),
-            ("given", "watch", BOTS[1:]),
+            ("given", "watch", BOTS),
         ]
         assert all(sooner["sequence"] < later["sequence"] for sooner, later in pairwise(events))
         assert (events[0]["group"]["excepted"], events[0]["by"], events[0]["group"]["id"]) == (BOTS[:1], "admin", id)
@@ -118,44 +117,34 @@ def test_a_pause_that_was_asked_for_outlasts_the_sender_and_neither_it_nor_a_ref
         wait_for(lambda: cluster.status()["healthy"], "the trouble to clear")
 
 
-def test_an_unsent_event_keeps_its_members_through_a_backup_but_loses_an_erased_person(tmp_path):
+def test_an_unsent_event_loses_an_erased_person_and_only_a_ban_is_dropped_by_a_restore(tmp_path):
     with rig(3, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS) as bans:
         at, gone = ("--cluster", cluster.directory), BOTS[-1]
         id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
         bans.answer_with(503)
         give(cluster, id, f"led by {gone}")
         shoal("verdict", id, "--undo", *at)
-        assert "a webhook has yet to be told" in cluster.call("DELETE", f"/v1/cases/{id}").json()["error"]
+        assert cluster.call("DELETE", f"/v1/cases/{id}").status == 200
         shoal("backup", "--out", tmp_path / "backup", *at)
         shoal("erase", gone, *at)
         assert not files_with(cluster.directory, gone)
         give(cluster, id, "after the backup")
         bans.answer_with(200)
         sent = bans.distinct(3)
-        shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--nodes", 1)
         for name in cluster.names:
             cluster.kill(name)
+        shoal("restore", tmp_path / "backup", "--dir", tmp_path / "copy", "--nodes", 1, "--since", cluster.directory)
         bans.taken.clear()
         with up(tmp_path / "copy"):
             shoal("verdict", id, "watch", "--reason", "restored", "--cluster", tmp_path / "copy")
-            again = bans.distinct(3)
-    for events in (sent, again):
-        assert told(events[:2]) == [("given", "coordinated", BOTS[:-1]), ("withdrawn", "coordinated", BOTS[:-1])]
-        assert gone not in str(events)
-    assert again[2]["sequence"] > sent[2]["sequence"]
-
-
-def test_an_event_whose_member_list_is_lost_is_reported_and_holds_up_no_later_verdict():
-    with rig(1, clock=float(START)) as cluster, subscribed(cluster, *VERDICTS) as bans:
-        id = group_of(publish(cluster, 0, acting(0, BOTS)), BOTS[0])["id"]
-        bans.answer_with(503)
-        give(cluster, id, "lost")
-        cluster.kill("n0")
-        for path in lists_on_disk(cluster):
-            path.unlink()
-        bans.answer_with(200)
-        cluster.local.start("n0")
-        give(cluster, id, "again", **{"except": BOTS[:1]})
-        (event,) = bans.distinct(1)
-        assert (event["group"]["members"], event["overruled"]["members"]) == (BOTS[1:], None)
-        wait_for(lambda: "cannot be read" in str(bans.state()["trouble"]), "the trouble")
+            again = bans.distinct(4)
+    assert told(sent[:2]) == [("given", "coordinated", BOTS[:-1]), ("withdrawn", "coordinated", BOTS[:-1])]
+    again.sort(key=lambda each: each["sequence"])
+    assert told(again) == [
+        ("withdrawn", "coordinated", BOTS[:-1]),
+        ("withdrawn", None, []),
+        ("in_doubt", None, []),
+        ("given", "watch", BOTS[:-1]),
+    ]
+    assert gone not in str([sent, again]) and again[1]["sequence"] > sent[2]["sequence"]
+    assert again[2]["in_doubt_after"] < sent[0]["sequence"]

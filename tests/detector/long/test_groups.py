@@ -2,11 +2,14 @@
 
 import random
 
+import numpy as np
 import pytest
 
 from shoal.casework.evidence import EvidenceTally
 from shoal.collectives.team import Team
-from shoal.detector.long.raw import long_from_messages
+from shoal.detector.long import grow
+from shoal.detector.long.raw import long_from_messages, summaries_of
+from shoal.detector.long.search import candidates
 from shoal.records.table import Table
 from shoal.traffic.days.chat import DaysOfChat
 from shoal.traffic.days.habits import habit
@@ -147,3 +150,25 @@ def test_a_botnet_that_is_most_of_the_talk_neither_hides_a_crew_nor_takes_in_bys
     botnet = dripping(town, lambda: f"free followers for all who sign up today at {LINK} {town.coined()}", 400, 40)
     crew = dripping(town, lambda: town.tongue.line("zorblax"))
     assert crews_in(long_findings(town)) == in_order(botnet, crew)
+
+
+@pytest.mark.parametrize(
+    ("word", "is_a_group"), [("umbrella", False), ("giraffe", False), ("pancake", False), ("zorblax", True)]
+)
+def test_one_word_in_sentences_of_their_own_makes_a_group_only_if_it_is_no_plain_one(word, is_a_group):
+    town = small_town()
+    lines = iter(town.tongue.lines(48))
+    crew = dripping(town, lambda: f"{next(lines)} {word}", size=6)
+    assert crews_in(long_findings(town)) == [sorted(crew)] * is_a_group
+
+
+@pytest.mark.parametrize(("size", "skipped"), [(12, 1), (400, 0)])
+def test_a_large_crews_wide_candidate_is_not_listed_as_skipped_beside_its_narrow_one(monkeypatch, size, skipped):
+    town, team = small_town(), Team.solo()
+    dripping(town, lambda: town.tongue.line(LINK), size)
+    found = candidates(summaries_of(table_of(DaysOfChat.of(town)), team), team)
+    wide = found.survey.acts.only(np.arange(found.survey.acts.count) == found.survey.sums["acts"].argmax()).core
+    narrow = wide.take(wide.user != wide.user[0])
+    monkeypatch.setattr(grow, "MOST_CANDIDATES", 1)
+    assert found.grower._thinned(narrow.beside(wide), first_wide=1).count == 1
+    assert team.skipped["candidates"] == skipped

@@ -119,6 +119,16 @@ def test_tight_bounds_cut_the_same_things_on_any_team(chat, monkeypatch):
     assert crews_in(long_findings(chat, 3)) == crews_in(long_findings(chat)) != []
 
 
+def test_a_pass_counts_the_keys_that_it_had_no_place_for(hours, monkeypatch):
+    def skipped():
+        long_pass(hours, 0, 3600 * len(hours), team := Team.solo(), lambda _: [])
+        return list(+team.skipped)
+
+    assert skipped() == []
+    monkeypatch.setattr(screen, "MOST_STRONG", 10)
+    assert skipped() == ["keys"]
+
+
 def test_each_seat_owns_its_share_of_the_sums_although_busy_talkers_keep_their_lowest_keys():
     hours = list(summaries_of(table_of(DaysOfChat.of(small_town(users=200, pace=3000, days=0.1))), Team.solo()))
     owned = [sum(map(len, each.owned)) for each in totals(hours, [None] * 16, seats=16)[1]]

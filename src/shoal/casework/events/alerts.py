@@ -6,12 +6,12 @@ from functools import partial
 import xxhash
 
 from shoal.casework.basis import Basis
-from shoal.casework.decisions import Ruling
-from shoal.casework.events.bodies import EventKind
+from shoal.casework.decisions import Finding, Ruling
+from shoal.casework.events.webhook import EventKind
 from shoal.casework.report import Report
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
-from shoal.refresh.archive.head import is_long
+from shoal.refresh.result import is_long
 
 MARK_DIGITS = 12  # as long as a group's id
 _KINDS: dict[str, EventKind] = {
@@ -45,13 +45,27 @@ def alert_keys(report: Report, oldest: tuple[int, int], known: dict[str, None]) 
     peaks = dict(each.split("=") for each in known if "=" in each)
     for group in report.needing_attention:
         yield group, _key_of_appearance(report, group, oldest, known)
-        if (watch := _watch_on(report, group.id)) and (newcomers := _newcomers(report, group, watch)):
+        if (watch := _verdict_on(report, group.id, "watch")) and (newcomers := _newcomers(report, group, watch)):
             mark = _mark(f"{group.id} {watch.member_list_id}", watch.at)
             peak = int(peaks.get(mark, 0))
             known.pop(f"{mark}={peak}", None)
             known[f"{mark}={max(peak, newcomers)}"] = None
             if newcomers > peak:
                 yield group, f"{group.id}/grown/{mark}/{newcomers}"
+        elif (ban := _verdict_on(report, group.id, "coordinated")) and (
+            key := _key_of_growth(report, group, ban, known)
+        ):
+            yield group, key
+
+
+def _key_of_growth(report: Report, group: Group, ban: Ruling, known: dict[str, None]) -> str | None:
+    """Members whom a ban does not cover are news when it is new, and again whenever one of them has just joined."""
+    if not (newcomers := report.cover_of(group).newcomers):
+        return None
+    is_first = (mark := _mark(f"{group.id} {ban.member_list_id}", ban.at)) not in known
+    key = f"{group.id}/grown/{mark}/{_mark(repr(newcomers), None)}"
+    known[mark] = None
+    return key if is_first or not set(report.tracking[group.id].joined).isdisjoint(newcomers) else None
 
 
 def kind_for(key: str, report: Report, wanted: Container[EventKind]) -> EventKind | None:
@@ -60,13 +74,14 @@ def kind_for(key: str, report: Report, wanted: Container[EventKind]) -> EventKin
     kind: EventKind = "campaign.new" if report.long and _KINDS[news] == "group.new" else _KINDS[news]
     if kind in wanted:
         return kind
-    return "watch.matched" if news == "returned" and "watch.matched" in wanted and _watch_on(report, group) else None
+    is_watched = news == "returned" and _verdict_on(report, group, "watch")
+    return "watch.matched" if is_watched and "watch.matched" in wanted else None
 
 
-def _watch_on(report: Report, group: str) -> Ruling | None:
-    """The group's verdict, if that is `watch` and was not given on a later range."""
+def _verdict_on(report: Report, group: str, *findings: Finding) -> Ruling | None:
+    """The group's verdict, if that is one of these and was not given on a later range."""
     ruling = (report.verdicts or {}).get(group)
-    return ruling if ruling and ruling.verdict == "watch" and _ruled_end(ruling) <= report.end else None
+    return ruling if ruling and ruling.verdict in findings and _ruled_end(ruling) <= report.end else None
 
 
 def _ruled_end(ruling: Ruling) -> int:
@@ -83,7 +98,7 @@ def _newcomers(report: Report, group: Group, watch: Ruling) -> int:
 def _key_of_appearance(report: Report, group: Group, oldest: tuple[int, int], known: dict[str, None]) -> str:
     """The group's id, unless it was ruled benign and says something else, or it is back.
 
-    A watched group is back after any gap, and another once only its verdict has kept it known.
+    A watched or banned group is back after any gap, and another once only its verdict has kept it known.
     """
     if (outdated := (report.outdated or {}).get(group.id)) and outdated.basis:
         news = f"{outdated.at} {outdated.basis.end} {outdated.basis.new_hosts(group)}"
@@ -91,7 +106,7 @@ def _key_of_appearance(report: Report, group: Group, oldest: tuple[int, int], kn
             f"{group.id}/changed/{xxhash.xxh32_hexdigest(news.encode())}", group, outdated.basis, known
         )
     track, standing = report.tracking[group.id], (report.verdicts or {}).get(group.id)
-    is_awaited = (watch := _watch_on(report, group.id)) and _ruled_end(watch) < report.end
+    is_awaited = (ruling := _verdict_on(report, group.id, "watch", "coordinated")) and _ruled_end(ruling) < report.end
     last = track.compared_with or 0
     is_back = track.status == "returning" and (is_awaited or last < oldest[is_long(last)])
     if is_back and not (standing and standing.verdict == "benign"):

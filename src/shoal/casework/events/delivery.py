@@ -13,10 +13,9 @@ from shoal.casework.events.bodies import Event
 from shoal.casework.events.feed import EventFeed, Owed
 from shoal.casework.events.log import Logged, Subscription
 from shoal.casework.events.log_feed import LogFeed
-from shoal.casework.events.receiver import Backoff, CallFailure, may_count_milliseconds, post, request_for
-from shoal.casework.events.verdicts import verdict_event
+from shoal.casework.events.receiver import Backoff, CallFailure, post, request_for
 from shoal.casework.events.version_feed import VersionFeed
-from shoal.casework.events.webhooks import Webhook
+from shoal.casework.events.webhook import Webhook
 from shoal.casework.service import Casework
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -40,7 +39,6 @@ class WebhookCalls:
         self._archive, self._casework = archive, casework
         self._any_call, self._repeats = Backoff(LONGEST_PAUSE_S), Backoff(LONGEST_RETRY_PAUSE_S)
         self.is_removed = self.is_failing = False
-        self._paused_until: float | None = None  # as the receiver last asked of this sender
 
     async def round(self) -> float | None:
         """Makes the calls that are due. Returns the seconds until the next are, or None if nothing is owed."""
@@ -57,10 +55,10 @@ class WebhookCalls:
         feeds: list[EventFeed] = [each for each in (logged, versions, long) if each]
         has_more = any([await feed.queue_more() for feed in feeds])
         due = [each for each in _owed(feeds) if not (has_more and each.tries)]
-        webhook = await self._call(self._resumed(before.webhook), due)
+        webhook = await self._call(before.webhook, due)
 
         left, after = _owed(feeds), replace(before.at(versions.place), long=long.place if long else UNSET)
-        trouble = webhook.trouble if left and left[-1].tries else None
+        trouble = webhook.trouble if webhook.is_gone or (left and left[-1].tries) else None
         expired = webhook.expired + sum(feed.expired for feed in feeds)
         after = replace(
             after, webhook=replace(webhook, through=after.webhook.through, trouble=trouble, expired=expired)
@@ -75,20 +73,26 @@ class WebhookCalls:
 
     async def _report(self, result: Result) -> AlertReport:
         """An alert cannot be taken back, so it waits for the benign rules however long they take."""
-        hiding = self._casework.rules.hiding_in(version := result.version or 0)
-        await hiding.decide_through(version)
+        await (hiding := self._casework.rules.hiding).judge_through(version := result.version or 0)
         report, resting = await self._casework.report(result, None), await self._casework.queue.resting_in(result)
-        escaped = hiding.escaped_in(version).difference(report.verdicts or ())
+        escaped = hiding.judgment_of(version).escaped.difference(report.verdicts or ())
         return AlertReport(**asdict(report), escaped=escaped, resting=resting)
 
     def _log_feed(self, subscription: Subscription, webhook: Webhook) -> LogFeed:
         async def make(logged: Logged) -> Event | None:
             if logged.kind == "watch.matched":
                 return await self._casework.watches.event_of(logged)
-            return await verdict_event(logged, self._casework.decisions, self._casework.member_lists)
+            if logged.kind == "group.made":
+                return await self._casework.made.event_of(logged)
+            return await self._casework.verdicts.event(logged)
 
         return LogFeed(
-            subscription, webhook.events, self._casework.events, lambda: self._calendar.page.readable_from, make
+            subscription,
+            webhook.events,
+            self._casework.events,
+            lambda: self._calendar.page.readable_from,
+            make,
+            self._casework.verdicts.circles,
         )
 
     def _tell_operator(self, before: Webhook, after: Webhook) -> None:
@@ -98,12 +102,6 @@ class WebhookCalls:
             log.warning("Cannot call a webhook yet: `shoal webhook list` says why %s fails", self._id)
         if after.expired > before.expired:
             log.warning("Webhook %s has now missed %d events or versions, which expired.", self._id, after.expired)
-
-    def _resumed(self, webhook: Webhook) -> Webhook:
-        """Release 0.5.0 took Discord's milliseconds for seconds, so another sender's pause is not trusted."""
-        if webhook.paused_until != self._paused_until and may_count_milliseconds(webhook.url, webhook.format):
-            return replace(webhook, paused_until=None)
-        return webhook
 
     def _wait_s(self, webhook: Webhook, owed: Owed) -> float:
         asked_s = (webhook.paused_until or 0) - time.time()
@@ -118,10 +116,10 @@ class WebhookCalls:
             failure = await self._try(webhook, owed)
             owed.settle(failure is None)
             self._pace(owed, failure)
-            until = self._paused_until = (
-                time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
-            )
-            webhook = replace(webhook, trouble=failure.trouble if failure else webhook.trouble, paused_until=until)
+            until = time.time() + failure.retry_after_s if failure and failure.retry_after_s else None
+            webhook = replace(webhook, paused_until=until)
+            if failure and not webhook.is_gone:
+                webhook = replace(webhook, trouble=failure.trouble, is_gone=failure.is_gone)
         return webhook
 
     async def _try(self, webhook: Webhook, owed: Owed) -> CallFailure | None:
@@ -131,6 +129,8 @@ class WebhookCalls:
             return CallFailure(str(error), is_general=False)
         if event is None:
             return None
+        if webhook.is_gone:  # the event was made all the same, so that one which has expired is dropped
+            return CallFailure("it is gone")
         event.url = (webhook.console or self._console) + event.url
         request = await asyncio.to_thread(request_for, event, webhook.format, webhook.secret or None)
         return await post(webhook.url, webhook.format, *request)

@@ -6,21 +6,22 @@ twice. The keys sort after the seals, so that a backup reads them at the same mo
 """
 
 from collections.abc import Callable, Sequence
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 
 from shoal.ledger.interface import Entry, Ledger
 from shoal.ledger.rewriting import rewrite_entries
 
-EVENTS_LEVEL = 5
 NEW, STAMP = "unsent/new/", "unsent/stamp"
 LOG, LAST, SUBSCRIPTIONS = "unsent/log/", "unsent/last", "unsent/to/"
 WEBHOOKS = "webhook/"
 EVENTS_A_WRITE = 40  # each is under 30 kB
 EVENTS_A_PAGE = 200
 
-LoggedKind = Literal["verdict.given", "verdict.withdrawn", "watch.matched"]
+ChosenKind = Literal["verdict.given", "verdict.withdrawn", "watch.matched", "group.made"]
+LoggedKind = Literal[ChosenKind, "bans.in_doubt"]
+IN_DOUBT: Final = "bans.in_doubt"  # it goes to every webhook that takes a verdict's events
 
 
 class Logged(msgspec.Struct, frozen=True):
@@ -68,6 +69,11 @@ _decode = msgspec.json.Decoder(list[Logged]).decode
 class EventLog:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
+
+    async def add(self, event: Logged) -> None:
+        """For a change that no single swap makes."""
+        (key, value), *stamp = entries_for([event]).items()
+        await self._ledger.swap(key, 0, value, dict(stamp))
 
     async def last(self) -> int:
         return (await self._counter())[0]
@@ -129,13 +135,8 @@ class EventLog:
         await self._ledger.swap(SUBSCRIPTIONS + id, revision, msgspec.json.encode(subscription))
 
     async def trim(self) -> None:
-        """Deletes the events that every subscriber has seen, but for the stretch in which some are still waiting.
-
-        Release 0.5.0 began the numbers again while it lacked its key, so they are moved past what anybody has seen.
-        """
-        (last, revision), subscriptions = await self._counter(), (await self.subscriptions()).values()
-        if (seen := max((each.seen for each in subscriptions), default=0)) > last:
-            await self._ledger.swap(LAST, revision, b"%d" % seen)
+        """Deletes the events that every subscriber has seen, but for the stretch in which some are still waiting."""
+        (last, _), subscriptions = await self._counter(), (await self.subscriptions()).values()
         stop = min([last, *(each.seen for each in subscriptions)]) + 1
         held = [each.waiting[end].number for each in subscriptions if each.waiting for end in (0, -1)]
         await self._ledger.delete(_key(0), _key(min([stop, *held])))

@@ -6,24 +6,24 @@ import contextlib
 import hmac
 import random
 import re
-import secrets
 import time
 from collections.abc import Callable
 from email.utils import mktime_tz, parsedate_tz
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from shoal.casework.events.bodies import Event
 from shoal.casework.events.chat import for_discord, for_slack
 from shoal.casework.events.posting import AnswerHead, NotHttp, posted
+from shoal.casework.events.webhook import SECRET_PREFIX, Format
 
 ANSWER_S = 10.0
 FIRST_PAUSE_S = 0.5
 LONGEST_RETRY_AFTER_S = 86_400.0
-SECRET_PREFIX = "whsec_"
+GONE = 401, 404, 410  # from Slack or Discord, for a deleted webhook. Discord shuts out those who go on calling one
+STOPPED = "so it is not called until it is added again or given a new URL"
 
-Format = Literal["json", "slack", "discord"]
 _FORMATS: dict[Format, Callable[[Event], object]] = {"json": lambda it: it, "slack": for_slack, "discord": for_discord}
 
 
@@ -33,10 +33,7 @@ class CallFailure(NamedTuple):
     trouble: str
     is_general: bool = True
     retry_after_s: float = 0.0
-
-
-def new_secret() -> str:
-    return SECRET_PREFIX + base64.b64encode(secrets.token_bytes(24)).decode()
+    is_gone: bool = False  # the receiver has said that this URL will never work again
 
 
 def request_for(event: Event, format: Format, secret: str | None) -> tuple[dict[str, str], bytes]:
@@ -63,6 +60,8 @@ async def post(url: str, format: Format, headers: dict[str, str], body: bytes) -
         return CallFailure(f"the call failed: {error}")
     if 200 <= answer.status < 300:
         return None
+    if format != "json" and answer.status in GONE:
+        return CallFailure(f"the receiver answered {answer.status}, {STOPPED}", is_gone=True)
     is_general = answer.status >= 500 or answer.status in (408, 429)
     return CallFailure(f"the receiver answered {answer.status}", is_general, _asked_pause_s(answer, url, format))
 
@@ -74,7 +73,7 @@ def _confirming(url: str) -> str:
     return f"{address}?{'&'.join([*others, 'wait=true'])}"
 
 
-def may_count_milliseconds(url: str, format: Format) -> bool:
+def _may_count_milliseconds(url: str, format: Format) -> bool:
     """Discord does so before version 8 of its API, and where the URL names none. It also takes Slack's format."""
     return format != "json" and bool(re.search(r"/api(/v[1-7])?/webhooks/", url))
 
@@ -88,7 +87,7 @@ def _asked_pause_s(answer: AnswerHead, url: str, format: Format) -> float:
         or not any(each.startswith(("x-ratelimit-", "via")) for each in headers)
     ):
         return retry_after_s(headers.get("retry-after", ""), now)
-    asked_s = retry_after_s(headers.get("retry-after", ""), now, 0.001 if may_count_milliseconds(url, format) else 1)
+    asked_s = retry_after_s(headers.get("retry-after", ""), now, 0.001 if _may_count_milliseconds(url, format) else 1)
     return max(asked_s, retry_after_s(headers.get("x-ratelimit-reset-after", ""), now))
 
 

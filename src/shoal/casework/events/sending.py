@@ -55,7 +55,7 @@ class Sender:
             revision = (await keep_trying(partial(self._ledger.watch, stamp, revision), "wait for events")).revision
 
     async def _follow_versions(self, changed: Signal) -> None:
-        """The webhooks are listed too, since a node of release 0.4.0 adds one without writing their stamp."""
+        """The webhooks are listed again at each new version."""
         while True:
             count = changed.count
             await keep_trying(self._start_deliveries, "list the webhooks")

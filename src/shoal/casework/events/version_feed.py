@@ -5,13 +5,16 @@ import contextlib
 from collections.abc import Awaitable, Callable, Container
 from functools import partial
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from shoal.casework.events import surges
 from shoal.casework.events.alerts import AlertReport, alert_keys, kind_for
-from shoal.casework.events.bodies import EventKind, GroupEvent
+from shoal.casework.events.bodies import GroupEvent, SurgeEvent
 from shoal.casework.events.feed import Owed
+from shoal.casework.events.webhook import EventKind
 from shoal.casework.events.webhooks import Alert, FeedPlace, read_result
-from shoal.casework.queue.related import Related
+from shoal.casework.queue.answers import Related
 from shoal.casework.report import Report
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.result import Result
@@ -79,6 +82,9 @@ class VersionFeed:
     def _queue_alerts(self, report: AlertReport, version: int) -> None:
         """A group that a rule or the allowlist hides does not become known, so it is announced once it is shown."""
         known, waiting = self._known, self._waiting
+        wanted = report.surges if "surge.new" in self._events else ()
+        for surge, key in surges.new_surges(wanted, known, self._before.since):
+            waiting[key] = Alert(key, surge.id, version, 0)
         for group, key in alert_keys(report, self._archive.oldest, known):
             track = report.tracking[group.id]
             is_from_before = key == group.id and track.status != "new" and track.first_seen <= self._before.since
@@ -95,18 +101,22 @@ class VersionFeed:
             Owed(each.tries, partial(self._make, each), partial(self._settle, each)) for each in self._waiting.values()
         ]
 
-    async def _make(self, alert: Alert) -> GroupEvent | None:
-        """None if the group is hidden by now."""
+    async def _make(self, alert: Alert) -> GroupEvent | SurgeEvent | None:
+        """None if the group is hidden by now, or if its ban has taken in all by whom it grew."""
         if not alert.group:
             await self._queue(alert.version)
             return None
         if (report := await self._report_of(alert.version)) is None:
             raise RetryLater(f"version {alert.version} has just expired")
+        if alert.key.startswith(surges.KEY):
+            return _of_surge(alert, report) if "surge.new" in self._events else None
         group = next((each for each in report.needing_attention if each.id == alert.group), None)
-        if not (group and (kind := kind_for(alert.key, report, self._events))):
+        kind, ruling = kind_for(alert.key, report, self._events), (report.verdicts or {}).get(alert.group)
+        newcomers = report.cover_of(group).newcomers if group and ruling else []
+        is_covered = kind == "group.grown" and ruling and ruling.verdict == "coordinated" and not newcomers
+        if not (group and kind) or is_covered:
             del self._waiting[alert.key]
             return None
-        ruling = (report.verdicts or {}).get(group.id)
         return GroupEvent(
             event=kind,
             id=f"{alert.key}/long" if report.long else alert.key,
@@ -117,6 +127,8 @@ class VersionFeed:
             group=group,
             verdict=ruling.verdict if ruling else None,
             cover=report.cover_of(group),
+            added_links=(report.added_links or {}).get(group.id) or UNSET,
+            newcomers=newcomers if ruling else UNSET,
             related=(await self._related_in(report)).get(group.id),
         )
 
@@ -143,3 +155,11 @@ class VersionFeed:
             except RetryLater as error:
                 raise RetryLater(f"version {version} cannot be read") from error
         return self._last_read
+
+
+def _of_surge(alert: Alert, report: Report) -> SurgeEvent | None:
+    if (surge := next((each for each in report.surges if each.id == alert.group), None)) is None:
+        return None
+    shown = {name: getattr(surge, name) for name in ("start", "end", "size", "rooms", "keywords", "reasons")}
+    url = f"/#/surges?version={alert.version}"
+    return SurgeEvent(id=alert.key, url=url, version=alert.version, surge=surge.id, kind=surge.kind, **shown)

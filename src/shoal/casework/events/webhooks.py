@@ -1,19 +1,16 @@
 """The list of webhooks. Each is a ledger entry, which also has its progress through the published versions."""
 
 import asyncio
-import re
 from collections.abc import Set
-from typing import Annotated, Literal, get_args
+from typing import Literal
 
 import msgspec
 import xxhash
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
-from yarl import URL
 
-from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS, EventKind
-from shoal.casework.events.log import WEBHOOKS, EventLog, LoggedKind
-from shoal.casework.events.receiver import Format, new_secret
+from shoal.casework.events.log import WEBHOOKS, EventLog
+from shoal.casework.events.webhook import NewWebhook, Webhook
 from shoal.casework.repeats import noting_call
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.long import LongSeries
@@ -22,74 +19,6 @@ from shoal.refresh.result import Result
 
 PREFIX, STAMP = WEBHOOKS, "webhooks"
 MOST_WEBHOOKS = 20
-
-
-class NewWebhook(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
-    """`console` is the address that links in its events begin with. By default it is that of the node which calls.
-
-    If the URL has been added before, what is left out stays as it was, and so does its secret without `new_secret`.
-    With an `id`, it is that webhook which is changed. It gets this URL, and keeps the events that it is owed.
-    """
-
-    url: Annotated[str, msgspec.Meta(max_length=2000)]
-    format: Format | None = None
-    events: Annotated[list[EventKind], msgspec.Meta(min_length=1)] | None = None
-    console: Annotated[str, msgspec.Meta(max_length=200)] | None = None
-    new_secret: bool = False
-    id: Annotated[str, msgspec.Meta(max_length=16)] | None = None
-
-    def __post_init__(self) -> None:
-        if not _is_web_address(self.url):
-            raise ValueError("a webhook's URL starts with https:// or http:// and a host, and has no spaces")
-        if self.console and not (_is_web_address(self.console) and re.fullmatch(r"(?a)[\w.:/~%[\]-]+", self.console)):
-            raise ValueError("the console's address is https:// or http://, a host, and at most a port and a path")
-
-    @property
-    def is_plain(self) -> bool:
-        """Whether release 0.4.0 would call it as it asks."""
-        is_usual = self.format in (None, "json") and set(self.events or USUAL_KINDS) == set(USUAL_KINDS)
-        return is_usual and not (self.console or self.new_secret)
-
-
-def _is_web_address(text: str) -> bool:
-    url = URL(text)
-    return url.scheme in ("http", "https") and bool(url.host) and " " not in text and text.isprintable()
-
-
-class Webhook(msgspec.Struct, frozen=True, kw_only=True):
-    """The alerts of versions up to `through` have been dealt with. `trouble` says why a call that is `waiting` failed.
-
-    It is `paused_until` the time that its receiver has asked for. `expired` counts the events and whole versions that
-    expired before it took them. Only the call that adds it tells its `secret`, which is null if calls are not signed.
-    """
-
-    id: str
-    url: str
-    by: str
-    through: int
-    trouble: str | None = None
-    format: Format = "json"
-    events: tuple[EventKind, ...] = USUAL_KINDS
-    console: str = ""
-    waiting: int = 0
-    paused_until: float | None = None
-    expired: int = 0
-    secret: str | UnsetType | None = UNSET
-
-    @property
-    def reads_log(self) -> bool:
-        return any(kind in self.events for kind in get_args(LoggedKind))
-
-    def changed_by(self, asked: NewWebhook, can_sign: bool) -> "Webhook":
-        return replace(
-            self,
-            url=asked.url,
-            paused_until=None,
-            format=asked.format or self.format,
-            events=tuple(kind for kind in EVERY_KIND if kind in (asked.events or self.events)),
-            console=self.console if asked.console is None else asked.console.rstrip("/"),
-            secret=new_secret() if can_sign and (asked.new_secret or not self.secret) else self.secret or None,
-        )
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True):
@@ -179,7 +108,7 @@ class Webhooks:
             needed.update(each for each in versions if each > max(progress.seen, progress.webhook.through))
         return needed
 
-    async def add(self, asked: NewWebhook, by: str, can_sign: bool, call: str | None = None) -> Webhook:
+    async def add(self, asked: NewWebhook, by: str, call: str | None = None) -> Webhook:
         """It hears only of what happens from now on. Raises ValueError if it cannot be added."""
         id = _id_for(asked, {each.id: each.url for each in await self.listed()})
         while True:
@@ -188,7 +117,7 @@ class Webhooks:
                 if not revision or old.webhook.url != asked.url:
                     raise ValueError("the webhook was added, but somebody has removed it or changed its URL since")
                 return old.webhook
-            webhook = old.webhook.changed_by(asked, can_sign)
+            webhook = old.webhook.changed_by(asked)
             also = noted | {STAMP: b"1"} | (await self._log.subscribing(id) if webhook.reads_log else {})
             long = (old.long or await self._end_of(self._archive.long)) if "campaign.new" in webhook.events else UNSET
             new = replace(old, webhook=webhook, long=long)

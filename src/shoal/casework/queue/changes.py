@@ -9,10 +9,10 @@ from shoal.casework.decisions import Ruling
 from shoal.casework.member_list import Lineup, MemberList
 from shoal.casework.queue.allowlisted import Allowlisted
 from shoal.detector.findings import Group
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.groups.keys import is_reworded, keys_of
 from shoal.refresh.groups.record import GroupRecord, GroupSaying, RulingSummary
+from shoal.refresh.result import is_long
 
 
 class SinceVerdict:
@@ -20,6 +20,7 @@ class SinceVerdict:
 
     def __init__(self, ruling: Ruling, member_list: MemberList | None, allowlisted: Allowlisted) -> None:
         self._ruling, self._member_list, self._allowlisted = ruling, member_list, allowlisted
+        self._unseen_in = dict[Appearance, set[str]]()
 
     def compared(self, given: RulingSummary, record: GroupRecord) -> RulingSummary:
         known, last = record.known, max(record.known.appearances)
@@ -94,9 +95,11 @@ class SinceVerdict:
 
     def _unseen(self, known: Known, appearance: Appearance) -> set[str]:
         """As in a report, nobody counts as shown if it is not known who was."""
-        cover = self._member_list.cover(Lineup.remembered(known, appearance)) if self._member_list else None
-        unseen = set(cover.unruled).difference(cover.excepted) if cover else known.roster(appearance)
-        return unseen and unseen - self._allowlisted.among(known, appearance)
+        if appearance not in self._unseen_in:
+            cover = self._member_list.cover(Lineup.remembered(known, appearance)) if self._member_list else None
+            unseen = set(cover.newcomers) if cover else known.roster(appearance)
+            self._unseen_in[appearance] = unseen and unseen - self._allowlisted.among(known, appearance)
+        return self._unseen_in[appearance]
 
     def _changes(self, basis: Basis, said: GroupSaying) -> list[str]:
         now, then = keys_of(said.keywords), basis.keys

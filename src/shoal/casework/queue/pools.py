@@ -2,11 +2,11 @@
 
 from collections.abc import Container, Mapping
 
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import LEAST_CREW
 from shoal.refresh.groups.keys import is_reworded
 from shoal.refresh.groups.record import GroupSummary
+from shoal.refresh.result import is_long
 
 
 class PooledRows:
@@ -24,7 +24,7 @@ class PooledRows:
         if len(parts) == len(pool.parts) and not any(each.verdict or each.id in self._hidden for each in parts):
             return False
         is_suspect = any(each.verdict in ("coordinated", "watch") for each in parts)
-        has_link = set(pool.links).difference(*((*each.links, *each.keywords) for each in parts))
+        has_link = {*pool.links, *pool.added_links}.difference(*(each.said for each in parts))
         has_script = is_reworded(pool.script, (word for each in parts for word in each.script))
         return pool.outside_parts < (1 if is_suspect else LEAST_CREW) and not (parts and (has_link or has_script))
 

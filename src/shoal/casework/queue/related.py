@@ -4,8 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from itertools import chain
 
-import msgspec
-
+from shoal.casework.queue.answers import Related
 from shoal.refresh.groups.keys import LEAST_SCRIPT_WORDS, is_one_script
 from shoal.refresh.groups.record import GroupSummary
 
@@ -22,19 +21,6 @@ SHARED_SITES = frozenset(
 )
 
 Key = str | tuple[str] | int  # a link, a site or a word's hash
-
-
-class Related(msgspec.Struct, gc=False):
-    """An earlier group and its standing `verdict`, with the `links` and `sites` that it shares, or the `script`."""
-
-    id: str
-    verdict: str | None
-    first_seen: int
-    last_seen: int
-    version: int | None
-    links: list[str]
-    sites: list[str]
-    script: bool
 
 
 class Relations:

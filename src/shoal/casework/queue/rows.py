@@ -3,34 +3,33 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 import xxhash
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET
 
 from shoal.casework.filters import Text
+from shoal.casework.queue.answers import DayCount, QueueOrder, QueuePage, QueueRow, QueueStanding, Related, RowChange
 from shoal.casework.queue.claims import Claimed
-from shoal.casework.queue.related import Related, Relations
-from shoal.casework.readings import refanged, room_readings
-from shoal.casework.search import Term
-from shoal.refresh.groups.keys import keys_of
+from shoal.casework.queue.related import Relations
+from shoal.casework.term import Term
+from shoal.records.readings import room_among
 from shoal.refresh.groups.record import GroupSummary
+from shoal.refresh.groups.standing import NO_STANDING, Noticed
 
 DAY_S = 86_400
 
-Tally = Literal["none", "coordinated", "watch", "benign", "hidden"]
-QueueStanding = Literal["open", Tally]
-QueueOrder = Literal["last_seen", "first_seen", "size", "score"]
-RowChange = Literal["new", "returned", "grown", "new_link", "new_script", "outdated", "parted"]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=10**9)]
+Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class QueueFilter(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """With `since`, only the groups that are new or have changed in a range that ends after that time.
+    """With `since`, only the groups that are new or have changed, going by records that were read after that time.
 
     The `open` groups wait for an analyst: they have no verdict, or have changed since it in a way that matters. The
     `hidden` ones fit a benign rule. An `assignee` of `-` means nobody. A `keyword` may also be a site.
+    A group with no probability passes neither bound on it, and is sorted last by it.
     """
 
     since: Annotated[float, msgspec.Meta(ge=0, lt=10**11)] | None = None
@@ -40,72 +39,13 @@ class QueueFilter(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     room: Text | None = None
     rule: Text | None = None
     min_size: Count = 0
+    min_probability: Probability | None = None
+    max_probability: Probability | None = None
     group: tuple[Text, ...] = ()
     sort: QueueOrder = "last_seen"
     offset: Count = 0
     limit: Count | None = None
     full: bool = False
-
-
-class QueueRow(msgspec.Struct, kw_only=True, gc=False):
-    """A group as its last range shows it, less the allowlist. `first_seen` and `last_seen` are the ends of ranges.
-
-    `version` is null if no retained one has that range, and then its kept case has the group. `rooms` are its busiest.
-
-    `changes` are those since the time that was asked for, or else those of its last range. `since_verdict` are those
-    of any range since it was ruled on, and `unseen` members were not shown then. A benign verdict that its last range
-    outdates counts as none. `rule` is the benign rule that hides it. A pool has the ids of its `parts`.
-    The long result `long_version` has members, links or words under this id which the row's periods lack.
-    """
-
-    id: str
-    size: int
-    first_seen: int
-    last_seen: int
-    version: int | None
-    score: float
-    pattern: str
-    keywords: Sequence[str]
-    rooms: Sequence[str]
-    changes: list[RowChange]
-    verdict: str | None
-    ruled_by: str | None
-    ruled_at: int | None
-    since_verdict: list[RowChange]
-    unseen: int
-    assignee: str | None
-    rule: str | None
-    related: list[Related]
-    parts: Sequence[str] = ()
-    long_version: int | UnsetType = UNSET
-    members: list[str] | UnsetType = UNSET
-
-
-class DayCount(msgspec.Struct):
-    """The groups that were first seen on one day in UTC, by their verdict now."""
-
-    day: str
-    none: int = 0
-    coordinated: int = 0
-    watch: int = 0
-    benign: int = 0
-    hidden: int = 0
-
-
-class QueuePage(msgspec.Struct):
-    """`total` groups pass the filter. The rest is of the whole queue, which leaves out the `allowlisted` groups.
-
-    The versions in `unread` could not be read, so their groups may be lacking. A call that gives this
-    `fingerprint` is refused unless the same groups pass, as they were and with the same verdicts.
-    """
-
-    groups: list[QueueRow]
-    total: int
-    open: int
-    allowlisted: int
-    days: list[DayCount]
-    unread: list[int]
-    fingerprint: str = ""
 
 
 class WholeQueue(NamedTuple):
@@ -138,7 +78,7 @@ class WholeQueue(NamedTuple):
         passed = list(self.groups.values())
         for test in self._tests(asked):
             passed = list(filter(test, passed))
-        passed.sort(key=lambda each: (-getattr(each, asked.sort), -each.score, each.id))
+        passed.sort(key=lambda each: (-(getattr(each, asked.sort) or 0), -each.score, each.id))
         shown = passed[asked.offset :][: asked.limit]
         relations = Relations(self.groups.values() if shown else (), shown, self.oldest)
         rows = [self._row(each, asked.since, relations.of(each)) for each in shown]
@@ -164,18 +104,19 @@ class WholeQueue(NamedTuple):
         if asked.assignee:
             yield lambda each: (self.assignee_of(each) or "-") == asked.assignee
         if asked.keyword:
-            terms = [Term("keyword", text) for text in {asked.keyword, refanged(asked.keyword)}]
-            yield lambda each: any(
-                it.is_among((*each.keywords, *each.links), (*each.sites, *_sites_among(each.keywords))) for it in terms
-            )
+            term = Term("keyword", asked.keyword).meant_among(each.said for each in self.groups.values())
+            yield lambda each: term.is_among(each.said)
         if asked.room:
             known = {room for each in self.groups.values() for room in each.rooms}
-            meant = next(filter(known.__contains__, room_readings(asked.room)), None)
+            meant = room_among(asked.room, known)
             yield lambda each: meant in each.rooms
         if asked.rule:
             yield lambda each: self.rules.get(each.id) == asked.rule
         if asked.min_size:
             yield lambda each: each.size >= asked.min_size
+        if asked.min_probability is not None or asked.max_probability is not None:
+            least, most = asked.min_probability or 0, 1 if asked.max_probability is None else asked.max_probability
+            yield lambda each: each.probability is not None and least <= each.probability <= most
 
     def _row(self, group: GroupSummary, since: float | None, related: list[Related]) -> QueueRow:
         ruling = group.ruling
@@ -199,26 +140,27 @@ class WholeQueue(NamedTuple):
             rule=self.rules.get(group.id),
             related=related,
             parts=group.parts,
+            added_links=UNSET if group.id in self.rules else group.added_links or UNSET,
             long_version=group.long_version or UNSET,
+            probability=group.probability,
         )
 
 
-def _sites_among(keywords: Iterable[str]) -> frozenset[str]:
-    """A summary's own are only the rare ones."""
-    return keys_of(each for each in keywords if "." in each).sites
-
-
 def _changes(group: GroupSummary, since: float | None) -> list[RowChange]:
-    after = group.last_seen - 1 if since is None else since
-    if group.first_seen > after:
-        return ["new"]
-    times: dict[RowChange, int] = {
+    """Those noticed after that time, though their ranges may be older. Without one, those of its last range."""
+    noticed, standing = dict(group.noticed), group.standing or NO_STANDING
+    ends: dict[RowChange, int] = {
+        "new": group.first_seen,
         "returned": group.returned_at,
         "grown": group.grown_at,
         "new_link": group.linked_at,
         "new_script": group.reworded_at,
     }
-    return [change for change, at in times.items() if at > after]
+    times = [(change, Noticed(max(end, noticed.get(change, 0)), end)) for change, end in ends.items()]
+    times += [*(("new_link", when) for when, _ in standing.added[:1]), ("escaped", standing.escaped)]
+    found = (it for it, when in times if (when.end >= group.last_seen if since is None else when.read_through > since))
+    changes = list(dict.fromkeys(found))
+    return ["new"] if "new" in changes else changes
 
 
 def _since_verdict(group: GroupSummary) -> list[RowChange]:
@@ -231,6 +173,7 @@ def _since_verdict(group: GroupSummary) -> list[RowChange]:
         "new_link": ruling.has_new_link,
         "new_script": ruling.has_new_script,
         "parted": ruling.needs_review,
+        "capped": ruling.is_capped,
     }
     lasting = dict(ruling.lasting)
     return [change for change, is_so in facts.items() if is_so or change in lasting]

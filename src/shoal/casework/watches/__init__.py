@@ -1,1 +1,1 @@
-"""Watches on words, links and sites in every sealed message."""
+"""Watches on words, links, sites, tags and accounts in every sealed message."""

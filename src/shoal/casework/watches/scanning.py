@@ -10,32 +10,30 @@ from msgspec.structs import replace
 from shoal.casework.watches.lane_matches import LANE_PATIENCE_S, LaneMatcher
 from shoal.casework.watches.watch import WatchedMessage
 from shoal.native import blobs
-from shoal.records.record import Message, decode_message, encode
+from shoal.records.record import decode_message
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
 from shoal.runtime.network import Call, Handlers
 from shoal.runtime.tasks import PASSING, first_answer
 from shoal.windows.keeper import Keeper
-from shoal.windows.levels import NEWEST_LEVEL
 from shoal.windows.settings import CREW_SIZE, Window
 
 GIVE_WAY_S, CREW_PATIENCE_S = 0.25, 5.0
 
 
 class LaneMatches(msgspec.Struct, array_like=True):
-    """The first few `messages`, which are also the `saved` records. Release 0.5.0 gives none of those."""
+    """How many messages of a window match, with the first few as `messages` and as their saved `records`."""
 
     count: int
     messages: list[WatchedMessage]
-    saved: list[bytes] = []
-
-    @property
-    def records(self) -> list[bytes]:
-        return self.saved or [encode(Message(e.user, e.id, e.ts, e.room, e.text, e.nick or "")) for e in self.messages]
+    records: list[bytes]
 
 
-class CountMatches(Call[list[tuple[int, dict[int, int]]]]):
-    """Each of these lanes that could be searched, with its counts by the text's place. Null stands for every lane."""
+class CountAsRead(Call[list[tuple[int, dict[int, int]]]]):
+    """Each of these lanes that could be searched, with its counts by the text's place. Null stands for every lane.
+
+    The crew member whose `turn` it is answers for each lane, and after all of them the asker does.
+    """
 
     traffic = "casework"
     is_patient = True
@@ -43,18 +41,10 @@ class CountMatches(Call[list[tuple[int, dict[int, int]]]]):
     slot: int
     lanes: list[int] | None
     texts: list[str]
-
-
-class CountAsRead(CountMatches):
-    """The same from a node that reads links as a browser does. Release 0.5.0 does not know this call.
-
-    The crew member whose `turn` it is answers for each lane, and after all of them the asker does.
-    """
-
     turn: int = 0
 
 
-class ReadMatches(Call[LaneMatches]):
+class ReadAsRead(Call[LaneMatches]):
     traffic = "casework"
     lane: int
     slot: int
@@ -62,49 +52,49 @@ class ReadMatches(Call[LaneMatches]):
     most: int
 
 
-class ReadAsRead(ReadMatches):
-    """As `CountAsRead`."""
+class CountEveryReading(CountAsRead):
+    """The previous release reads a link in only one way. It does not know this name, so its lanes go to other nodes."""
+
+
+class ReadEveryReading(ReadAsRead):
+    """As `CountEveryReading`."""
 
 
 class WindowScanner:
     def __init__(self, keeper: Keeper, matcher: LaneMatcher) -> None:
         self.handlers: Handlers = {
-            **dict.fromkeys((CountMatches, CountAsRead), self._count),
-            **dict.fromkeys((ReadMatches, ReadAsRead), self._read),
+            **dict.fromkeys((CountAsRead, CountEveryReading), self._count),
+            **dict.fromkeys((ReadAsRead, ReadEveryReading), self._read),
         }
         self._keeper, self._calendar, self._matcher = keeper, keeper.calendar, matcher
 
     async def count(self, slot: int, lanes: list[int] | None, texts: list[str]) -> dict[int, dict[int, int]]:
-        call = CountAsRead(Route.from_node(self._keeper.name, self._calendar), slot, lanes, texts)
+        call = CountEveryReading(Route.from_node(self._keeper.name, self._calendar), slot, lanes, texts)
         counts, every = dict(await self._count(call)), lanes or self._calendar.settings.lanes_in(slot).all
-        for turn in range(1, CREW_SIZE + 1) if self._may_be_mixed else ():
+        for turn in range(1, CREW_SIZE + 1) if self._calendar.page.is_upgrading else ():
             if left := [lane for lane in every if lane not in counts]:
                 counts.update(await self._count(replace(call, lanes=left, turn=turn)))
         return counts
 
-    @property
-    def _may_be_mixed(self) -> bool:
-        return self._calendar.page.level < NEWEST_LEVEL
-
     async def read(self, lane: int, slot: int, text: str, most: int) -> LaneMatches:
-        network, call = self._keeper.network, ReadAsRead(lane, slot, text, most)
+        network, call = self._keeper.network, ReadEveryReading(lane, slot, text, most)
         crew = sorted(self._calendar.placement().crews[lane], key=network.is_down)
-        asked = dict.fromkeys(crew + [self._keeper.name] * self._may_be_mixed)
+        asked = dict.fromkeys(crew + [self._keeper.name] * self._calendar.page.is_upgrading)
         return await first_answer((partial(network.call, name, call) for name in asked), CREW_PATIENCE_S)
 
-    async def _count(self, call: CountMatches) -> list[tuple[int, dict[int, int]]]:
-        def onward(route: Route) -> CountMatches:
+    async def _count(self, call: CountAsRead) -> list[tuple[int, dict[int, int]]]:
+        def onward(route: Route) -> CountAsRead:
             return replace(call, route=route)
 
         rest = ask_the_rest(self._keeper.network, call.route, onward, self._calendar.page.away)
         mine, theirs = await asyncio.gather(self._count_own(call), rest)
         return mine + theirs
 
-    async def _count_own(self, call: CountMatches) -> list[tuple[int, dict[int, int]]]:
+    async def _count_own(self, call: CountAsRead) -> list[tuple[int, dict[int, int]]]:
         """In the lanes in which it is this node's turn."""
         counted = list[tuple[int, dict[int, int]]]()
         await self._calendar.require(lambda page: page.closed >= call.slot, "the slot is not closed")
-        crews, turn = self._calendar.placement().crews, call.turn if isinstance(call, CountAsRead) else 0
+        crews, turn = self._calendar.placement().crews, call.turn
         for lane in call.lanes or self._calendar.settings.lanes_in(call.slot).all:
             if self._keeper.name in [*crews[lane], call.route.names[call.route.root]][turn : turn + 1]:
                 with contextlib.suppress(*PASSING, TimeoutError):
@@ -121,7 +111,7 @@ class WindowScanner:
                 return
             await asyncio.sleep(GIVE_WAY_S)
 
-    async def _read(self, call: ReadMatches) -> LaneMatches:
+    async def _read(self, call: ReadAsRead) -> LaneMatches:
         (found,) = await self._matcher.new(Window(call.lane, call.slot), [call.text])
         records = await asyncio.to_thread(blobs.split, found)
         return LaneMatches(len(records), list(map(watched, records[: call.most])), records[: call.most])

@@ -12,14 +12,15 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.casework.events.log import Logged, entries_for
-from shoal.casework.orders import OrderBook, keeps_orders
+from shoal.casework.order_book import OrderBook, keeps_orders
+from shoal.casework.watches.accounts import WatchedAccounts
 from shoal.casework.watches.renamed import RenamedCopies
 from shoal.casework.watches.scanning import WindowScanner
 from shoal.casework.watches.watch import MatchPlace, TextWatch, Watching
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.precedence import LONGEST_WAIT_S
-from shoal.runtime.tasks import keep_trying
+from shoal.runtime.tasks import keep_trying, or_none
 from shoal.windows.calendar import Calendar, Page
 
 KEY = "watching"
@@ -39,10 +40,12 @@ class Watcher:
         book: OrderBook[TextWatch],
         scanner: WindowScanner,
         renamed: RenamedCopies,
+        accounts: WatchedAccounts,
     ) -> None:
         self._calendar, self._ledger, self._archive = calendar, ledger, archive
-        self._book, self._scanner, self._renamed = book, scanner, renamed
-        self._retried, self._retry_s = 0, FIRST_RETRY_S
+        self._book, self._scanner, self._renamed, self._accounts = book, scanner, renamed, accounts
+        self._retried, self._retry_s, self._retry_at = 0, FIRST_RETRY_S, 0.0
+        self._has_just_retried = False
 
     async def state(self) -> tuple[Watching, int]:
         entry = await self._ledger.get(KEY)
@@ -55,7 +58,7 @@ class Watcher:
             await self._calendar.changed.after(count, wait_s)
 
     async def _step(self) -> float | None:
-        """Searches the next slot, or else one with missing lanes. Returns the seconds until there may be more to do."""
+        """Searches the next slot or one with missing lanes, in turn. Returns the seconds until there is more to do."""
         page = self._calendar.page  # it is read first, so any watch that began before these slots closed is listed
         if not (watches := await self._book.read()):
             return None
@@ -67,18 +70,33 @@ class Watcher:
             after = _giving_up(replace(state, through=through - 1), lost)
             await self._ledger.swap(KEY, revision, msgspec.json.encode(after))
             return 0.0
-        if first < stop and (slot := next(iter(page.opened_in(first, stop)), None)) is not None:
+        slot = next(page.opened_in(first, stop), None) if first < stop else None
+        now = asyncio.get_running_loop().time
+        is_retry_due = state.missing and now() >= self._retry_at and not self._has_just_retried
+        self._has_just_retried = slot is None or bool(is_retry_due)
+        if slot is not None and not is_retry_due:
             await self._until_refreshed(slot)
+            watches = await self._following_renames(watches, slot)
             await self._search(slot, None, watches, replace(state, through=slot), revision)
             return 0.0
         if not state.missing:
             return None
-        slot = self._retried = min(state.missing, key=lambda each: (each <= self._retried, each))
-        if await self._search(slot, state.missing[slot], watches, state, revision):
-            self._retry_s = FIRST_RETRY_S
+        retried = self._retried = min(state.missing, key=lambda each: (each <= self._retried, each))
+        if await self._search(retried, state.missing[retried], watches, state, revision):
+            self._retry_s, self._retry_at = FIRST_RETRY_S, 0.0
             return 0.0
         self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
-        return self._retry_s
+        self._retry_at = now() + self._retry_s
+        return self._retry_s if slot is None else 0.0
+
+    async def _following_renames(self, watches: list[TextWatch], slot: int) -> list[TextWatch]:
+        """While some aliases cannot be read, the names that are known must do, or no watch would be searched for."""
+        active = [each for each in watches if slot * self._calendar.settings.window_s < each.until]
+        if not (news := await or_none(self._accounts.follow(active))):
+            return watches
+        return await self._book.change(
+            lambda old: [replace(it, names=news[it.id]) if it.id in news and it in watches else it for it in old]
+        )
 
     async def _until_refreshed(self, slot: int) -> None:
         """A slot that ends a period waits for that period's result."""
@@ -93,10 +111,10 @@ class Watcher:
     ) -> bool:
         """Says whether it got any further."""
         settings = self._calendar.settings
-        active = [each for each in watches if each.keywords and each.since <= slot * settings.window_s < each.until]
+        active = [each for each in watches if each.query and each.since <= slot * settings.window_s < each.until]
         wanted = (lanes or list(settings.lanes_in(slot).all)) if active else []
         is_retained = slot >= self._calendar.page.floor
-        counts = await self._scanner.count(slot, lanes, [it.text for it in active]) if active and is_retained else {}
+        counts = await self._scanner.count(slot, lanes, [it.query for it in active]) if active and is_retained else {}
         missing = state.missing | {slot: [lane for lane in wanted if lane not in counts]}
         places = await self._places(slot, missing[slot], active, counts)
         after = _with_matches(self._with_missing(state, missing), places, watches)
@@ -110,7 +128,7 @@ class Watcher:
         self, slot: int, missing: list[int], watches: list[TextWatch], counts: dict[int, dict[int, int]]
     ) -> dict[str, MatchPlace]:
         numbers, places = sorted({number for some in counts.values() for number in some}), dict[str, MatchPlace]()
-        texts = [watches[number].text for number in numbers]
+        texts = [watches[number].query for number in numbers]
         renamed = await self._renamed.among(slot, list(counts), texts, missing) if texts else []
         for text, number in enumerate(numbers):
             copies = Counter(each.lane for each in renamed if each.text == text)
@@ -137,7 +155,7 @@ def _giving_up(state: Watching, windows: int) -> Watching:
 
 def _windows_in(expired: range, watches: list[TextWatch], page: Page) -> int:
     """Those that some watch was for. A slot counts if it was opened, or the calendar no longer knows."""
-    settings, spans = page.settings, {(each.since, each.until) for each in watches if each.keywords}
+    settings, spans = page.settings, {(each.since, each.until) for each in watches if each.query}
     opened = (slot for slot in expired if slot < page.alias_floor or page.was_opened(slot))
     watched = (slot for slot in opened if any(since <= slot * settings.window_s < until for since, until in spans))
     return sum(settings.lanes_in(slot).number for slot in watched)

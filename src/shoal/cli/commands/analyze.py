@@ -32,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--long", action="store_true", help="look for slow campaigns over hours or days, with no cluster"
     )
+    options.add_exact_ids(parser.add_argument)
     render.add_arguments(parser)
 
 
@@ -41,14 +42,14 @@ def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     layout = files.layout(arguments)
     paths = files_in(arguments.files, layout)
-    unread = UnreadFiles()
+    unread, exact_ids = UnreadFiles(), bool(arguments.exact_ids)
     on_unread = unread.report if len(paths) > 1 else None
     if arguments.central or arguments.long:
-        result, rejected = _centrally(paths, layout, on_unread, arguments.long)
+        result, rejected = _centrally(paths, layout, on_unread, arguments.long, exact_ids)
     else:
         from shoal.central.replay import replayed_result  # as below, but for HTTP and certificates
 
-        result, rejected = replayed_result(paths, layout, arguments.nodes, on_unread)
+        result, rejected = replayed_result(paths, layout, arguments.nodes, on_unread, exact_ids)
     unread.sum_up(len(paths))
     if rejected:
         note(f"{counted(rejected, 'line')} rejected")
@@ -58,10 +59,14 @@ def run(arguments: argparse.Namespace) -> int:
     return int(unread.count > 0 or (rejected > 0 and result.messages == 0))
 
 
-def _centrally(paths: Sequence[str], layout: Layout, on_unread: OnUnread | None, long: bool) -> tuple[Result, int]:
+def _centrally(
+    paths: Sequence[str], layout: Layout, on_unread: OnUnread | None, long: bool, exact_ids: bool
+) -> tuple[Result, int]:
     from shoal.central.run import central_result  # slow to load, and a cluster's client has no use for it
 
     rejects = Rejects()
     with progress("reading and analysing", unit="B") as bar:
-        result = central_result(paths, rejects.report, bar.update, layout, on_unread=on_unread, long=long)
+        result = central_result(
+            paths, rejects.report, bar.update, layout, on_unread=on_unread, long=long, exact_ids=exact_ids
+        )
     return result, rejects.count

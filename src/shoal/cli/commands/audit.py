@@ -5,7 +5,7 @@ from urllib.parse import unquote
 
 import msgspec
 
-from shoal.access.audit import Event
+from shoal.access.audit_event import Event
 from shoal.access.calls import USUAL_EVENTS
 from shoal.cli import options
 from shoal.cli.render import print_json

@@ -34,7 +34,7 @@ def cases_table(cases: list[KeptCase]) -> str:
     rows: list[list[str | int]] = [
         [
             each.group,
-            str(each.version or "query"),
+            str(each.version or ("made" if each.made else "query")),
             moment(each.end),
             each.size,
             each.messages or 0,

@@ -110,6 +110,7 @@ def _beside_planted(result: Result, truth: Truth) -> str:
 def _keep(cluster: local.LocalCluster) -> None:
     with contextlib.suppress(Stopped):
         say(f"\nConsole: {cluster.urls[0]}/#token={cluster.tokens['analyst']}")
+        say(f"As an admin, who may also search: {cluster.urls[0]}/#/search?token={cluster.tokens['admin']}")
         say(f"Also try: shoal groups --cluster {cluster.directory} --full")
         say("Ctrl-C stops the cluster and removes its data.")
         watch(cluster)

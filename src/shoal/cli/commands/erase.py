@@ -7,7 +7,7 @@ from shoal.backup.records import erase_for_good
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster
-from shoal.erasure.service import ErasedPerson
+from shoal.erasure.answer import ErasedPerson
 from shoal.runtime.terminal import counted, harmless, moment, some
 
 MOST_NAMED = 5

@@ -7,7 +7,7 @@ import msgspec
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
-from shoal.refresh.lead.expiry import Expiry
+from shoal.refresh.expiry_answer import Expiry
 from shoal.runtime.terminal import counted, moment, table
 
 

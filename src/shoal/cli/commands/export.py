@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.casework.case import CaseFile
-from shoal.cli import sources
+from shoal.cli import options, sources
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster, Refused
 from shoal.runtime.errors import CommandError
@@ -22,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     sources.add_arguments(parser)
     parser.add_argument("--group", metavar="ID", help="only this group")
     parser.add_argument("--case", action="store_true", help="the group's case file, as JSON, with all its messages")
+    options.add_person(parser, "--person", "only this person's verdicts, and their own messages in the kept cases")
     sources.add_filter(parser)
     parser.add_argument("--format", choices=FORMATS, help="default: the ending of --out, or else json")
     parser.add_argument("--out", type=Path, metavar="FILE", help="default: standard output")
@@ -32,7 +33,12 @@ def run(arguments: argparse.Namespace) -> int:
     kind = arguments.format or (ending if ending in FORMATS else "json")
     if arguments.case and (not arguments.group or kind != "json"):
         raise CommandError("a case file is of one --group, and is JSON")
-    body = asyncio.run(_read(arguments, kind))
+    if not (person := options.person_meant(arguments)):
+        body = asyncio.run(_read(arguments, kind))
+    elif arguments.group or kind != "json" or sources.parameters(arguments, **sources.filter_of(arguments)):
+        raise CommandError("a person's evidence is JSON, and takes no group, source or filter")
+    else:
+        body = sources.ask(arguments.cluster, "GET", "/v1/people/evidence", person)
     if arguments.case:
         _remark_on(msgspec.json.decode(body, type=CaseFile))
     if arguments.out:

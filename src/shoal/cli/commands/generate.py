@@ -4,6 +4,7 @@ import argparse
 import os
 from dataclasses import fields, replace
 from pathlib import Path
+from typing import Any
 
 from shoal.cli import options
 from shoal.runtime.errors import CommandError
@@ -16,7 +17,10 @@ from shoal.traffic.scenario import DEFAULT_START, OUTAGES, PRESETS, Scenario
 from shoal.traffic.styles import KINDS, PERIOD_S
 from shoal.traffic.truth import Truth, truth
 
-NOT_WITH_DAYS = "cluster truth seen_by kinds sizes outages own_times relay seconds backfill report wall_clock"
+NOT_WITH_DAYS = (
+    "cluster truth seen_by kinds sizes outages own_times event event_seconds raiders rises relay seconds backfill "
+    "report wall_clock"
+)
 USERS_A_STORYLINE, RELAYS_WITH_DAYS = 200, 8
 
 
@@ -33,6 +37,10 @@ def kinds(text: str) -> tuple[str, ...]:
 
 def sizes(text: str) -> tuple[int, ...]:
     return tuple(map(options.positive, text.split(",")))
+
+
+def second(text: str) -> int:
+    return int(options.epoch(text))
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -58,6 +66,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--own-times",
         action=argparse.BooleanOptionalAction,
         help="each relay stamps its own time on its copies, and a few clocks are wrong (default: no)",
+    )
+    add("--event", type=second, metavar="EPOCH", help="a live event begins then (default with live-event: --start)")
+    add("--event-seconds", type=options.positive, metavar="S", help=f"its length (default: {Scenario.event_seconds})")
+    add("--raiders", type=options.positive, metavar="N", help="its great raid's size (default: one for every 20 users)")
+    add(
+        "--rises",
+        type=lambda text: tuple(map(second, text.split(","))),
+        metavar="EPOCH,EPOCH",
+        help="at each of these times, ordinary chat grows by half of its first rate",
     )
 
     add(
@@ -93,7 +110,7 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.days:
             _print_summary(_write_days(arguments))
             return 0
-        scenario = replace(preset.scenario, **given)
+        scenario = replace(preset.scenario, **given | _event_start(preset.scenario, arguments))
         relays = arguments.relay or range(scenario.relays)
         if arguments.cluster:
             return _feed(Network(scenario), relays, preset.seconds, arguments)
@@ -101,6 +118,19 @@ def run(arguments: argparse.Namespace) -> int:
     except ValueError as error:
         raise CommandError(str(error)) from None
     return 0
+
+
+def _event_start(preset: Scenario, arguments: argparse.Namespace) -> dict[str, Any]:
+    """A preset's event begins with the traffic."""
+    if arguments.event is not None:
+        return {}
+    if preset.event is None:
+        if arguments.event_seconds or arguments.raiders:
+            raise CommandError("--event-seconds and --raiders need --event, or --preset live-event")
+        return {}
+    if arguments.start is None and arguments.cluster:
+        raise CommandError("give --event or --start, so that every relay knows when the event begins")
+    return {} if arguments.start is None else {"event": int(arguments.start)}
 
 
 def _feed(network: Network, relays: range, replay_s: int, arguments: argparse.Namespace) -> int:

@@ -5,7 +5,8 @@ import asyncio
 from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 
-from shoal.casework.evidence import MOST_WEAKEST, Evidence, Sample
+from shoal.casework.evidence_answer import MOST_WEAKEST, Evidence, Sample
+from shoal.casework.made.answers import made_line
 from shoal.casework.member_list import Cover
 from shoal.casework.report import Report
 from shoal.cli import annotations, options, render, sources
@@ -63,13 +64,7 @@ async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:
         if not (cases := (await sources.look_up(cluster, {"group": arguments.group})).cases):
             raise
     arguments.kept = arguments.last_seen = True
-    try:
-        report = await _report(cluster, arguments)
-    except Refused as refusal:
-        if refusal.status != HTTPStatus.BAD_REQUEST:  # as from a node of release 0.5.0
-            raise
-        arguments.last_seen = False
-        report = await _report(cluster, arguments)
+    report = await _report(cluster, arguments)
     what = "how it was last seen" if report.end > cases[0].end else "the case that was kept with its verdict"
     note(f"the latest version does not have the group, so this is {what}")
     return report
@@ -83,10 +78,12 @@ def _describe(report: Report, evidence: Evidence | str, most_members: int | None
         yield from (render.describe(report, full=True), evidence)
         return
     (group,) = report.groups
-    version = f"version {report.version}" if report.version else "a query"
+    place = f" in version {report.version}" if report.version else "" if report.made else " in a query"
+    score = "" if report.made else f", score {group.score:,.1f}"
     lines = [
-        f"{group.id} in {version}, {moment(report.start)} to {moment(report.end)}",
-        f"{counted(len(group.members), 'member')}, score {group.score:,.1f}, {group.pattern}",
+        f"{group.id}{place}, {moment(report.start)} to {moment(report.end)}",
+        f"{counted(len(group.members), 'member')}{score}, {group.pattern}",
+        *([harmless(made_line(report.made))] if report.made else []),
         *(["A conversation is not an accusation."] if group.pattern == "conversation" else []),
         harmless(f"Busiest rooms: {some(group.rooms, 10)}"),
         *render.reason_lines(group),
@@ -115,6 +112,9 @@ def _notes(evidence: Evidence, report: Report) -> Iterator[str]:
         yield harmless(f"Relays that carry its members were silent for a time: {some(carriers, 10)}.")
     if evidence.renamed:
         yield f"{counted(evidence.renamed, 'member')} also spoke under other names, as after a netsplit."
+    if shared := [f"{members:,} share tag {number}" for number, members in evidence.members_by_tag()]:
+        listed = ", ".join(shared[:5]) + (", and so on" if shared[5:] else "")
+        yield f"Of the members, {listed}. An investigator can read the tags in their messages."
 
 
 def _keywords(group: Group, evidence: Evidence) -> str:

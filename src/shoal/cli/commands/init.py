@@ -7,6 +7,7 @@ from pathlib import Path
 from shoal.cli import options
 from shoal.deploy.founding import Placed, found
 from shoal.deploy.hosts import NODE_PORT, Host, parse_host, read_hosts
+from shoal.deploy.settings import QUICK_S
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import counted, note, table
 from shoal.windows.placement import too_few_zones
@@ -37,6 +38,11 @@ def run(arguments: argparse.Namespace) -> int:
     say_next_steps(arguments.dir, len(hosts), found(arguments.dir, hosts, members, arguments.data, settings))
     if reason := too_few_zones([Member(host.url(), host.url(), host.zone) for host in hosts]):
         print(f"Note that {reason}. Three zones can lose any one.")
+    if settings.window_s > QUICK_S:
+        note(
+            f"A result comes every {settings.every_s} s, so a raid may be over before its alert. With --quick, one "
+            f"comes every {QUICK_S} s, for more CPU. That cannot be turned on later: see the operator's guide."
+        )
     return 0
 
 

@@ -4,7 +4,7 @@ import argparse
 import asyncio
 from pathlib import Path
 
-from shoal.casework.history import Match, Matches
+from shoal.casework.versions import Match, Matches
 from shoal.cli import options, sources
 from shoal.cli.commands.cases import cases_table
 from shoal.cli.commands.versions import remarks

@@ -22,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     drain.add_argument("name", nargs="+", metavar="NAME", help="as `shoal status` lists it")
     renew = actions.add_parser("renew", help="revoke a host's certificates, and put new ones in its folder")
     renew.add_argument("host", metavar="HOST", help="host[:port]")
-    tidy = actions.add_parser("tidy", help="revoke the certificates of hosts that left under release 0.1.0")
+    tidy = actions.add_parser("tidy", help="revoke the certificates of hosts that left without that being done")
     for action in (add, drain):
         action.add_argument("--no-wait", action="store_true", help="start the change; run it again to finish")
     for action in (add, drain, tidy):

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import sys
 from typing import get_args
 
@@ -9,17 +10,19 @@ import msgspec
 from msgspec.structs import astuple
 
 from shoal.casework.decisions import Finding
-from shoal.casework.queue.bulk import VerdictReach
-from shoal.casework.queue.rows import DayCount, QueueOrder, QueuePage, QueueRow, QueueStanding
+from shoal.casework.queue.answers import DayCount, QueueOrder, QueuePage, QueueRow, QueueStanding, VerdictReach
 from shoal.cli import options
+from shoal.cli.annotations import passed_over_lines
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
-from shoal.client.cluster import Cluster
+from shoal.client.cluster import Cluster, Refused
 from shoal.client.queue import reach_of, rule_on
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import counted, harmless, moment, note, some, table
+from shoal.runtime.terminal import counted, harmless, is_confirmed, moment, note, some, table
 
-FILTERS = "since", "verdict", "assignee", "keyword", "room", "rule", "min_size", "sort", "limit"
+SAMPLE_WIDTH = 80
+BOUNDS = "min_size", "min_probability", "max_probability"
+FILTERS = "since", "verdict", "assignee", "keyword", "room", "rule", *BOUNDS, "sort", "limit"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -38,9 +41,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--room", help="only those that have this among their busiest rooms")
     add("--rule", metavar="ID", help="only those that this benign rule hides")
     add("--min-size", type=options.positive, metavar="N", help="only those with at least this many members")
+    add("--min-probability", type=float, metavar="P", help="only those at least so likely to be campaigns, from 0 to 1")
+    add("--max-probability", type=float, metavar="P", help="only those at most so likely")
     add("--sort", choices=get_args(QueueOrder), help="the largest first (default: last_seen)")
     add("--limit", type=options.positive, metavar="N", help="at most this many")
     add("--full", action="store_true", help="with each group's members")
+    add("--samples", action=argparse.BooleanOptionalAction, help="with a line of each group (default: in a table)")
     add("--days", action="store_true", help="count all groups by their first day and verdict instead")
     add("--csv", action="store_true", help="print CSV instead of a table")
     add = parser.add_argument_group("claims and verdicts").add_argument
@@ -56,10 +62,16 @@ def run(arguments: argparse.Namespace) -> int:
         raise CommandError(f"{arguments.action or '--days'} takes no filter, and no --full")
     if arguments.csv and (arguments.json or arguments.full or arguments.action):
         raise CommandError("--csv lists the queue without members; `shoal export` has a row for each member")
+    if arguments.samples and (arguments.csv or arguments.days or arguments.action):
+        raise CommandError("--samples goes only with the queue's table or its --json")
     if (arguments.action in get_args(Finding)) != bool(arguments.reason):
         raise CommandError("a verdict and its --reason go together")
     if not arguments.action:
-        return _list(arguments, filters | ({"full": "true"} if arguments.full else {}))
+        filters |= {name: "true" for name in ("full", "samples") if getattr(arguments, name)}
+        if arguments.samples is None and not (arguments.json or arguments.csv or arguments.days):
+            with contextlib.suppress(Refused):  # nobody has asked for samples, so the rows are shown without
+                return _list(arguments, filters | {"samples": "true"})
+        return _list(arguments, filters)
     if not arguments.groups:
         raise CommandError(f"give the groups' ids after {arguments.action}")
     return asyncio.run(_rule(arguments)) if arguments.reason else _claim(arguments)
@@ -85,11 +97,18 @@ def _print_page(page: QueuePage) -> None:
     hidden = f" The allowlist hides {counted(page.allowlisted, 'group')}." * bool(page.allowlisted)
     print(f"{shown}. The whole queue has {page.open:,} open.{hidden}")
     if page.groups:
-        header = ["GROUP", "SIZE", "LAST SEEN", "VERDICT", "CHANGES", "ASSIGNEE", "RELATED", "KEYWORDS"]
-        print(table(header, list(map(_cells, page.groups))))
+        header = ["GROUP", "SIZE", "PROB.", "LAST SEEN", "VERDICT", "CHANGES", "ASSIGNEE", "RELATED", "KEYWORDS"]
+        print(table([*header, "SAMPLE"], list(map(_cells, page.groups))))
     for row in page.groups:
         if row.members:
             print(f"\n{row.id}:", harmless(" ".join(row.members)))
+        if row.long_members:
+            print(
+                "Only in a long result, and not covered by a verdict on the row:", harmless(" ".join(row.long_members))
+            )
+    for row in page.groups:
+        if row.added_links:
+            note(f"{row.id} has added to what a benign rule vouches for: {harmless(' '.join(row.added_links))}")
     for row in (each for each in page.groups if each.long_version):
         note(f"A long result has more of {row.id}. To see it: shoal group {row.id} --version {row.long_version}")
     if page.unread:
@@ -103,12 +122,14 @@ def _cells(row: QueueRow) -> list[str | int]:
     return [
         row.id,
         row.size,
+        "" if row.probability is None else f"{row.probability:.2f}",
         moment(row.last_seen),
         verdict,
         changes,
         row.assignee or "",
         related,
         some(row.keywords, 4),
+        row.sample.text[:SAMPLE_WIDTH] + "…" * bool(row.sample.text[SAMPLE_WIDTH:]) if row.sample else "",
     ]
 
 
@@ -129,7 +150,7 @@ async def _rule(arguments: argparse.Namespace) -> int:
     async with Cluster.open(arguments.cluster) as cluster:
         reach = await reach_of(cluster, arguments.groups)
         _show_reach(reach, arguments.action)
-        if not (arguments.yes or _is_confirmed()):
+        if not (arguments.yes or is_confirmed("Give it?")):
             raise CommandError("nothing was changed; add --yes to give the verdict")
         outcome = await rule_on(cluster, reach, arguments.action, arguments.reason, arguments.by)
     if arguments.json:
@@ -148,6 +169,15 @@ def _show_reach(reach: VerdictReach, verdict: str) -> None:
     ]
     print(table(["GROUP", "COVERS", "LEFT OUT", "VERDICT NOW", "ASSIGNEE", "MEMBERS"], rows), file=sys.stderr)
     note(f"The verdict {verdict} covers {counted(reach.people, 'account')} in {counted(len(reach.groups), 'group')}.")
+    for each in reach.groups:
+        if each.verdict == verdict and each.adds:
+            note(f"In {each.id} it adds {counted(each.adds, 'account')} to the standing verdict.")
+        if each.verdict == verdict and each.left_out:
+            note(f"In {each.id} it still leaves out {', '.join(each.left_out)}.")
+        if each.long_members:
+            note(f"Only a long result has {counted(len(each.long_members), 'other member')} of {each.id}, not covered.")
+        for line in passed_over_lines(each.passed_over):
+            note(line)
     for each in (each for each in reach.groups if each.others):
         if each.verdict == verdict:
             note(f"In {each.id} it goes on covering {counted(len(each.others), 'earlier member')}.")
@@ -155,10 +185,3 @@ def _show_reach(reach: VerdictReach, verdict: str) -> None:
             note(
                 f"In {each.id} these are no longer ruled {each.verdict}, and get no verdict: {', '.join(each.others)}."
             )
-
-
-def _is_confirmed() -> bool:
-    if not sys.stdin.isatty():
-        return False
-    print("Give it? [y/N] ", end="", file=sys.stderr, flush=True)
-    return sys.stdin.readline().strip().lower() in ("y", "yes")

@@ -7,11 +7,12 @@ import sys
 from pathlib import Path
 from typing import BinaryIO
 
+from shoal.backup.set_aside import SetAside
 from shoal.cli import options
 from shoal.client.cluster import Cluster
 from shoal.client.salvage import salvage
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import counted, note, some
+from shoal.runtime.terminal import counted, harmless, note, some
 from shoal.windows.seal.damaged import lines_by_object
 from shoal.windows.store.files import copy_named
 from shoal.windows.store.packs import PACK, PACKED_KINDS
@@ -24,13 +25,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, metavar="FILE", help="a new file (default: standard output)")
     damaged = "read these files from a node's folder `damaged` instead; it needs no cluster"
     parser.add_argument("--damaged", type=Path, nargs="+", metavar="FILE", help=damaged)
+    aside = "read what the host with this folder has set aside after a recovery instead; it needs no cluster"
+    parser.add_argument("--set-aside", type=Path, metavar="FOLDER", help=aside)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.set_aside:
+        asyncio.run(_from_set_aside(arguments.set_aside, arguments.out))
+        return 0
     if arguments.damaged:
         return _from_damaged(arguments.damaged, arguments.out)
     if not arguments.cluster:
-        raise CommandError("give --cluster, or --damaged with some files")
+        raise CommandError("give --cluster, or --damaged with some files, or --set-aside")
     asyncio.run(_run(arguments.cluster, arguments.out))
     return 0
 
@@ -60,17 +66,30 @@ def _from_damaged(paths: list[Path], out: Path | None) -> int:
     return 0
 
 
+async def _from_set_aside(folder: Path, out: Path | None) -> None:
+    host, count = SetAside(folder), 0
+    with _opened(out) as file:
+        async for piece in host.lines():
+            count += piece.count(b"\n")
+            file.write(piece)
+        file.flush()
+    note(f"Salvaged {counted(count, 'line')}.")
+    for sentence in await host.changes():
+        note(harmless(sentence))
+    note(f"Once you need nothing more from them, delete {' and '.join(map(str, host.folders))}.")
+
+
 async def _run(directory: Path, out: Path | None) -> None:
     counts = list[int]()
 
     def take(lines: bytes) -> None:
         file.write(lines)
+        file.flush()
         counts.append(lines.count(b"\n"))
 
     async with Cluster.open(directory) as cluster:
         with _opened(out) as file:
             windows = await salvage(cluster, take)
-            file.flush()
     note(f"Salvaged {counted(sum(counts), 'line')} from {counted(len(windows), 'unsealed window')}.")
     if away := sorted({name for window in windows for name in window.away}):
         note(f"Nodes that are away may have more of them: {some(away, MOST_NAMED)}.")

@@ -13,6 +13,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("terms", nargs="*", metavar="TERM", help="a word, a link, a site, or a phrase in the shell's quotes")
     add("--user", metavar="U", help="only this person's messages, under any of their names")
     add("--room", metavar="R", help="only this room's")
+    add("--tag", help="only messages with this tag, exactly")
     add("--from", dest="start", type=options.epoch, metavar="TIME", help="default: the oldest that is retained")
     add("--to", dest="end", type=options.epoch, metavar="TIME", help="default: the newest that is sealed")
     add("--limit", type=options.positive, metavar="N", help="the length of a page, up to 1000 (default: 100)")
@@ -21,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    given = {name: getattr(arguments, name) for name in ("user", "room", "limit", "before")}
+    given = {name: getattr(arguments, name) for name in ("user", "room", "tag", "limit", "before")}
     given |= {"q": typed(arguments.terms), "from": arguments.start, "to": arguments.end}
     return searching.ask_and_show(arguments, "search", SearchResult, given, _show)
 

@@ -60,6 +60,8 @@ def print_sent(sent: Sent, arguments: argparse.Namespace) -> None:
         print_json(sent)
     else:
         print(f"{sent.saved:,} saved ({sent.late:,} late), {sent.rejected:,} rejected")
+        if sent.without_facts:
+            print(f"{sent.without_facts:,} saved without their facts, because the upgrade is not finished")
 
 
 async def _send(arguments: argparse.Namespace, unread: UnreadFiles) -> Sent:

@@ -21,11 +21,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--horizon", type=options.positive, metavar="S", help="the span that a result covers")
     add("--long-every", type=options.whole, metavar="S", help="the time between long results; 0 turns them off")
     add("--long-horizon", type=options.positive, metavar="S", help="the span that a long result covers")
+    add("--lone-rooms", type=options.whole, metavar="N", help=options.LONE_ROOMS_HELP)
 
 
 def run(arguments: argparse.Namespace) -> int:
     asked = NewTiming(
-        arguments.every, arguments.horizon, arguments.retain, arguments.long_every, arguments.long_horizon
+        arguments.every,
+        arguments.horizon,
+        arguments.retain,
+        arguments.long_every,
+        arguments.long_horizon,
+        arguments.lone_rooms,
     )
     if asked == NewTiming():
         encoded = ask(arguments.cluster, "GET", "/v1/settings")
@@ -53,12 +59,15 @@ def describe(shown: ShownSettings) -> str:
         for which, each in zip(ranges, (*shown.earlier_timings, shown.newest), strict=True)
     ]
     long = f"Long results come every {shown.long_every_s} s, for up to {min(shown.long_horizon_s, shown.retain_s)} s."
+    lone = f"An account that sends one lure to {shown.lone_rooms:,} rooms is reported by itself."
     return "\n".join(
         [
             table(["RANGES THAT END", "EVERY S", "HORIZON S", "RETAIN S"], rows),
             "",
             f"There are {shown.lanes} lanes. A window lasts {shown.window_s} s, with {shown.grace_s:g} s of grace.",
             long if shown.long_every_s else "Long results are turned off.",
+            lone if shown.lone_rooms else "Lone accounts are not reported.",
+            f"Users' ids are compared {'exactly' if shown.exact_ids else 'without regard to case'}.",
             f"Messages can be read from {moment(shown.kept_from)} on.",
         ]
     )

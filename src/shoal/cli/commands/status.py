@@ -11,9 +11,9 @@ import msgspec
 from shoal.cli import options
 from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster
-from shoal.node.status import LongStatus, NodeStatus, Status
+from shoal.node.status import Behind, LongStatus, NodeStatus, Status
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import harmless, moment, size, table
+from shoal.runtime.terminal import counted, harmless, moment, size, table
 
 PATIENCE_S = 8.0
 MOST_REASONS = 5
@@ -58,6 +58,7 @@ def describe(status: Status) -> str:
             f"Results   {f'version {status.latest_version} is the latest' if status.latest_version else 'none yet'}; "
             f"the next refresh is at {moment(status.next_refresh)}",
             *(f"{'':10}{line}" for line in outage_lines(status.outages[-MOST_OUTAGES:])),
+            *_behind(status.behind),
             *_long(status.long),
             *_records(status.nodes),
             *_disks(status.nodes),
@@ -67,6 +68,17 @@ def describe(status: Status) -> str:
             table(header, [_row(node) for node in status.nodes]),
         ]
     )
+
+
+def _behind(behind: Behind) -> Iterator[str]:
+    clauses = (
+        behind.result_s and f"the next result's range ended {behind.result_s:,} s ago",
+        behind.passed_over and f"{counted(behind.passed_over, 'earlier range')} without a result",
+        behind.reissues and f"{counted(behind.reissues, 'range')} to reissue",
+        behind.saving_s and f"acknowledgements take {behind.saving_s:,} s",
+    )
+    if any(clauses):
+        yield f"Behind    {'; '.join(clause for clause in clauses if clause)}"
 
 
 def _long(long: LongStatus) -> Iterator[str]:
@@ -103,5 +115,5 @@ def _row(node: NodeStatus) -> list[str | int | float]:
         node.state,
         node.release or "-",
         node.url,
-        *("-" if node.state == "down" else each for each in figures),
+        *("-" if node.state in ("down", "unknown") else each for each in figures),
     ]

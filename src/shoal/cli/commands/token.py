@@ -2,7 +2,9 @@
 
 import argparse
 import asyncio
+import math
 import re
+import time
 from pathlib import Path
 from typing import get_args
 
@@ -20,6 +22,8 @@ from shoal.deploy.clients import require_replaceable, save_token
 from shoal.deploy.revoking import warn_of_exposed
 from shoal.runtime.terminal import moment, note, table
 
+DAY_S = 86_400
+
 
 def _name(text: str) -> str:
     if not re.fullmatch(NAME, text):
@@ -33,7 +37,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add.add_argument("name", type=_name, metavar="NAME", help="whose it is; verdicts and the audit log show this")
     add.add_argument("--role", required=True, choices=get_args(Role))
     add.add_argument("--dir", type=Path, metavar="FOLDER", help="also write a folder that works as --cluster with it")
-    listing = actions.add_parser("list", help="list the tokens that work")
+    lasting = add.add_mutually_exclusive_group().add_argument
+    lasting("--days", type=options.positive, metavar="N", help="it expires after so many days (default: never)")
+    lasting("--until", type=options.epoch, metavar="TIME", help="it expires then")
+    listing = actions.add_parser("list", help="list the tokens that have not been revoked")
     revoke = actions.add_parser("revoke", help="make a token stop working on every node")
     revoke.add_argument("name", type=_name, metavar="NAME")
     for action in (add, listing, revoke):
@@ -49,8 +56,9 @@ def run(arguments: argparse.Namespace) -> int:
 def _add(arguments: argparse.Namespace) -> None:
     if arguments.dir:
         require_replaceable(arguments.cluster, arguments.dir)
-    secret = new_secret()
-    ask(arguments.cluster, "PUT", f"/v1/tokens/{arguments.name}", json=NewToken(arguments.role, sha256_of(secret)))
+    secret, until = new_secret(), int(time.time()) + arguments.days * DAY_S if arguments.days else arguments.until
+    token = NewToken(arguments.role, sha256_of(secret), None if until is None else math.ceil(until))
+    ask(arguments.cluster, "PUT", f"/v1/tokens/{arguments.name}", json=token)
     if arguments.json:
         print_json({"token": secret})
     else:
@@ -65,9 +73,13 @@ def _list(arguments: argparse.Namespace) -> None:
     if arguments.json:
         print_json(tokens)
     else:
-        rows = [[each.name, each.role, moment(each.at) if each.at else "at the start", each.by] for each in tokens]
-        print(table(["NAME", "ROLE", "ADDED", "BY"], rows), flush=True)
+        rows = [[it.name, it.role, moment(it.at) if it.at else "at the start", it.by, _expiry(it)] for it in tokens]
+        print(table(["NAME", "ROLE", "ADDED", "BY", "EXPIRES"], rows), flush=True)
         warn_of_exposed(tokens)
+
+
+def _expiry(token: ListedToken) -> str:
+    return "never" if token.until is None else "expired" if token.until <= time.time() else moment(token.until)
 
 
 def _revoke(arguments: argparse.Namespace) -> None:

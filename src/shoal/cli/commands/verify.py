@@ -2,6 +2,10 @@
 
 import argparse
 import asyncio
+import contextlib
+import errno
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from shoal import __version__
@@ -16,9 +20,12 @@ from shoal.detector.findings import Findings, Group
 from shoal.records.workers import Workers
 from shoal.refresh.result import Result
 from shoal.runtime.children import raise_open_file_limit, scratch_folder
+from shoal.runtime.errors import CommandError
 from shoal.runtime.signals import stop_on_signals
 from shoal.runtime.terminal import counted, harmless, moment, some, table
 from shoal.windows.settings import Settings
+
+DISK_GB_A_MILLION = 0.45
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,7 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     stop_on_signals()
     raise_open_file_limit()  # each lane keeps two open
-    with scratch_folder() as folder, Workers(folder) as workers:
+    with _explaining_a_full_disk(), scratch_folder() as folder, Workers(folder) as workers:
         result, settings, lanes = asyncio.run(_fetch(arguments.cluster, options.version_of(arguments), folder))
         central = central_run(result, settings, lanes, workers)
     report = report_on(result, central)
@@ -40,6 +47,19 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         print(_text(report, result, central.findings))
     return 0 if report.ok else 1
+
+
+@contextlib.contextmanager
+def _explaining_a_full_disk() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise CommandError(
+            f"{tempfile.gettempdir()} has no room left. The check needs about {DISK_GB_A_MILLION} GB there for each "
+            "million messages, so set TMPDIR to a folder on a larger disk"
+        ) from error
 
 
 async def _fetch(directory: Path, version: Which, folder: Path) -> tuple[Result, Settings, list[list[Path]]]:

@@ -5,7 +5,7 @@ import asyncio
 from collections.abc import Iterator
 from pathlib import Path
 
-from shoal.casework.history import Version, Versions
+from shoal.casework.versions import Version, Versions
 from shoal.cli import options
 from shoal.cli.render import outage_lines, print_json
 from shoal.client.cluster import Cluster, Params

@@ -1,4 +1,4 @@
-"""`shoal watch`: adds, lists and removes watches on words, links and sites, and shows their matches."""
+"""`shoal watch`: adds, lists and removes watches on words, links, sites and accounts, and shows their matches."""
 
 import argparse
 from collections.abc import Iterator
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRecord
-from shoal.cli import orders
+from shoal.cli import options, orders
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask
 from shoal.runtime.errors import CommandError
@@ -14,13 +14,17 @@ from shoal.runtime.terminal import counted, harmless, moment, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    orders.add_actions(
+    add = orders.add_actions(
         parser,
-        add="watch every message from now on for a word, a link or a site",
+        add="watch every message from now on for a word, a link, a site, a tag or an account",
         list="list the watches, and how often each has matched",
         show="show a watch's newest matches",
         remove="end a watch, and forget its matches",
-    ).add_argument("text", metavar="TEXT", help="a message must have all of its words; a site matches its links")
+    ).add_argument
+    add("text", nargs="?", metavar="TEXT", help="a message must have all of its words; a site matches its links")
+    add("--tag", help="a message must have this tag, exactly")
+    add("--user", metavar="NAME", help="a message must be by this person, under any name that they take")
+    add("--at", type=options.epoch, metavar="TIME", help="if several have had that name, when this one had it")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -41,9 +45,15 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _described(watch: TextWatch) -> list[str]:
-    if not watch.keywords:
+    if not watch.query:
         return [orders.heading(watch), "It was for the name of a person who has been erased."]
-    return [orders.heading(watch), harmless(f"It matches the messages that have {' and '.join(watch.keywords)}")]
+    whose = f" of {watch.user} (now {' or '.join(watch.names_now) or 'under no name'})" if watch.user else ""
+    wanted = " and ".join([*watch.keywords, *_tag_of(watch)])
+    return [orders.heading(watch), harmless(f"It matches the messages{whose}{wanted and ' that have '}{wanted}")]
+
+
+def _tag_of(watch: TextWatch) -> list[str]:
+    return [f"the tag {watch.tag}"] if watch.tag else []
 
 
 def _matches(record: WatchRecord) -> Iterator[str]:
@@ -61,7 +71,7 @@ def _listed(listed: WatchList) -> Iterator[str]:
     rows: list[list[str | int]] = [
         [
             it.id,
-            it.text,
+            " with ".join(filter(None, [f"the account {it.user}" if it.user else "", it.text, *_tag_of(it)])),
             it.total,
             moment(it.last_matched) if it.last_matched else "",
             moment(it.until),

@@ -5,9 +5,7 @@ from typing import get_args
 
 import msgspec
 
-from shoal.casework.events.bodies import EVERY_KIND, USUAL_KINDS
-from shoal.casework.events.receiver import Format
-from shoal.casework.events.webhooks import NewWebhook, Webhook
+from shoal.casework.events.webhook import EVERY_KIND, USUAL_KINDS, Format, NewWebhook, Webhook
 from shoal.cli import options
 from shoal.cli.render import print_json
 from shoal.cli.sources import ask

@@ -248,12 +248,12 @@ class LogFile:
 
     def is_old(self, cursor: Cursor) -> bool:
         """Given an old cursor that it begins as. A short old log, such as a bare header, may begin any later one."""
-        if not cursor.offset:  # as release 0.3.0 wrote it
+        if not cursor.offset:  # an old cursor has only the head
             return len(self.head()) == cursor.head.length
         return self.continues(cursor) and (cursor.offset == OLD_BYTES or not self.read(cursor.offset, 1))
 
     def is_part_of(self, cursor: Cursor) -> bool:
-        """Whether it is known to be a copy of less than was read. Release 0.3.0 kept nothing but the head to go by."""
+        """Whether it is known to be a copy of less than was read. An old cursor has nothing but the head to go by."""
         if not self._is_shorter(cursor):
             return False
         if len(head := self.head()) < MARK_BYTES:

@@ -6,12 +6,13 @@ import re
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from http import HTTPStatus
-from itertools import groupby, takewhile
+from itertools import count, groupby, takewhile
 from pathlib import Path
 
 import msgspec
 
 from shoal.client.cluster import WARN_EVERY_S, Cluster, Refused
+from shoal.client.congestion import backlog_shares
 from shoal.client.extents import saved_times
 from shoal.client.feeds.spool import Numbered, Spool, up_to
 from shoal.client.sender import CHUNK_BYTES, Sent
@@ -109,13 +110,14 @@ class Delivery:
 
         Every round takes some of the oldest, so they never wait for good.
         """
+        round_bytes = ROUND_BYTES
         while True:
             if self._spool.waiting_bytes > ROUND_BYTES:
                 await self._send_aliases_ahead(cluster)
-            chunks = up_to(ROUND_BYTES, filter(_is_backlog, self._younger_than(RECENT_S)))
+            chunks = up_to(round_bytes, filter(_is_backlog, self._younger_than(RECENT_S)))
             oldest = (each for each in self._free(self._spool.oldest_first()) if each[0] not in chunks)
-            room = ROUND_BYTES - sum(len(each.body) for each in chunks.values())
-            chunks |= up_to(room, oldest)
+            chunks |= up_to(round_bytes - sum(len(each.body) for each in chunks.values()), oldest)
+            round_bytes = _next_round_bytes(chunks)
             await self._deliver(cluster, chunks, is_backlog=True)
 
     async def _send_aliases_ahead(self, cluster: Cluster) -> None:
@@ -182,6 +184,14 @@ def _age_s(chunk: Chunk) -> float:
         if len(ts := parse(lines).ts):
             return time.time() - float(ts.max())
     return math.inf
+
+
+def _next_round_bytes(chunks: dict[int, Chunk]) -> int:
+    """It goes by the newest of these that follow one another, since a round may also have some of the oldest."""
+    run = list(takewhile(chunks.__contains__, count(max(chunks, default=0), -1)))
+    if len(run) < 2 or not math.isfinite(chat_s := _age_s(chunks[run[-1]]) - _age_s(chunks[run[0]])):
+        return ROUND_BYTES
+    return int(ROUND_BYTES * backlog_shares(sum(len(chunks[each].body) for each in run[:-1]), chat_s))
 
 
 def _is_backlog(numbered: Numbered) -> bool:

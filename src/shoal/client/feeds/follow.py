@@ -20,13 +20,12 @@ from shoal.client.feeds.spool import Spool
 from shoal.client.feeds.unread import UnreadLogs, cursor_key, file_key
 from shoal.client.sender import CHUNK_BYTES
 from shoal.client.watermarks import source_of_log
-from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsonlines import JsonLines
 from shoal.records.readers.layout import OWN_LAYOUT, Layout
 from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.rows import Converter
-from shoal.records.receipt import RejectedLine
+from shoal.records.receipt import LONGEST_LINE_BYTES, RejectedLine
 from shoal.runtime.children import raise_open_file_limit
 from shoal.runtime.errors import CommandError
 from shoal.runtime.terminal import note

@@ -37,7 +37,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS remembered (name TEXT PRIMARY KEY, value BLOB);
 """
 _REPEATS = "CREATE TABLE IF NOT EXISTS repeats (until INTEGER PRIMARY KEY, counts BLOB)"
-_STATE, _SINCE = "runs", "whole since"  # release 0.5.0 kept only the second
+_STATE, _SINCE = "runs", "whole since"  # an old spool has only the second
 _NO_SINCE = b"null"
 _REMEMBER = "REPLACE INTO remembered VALUES (?, ?)"
 
@@ -59,6 +59,9 @@ class Spool:
 
     What a full disk will not take is held in memory, and is delivered from there. The overflow keeps it too, as far as
     that has room. The checkpoint on disk stays behind, so a source that can read its lines again loses none even then.
+
+    A write that fails halfway may find no room to be rolled back either. The database then cannot be read until there
+    is room, so its chunks wait, and hold the watermarks back.
     """
 
     def __init__(self, folder: Path, database: sqlite3.Connection) -> None:
@@ -138,21 +141,24 @@ class Spool:
     def note_restore(self, restored_at: float) -> None:
         """Of the chunks that wait, only those that none has overtaken can still vouch."""
         if self.progress.state.started < restored_at:
-            waiting = {number for (number,) in self._database.execute("SELECT number FROM waiting")} - self._delivered
-            last_gone = self.last_number
+            waiting, last_gone = set[int](), self.last_number
+            with _unless_full():
+                waiting = {each for (each,) in self._database.execute("SELECT number FROM waiting")} - self._delivered
             while last_gone in waiting or last_gone in self._held:
                 last_gone -= 1
             self.progress.note_restore(restored_at, last_gone)
 
     def watermarks(self) -> list[Watermark]:
-        on_disk = self._database.execute("SELECT min(number) FROM waiting").fetchone()[0]
-        return self.progress.watermarks(min([on_disk or math.inf, *self._held]))
+        on_disk = -math.inf
+        with _unless_full():
+            on_disk = self._database.execute("SELECT min(number) FROM waiting").fetchone()[0] or math.inf
+        return self.progress.watermarks(min([on_disk, *self._held]))
 
     def _kept_state(self) -> FeedState:
         """An earlier release's spool says neither when it began, nor of which run its waiting lines are."""
         if kept := self.recall(_STATE):
             state = msgspec.json.decode(kept, type=FeedState)
-            if self.recall(_SINCE) != _NO_SINCE:  # release 0.5.0 has run since
+            if self.recall(_SINCE) != _NO_SINCE:  # a feed that keeps only that has run since
                 state.runs = [FeedRun(self.last_number + 1)]
             return state
         if not (self.checkpoint or self.last_number or self.recall(_SINCE)):
@@ -263,7 +269,7 @@ class Spool:
         self.waiting_bytes += len(chunk.body)
 
     def _select(self, query: str, *values: int) -> Iterator[Numbered]:
-        with contextlib.closing(self._database.execute(query, values)) as rows:
+        with _unless_full(), contextlib.closing(self._database.execute(query, values)) as rows:
             for number, source, lines, body in rows:
                 if number not in self._delivered:
                     yield number, Chunk(source, body, msgspec.msgpack.decode(lines))

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from shoal.client.manifest import FILE_NAME, ClientManifest, ListedNode, write_private
+from shoal.deploy import migrations
 from shoal.deploy.local.etcd import PORTS_NEEDED, LocalMember, local_members, local_ports
 from shoal.deploy.local.layout import LocalFolder, Staying, url_of
 from shoal.deploy.local.ports import HOST, Ports
@@ -21,12 +22,14 @@ from shoal.node.config import NodeConfig
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
 from shoal.runtime.errors import CommandError
+from shoal.runtime.signals import uninterrupted
 from shoal.runtime.syncing import make_folder
 from shoal.runtime.terminal import harmless, note, progress
 from shoal.windows.settings import Settings, Timing
 
 STOP_GRACE_S = 5.0
 ROSTER_POLL_S = 2.0
+_CHANGEABLE = *Timing.__struct_fields__, "lone_rooms"
 SETTINGS_PATIENCE_S = 3.0
 
 
@@ -64,7 +67,7 @@ class LocalCluster:
                 return self._list()
             time.sleep(0.25)
         self.settings = msgspec.json.decode(shown, type=Settings)
-        for field in Timing.__struct_fields__:
+        for field in _CHANGEABLE:
             flag, now = SETTING_FLAGS[field], getattr(self.settings, field)
             if given.get(field, now) not in (now, getattr(first, field)):
                 raise CommandError(
@@ -116,6 +119,7 @@ class LocalCluster:
             del self.configs[name]
         return is_gone
 
+    @uninterrupted()
     def require_alive(self, *names: str) -> None:
         for name in names:
             if (status := self.processes[name].poll()) is not None:
@@ -163,7 +167,7 @@ def running(
         if configs := layout.read():
             _require_same(configs, nodes, given, etcd)
             members = _resume(layout, configs, ports)
-            layout.take_tokens_from(configs)
+            migrations.take_tokens_out(layout, configs)
             configs = layout.read()
         else:
             nodes = nodes or DEFAULT_NODES
@@ -182,12 +186,18 @@ def temporary(nodes: int, *, etcd: bool = False, **given: Any) -> contextlib.Abs
     return running(Path(tempfile.mkdtemp(prefix="shoal-")), nodes, given, etcd=etcd, scratch=True)
 
 
+def _as_flag(field: str, value: object) -> str:
+    if isinstance(value, bool):
+        return SETTING_FLAGS[field] if value else f"no {SETTING_FLAGS[field]}"
+    return "the wall clock" if value is None else f"{SETTING_FLAGS[field]} {value}"
+
+
 def _require_same(configs: list[NodeConfig], nodes: int | None, given: Mapping[str, Any], etcd: bool) -> None:
     made = configs[0]
     conflicts = [
-        f"{SETTING_FLAGS[field]} {old}" if old is not None else "the wall clock"
+        _as_flag(field, old)
         for field, value in given.items()
-        if field not in Timing.__struct_fields__ and (old := getattr(made.settings, field)) != value
+        if field not in _CHANGEABLE and (old := getattr(made.settings, field)) != value
     ]
     if nodes not in (None, len(configs), len(made.founders)):
         conflicts.append(f"--nodes {len(made.founders)}")

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from msgspec import UNSET, Struct
+from msgspec import Struct
 from msgspec.structs import replace
 
 from shoal.access.table import Role, first_secrets, first_tokens, new_secret
@@ -20,13 +20,11 @@ from shoal.runtime.errors import CommandError
 from shoal.runtime.syncing import sync
 from shoal.windows.settings import Member, Settings
 
-NEW_SECRET_LEVEL = 6  # a node of release 0.5.0 reads the secret only as it starts
 LEFT = ".left"  # an empty file takes the place of a drained node's configuration
 
 
 class _StayingNode(Struct):
     name: str
-    level: int | None = None
 
 
 class Staying(Struct):
@@ -65,26 +63,20 @@ class LocalFolder:
         """The secrets that `cluster.json` is to list."""
         return read_config(self.tokens_file, dict[Role, str], "a list of tokens")
 
-    def take_tokens_from(self, configs: Sequence[NodeConfig]) -> None:
-        """Release 0.1.0 kept them in every node's configuration."""
-        for name, secrets in ((config.name, config.tokens) for config in configs if config.tokens):
-            write_private(self.tokens_file, secrets)
-            stored = read_config(self.config_file(name), NodeConfig, "a node's configuration")
-            write_private(self.config_file(name), replace(stored, tokens=UNSET, first_tokens=first_tokens(secrets)))
-
     def retire(self, names: Iterable[str], staying: Sequence[_StayingNode]) -> None:
         """Removes the configuration of nodes that have left, and gives the others a secret that those never had.
 
-        The secret stays if a node may not follow: it is silent, of an earlier release, or configured elsewhere.
+        A node reads the secret from its file for each link, so one that is silent now has it when it returns. While a
+        node that is configured elsewhere stays, so does the secret.
         """
-        if not (gone := [file for file in map(self.config_file, names) if file.exists()]):
+        if not (gone := [file for file in map(self.config_file, names) if not _has_left(file)]):
             return
         fcntl.flock(lock := os.open(self._configs, os.O_RDONLY), fcntl.LOCK_EX)
         try:
             files = (each for each in self._configs.glob("*.json") if each not in gone)
             configs = {file: read_config(file, NodeConfig, "a node's configuration") for file in files}
             here, secret = {each.name for each in configs.values()}, new_secret()
-            if all(each.name in here and (each.level or 0) >= NEW_SECRET_LEVEL for each in staying):
+            if all(each.name in here for each in staying):
                 for file, config in configs.items():
                     write_private(file, replace(config, peer_token=secret))
             for file in gone:
@@ -127,6 +119,10 @@ class LocalFolder:
 
 def url_of(config: NodeConfig) -> str:
     return f"http://{HOST}:{config.port}"
+
+
+def _has_left(config_file: Path) -> bool:
+    return config_file.with_suffix(LEFT).exists() and not config_file.exists()
 
 
 def _read_node(path: Path) -> NodeConfig:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import reduce
 from itertools import chain
 
 import numpy as np
@@ -9,7 +10,7 @@ import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, ranges
+from shoal.arrays.runs import distinct, is_in, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.profile import ALONE, MINORITY, MOST, PHRASE, SAME_SCRIPT
 from shoal.detector.confirm.verdict import FEWEST_ON_ROUTE, SHOWN_ROOMS, SHOWN_WORDS, Found, Verdict
@@ -48,7 +49,7 @@ _ROUNDING = 1e-6
 
 def accepted_among(verdicts: Sequence[Verdict], threshold: float) -> list[Verdict]:
     """A doubtful candidate is none if it is only a slice of a crowd, since one slice may look bad by chance."""
-    crowds = {one.candidate: one.size for one in verdicts if one.probability < 1 - SURE}
+    crowds = {one.candidate: one.size for one in verdicts if one.probability < 1 - SURE and not one.is_raid}
 
     def is_slice(one: Verdict) -> bool:
         return any(crowds.get(other, 0) >= 2 * one.size for other in one.others[one.borrowed >= MOST].tolist())
@@ -70,8 +71,7 @@ def distinct_groups(verdicts: Sequence[Verdict], before: Sequence[Verdict] = ())
 def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
     """Words explain more than moments do, and a candidate that would still come apart gives way to its parts.
 
-    Crews with scripts of their own come before the candidate that holds them. If they are few of its members, it was
-    judged on the rest, and stands without them.
+    Crews with scripts of their own come before the candidate that holds them.
     """
     by_number = {one.candidate: one for one in verdicts if one.pattern != "conversation"}
 
@@ -89,11 +89,9 @@ def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
         if whole.candidate in ranked:
             return
         crews = [part for part in parts_among(whole, whole.confined) if _has_own_script(whole, part)]
-        crews = distinct_groups(sorted(crews, key=order))
-        for crew in crews:
+        for crew in distinct_groups(sorted(crews, key=order)):
             place(crew)
-        are_few = sum(crew.size for crew in crews) < MINORITY * whole.size
-        ranked[whole.candidate] = whole._replace(without=[crew.candidate for crew in crews if are_few])
+        ranked[whole.candidate] = whole
 
     for one in sorted(verdicts, key=order):
         place(one)
@@ -105,8 +103,12 @@ def _is_part(whole: Verdict, part: Verdict, common: int) -> bool:
 
 
 def _dilutes(whole: Verdict, part: Verdict) -> bool:
-    """Whether the whole only adds people who lack the word that marks out the part, or its waves and words."""
-    less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK
+    """Whether the whole only adds people who lack the word that marks out the part, or its waves and words.
+
+    People who say as many of the same words in its place are no dilution: they draw on one pool.
+    """
+    one_pool = is_in(whole.words, part.words).all() and whole.said[0].sum() >= (1 - ANCHOR_SLACK) * part.said[0].sum()
+    less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK and not one_pool
     out_of_step = (
         part.pattern == "lockstep"
         and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
@@ -132,7 +134,6 @@ def _has_own_script(whole: Verdict, part: Verdict) -> bool:
 def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[int], int]]) -> bool:
     """Whether its people or its acts are mostly in other groups, or it swallows groups that have its keywords."""
     others = [each for each in others if words & each[1] or not _is_side_flood(verdict, each[0])]
-    others = [each for each in others if not _is_left_out(verdict, each[0])]
     if all(_is_another_line(verdict, words, *each) for each in others):
         return False
     if sum(common for _, _, common in others) > SAME_GROUP * verdict.size:
@@ -142,10 +143,6 @@ def _repeats(verdict: Verdict, words: set[int], others: list[tuple[Verdict, set[
         return True
     alike = [(other, common) for other, theirs, common in others if not words or words & theirs]
     return sum(common / min(verdict.size, other.size) for other, common in alike) > SAME_GROUP
-
-
-def _is_left_out(one: Verdict, other: Verdict) -> bool:
-    return one.candidate in other.without or other.candidate in one.without
 
 
 def _has_playbook(verdict: Verdict) -> bool:
@@ -170,18 +167,52 @@ def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
 
     Two that each keep their own waves were parted on that evidence, and stay apart.
     """
-    groups = distinct_groups(best_first(accepted))
+    groups = distinct_groups(best_first([one for one in accepted if not one.is_raid]))
     pairs: list[tuple[int, int]] = []
     for bound in chain(_by_link(groups), _by_site(groups), _by_route(groups), _by_playbook(groups)):
         if loose := [at for at in bound if groups[at].pattern != "lockstep"]:
-            pairs += [(loose[0], at) for at in (bound[0], *loose) if not _is_left_out(groups[loose[0]], groups[at])]
+            pairs += [(loose[0], at) for at in (bound[0], *loose)]
     bonds = scipy.sparse.coo_array(
         (np.ones(len(pairs), bool), np.array(pairs, int).reshape(-1, 2).T), shape=(len(groups), len(groups))
     )
     campaigns = defaultdict(list)
     for group, label in zip(groups, connected_components(bonds, directed=False)[1] if groups else [], strict=True):
         campaigns[label].append(group)
-    return list(campaigns.values())
+    return reduce(_with_raid, (one for one in accepted if one.is_one_crew), list(campaigns.values()))
+
+
+def _with_raid(campaigns: list[list[Verdict]], raid: Verdict) -> list[list[Verdict]]:
+    """A raid whose accounts mix its lines takes in the groups that are mostly those accounts, and speaks for them.
+
+    It does not if it is more doubtful than they, adds nobody, or would blend groups that differ: they keep
+    waves of their own, or push links and share no account.
+    """
+    common = dict(zip(raid.others.tolist(), raid.common.tolist(), strict=True))
+
+    def held(parts: list[Verdict]) -> int:
+        return sum(common.get(part.candidate, 0) for part in parts)
+
+    def beyond(part: Verdict) -> Verdict:
+        own = 1 - float(part.borrowed[part.others == raid.candidate].sum())
+        return part._replace(share=own * part.share, score=own * part.score)
+
+    lines, rest = list[list[Verdict]](), list[list[Verdict]]()
+    for parts in campaigns:
+        (lines if 2 * held(parts) > sum(part.size for part in parts) else rest).append(parts)
+    taken = [part for parts in lines for part in parts]
+    keep_waves = len(lines) > 1 and any(part.pattern == "lockstep" for part in taken)
+    differ = keep_waves or not _all_meet([parts for parts in lines if parts[0].linked])
+    is_doubtful = any(raid.probability < min(SURE, part.probability) for part in taken)
+    is_held = any(held([part]) == raid.size for part in taken)
+    if is_doubtful or is_held or differ or sum(map(held, rest)) > MINORITY * raid.size:
+        return campaigns
+    return [*rest, [raid, *(part for part in map(beyond, taken) if part.share)]]
+
+
+def _all_meet(campaigns: list[list[Verdict]]) -> bool:
+    """Whether the first shares accounts with each of the others."""
+    met = {other for parts in campaigns[:1] for part in parts for other in part.others.tolist()}
+    return all(any(part.candidate in met for part in parts) for parts in campaigns[1:])
 
 
 def _by_link(groups: Sequence[Verdict]) -> Iterator[list[int]]:

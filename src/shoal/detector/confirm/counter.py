@@ -9,7 +9,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import counts_of, distinct, firsts, ranges, runs
 from shoal.arrays.runs import matches as pairs_of
-from shoal.detector.confirm.manner import Manner, site_of
+from shoal.detector.confirm.manner import Manner, forms_of
 from shoal.detector.confirm.match import FIXED_POINT, MatchedMessages, id_of
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.confirm.tally import (
@@ -43,11 +43,11 @@ class Counter:
         self._index, self._entries, self._sender = index, entries, index.user.take(entries.message)
 
     def count(
-        self, matches: MatchedMessages, signatures: Signatures, *, judging: bool, every_act: bool = False
+        self, matches: MatchedMessages, signatures: Signatures, *, judging: bool, read_shares: Array | None = None
     ) -> Tallies:
         """Leads and lone acts serve learning. Manner, history, stops, overlaps and sites serve judging.
 
-        Manner and sites are read from `every_act`, or else from one of each member's.
+        Manner and sites are read from one act of each member, or from all the acts of `read_shares` of the members.
         """
         index = self._index
         shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
@@ -56,8 +56,11 @@ class Counter:
         starts, lone = runs(candidate << 32 | index.user[message])[0], matches.lone[sampled]
         tokens = index.tokens_in(message)
         uses = self._uses(word_of(tokens))
-        chosen = np.arange(len(message)) if every_act else self._one_each(message, starts) if judging else starts[:0]
-        read = self._read(message[chosen])
+        if read_shares is None:
+            chosen = self._one_each(message, starts) if judging else starts[:0]
+        else:
+            chosen = np.flatnonzero(index.draw[index.user[message]] < read_shares[candidate])
+        read = forms_of(index, message[chosen])
         manner, site = read[:, :-1], read[:, -1]
         length = np.minimum(index.length[message], _LONGEST_ACT)
         history = self._history(message, starts) if judging else np.zeros((len(Surroundings._fields), len(starts)))
@@ -128,7 +131,7 @@ class Counter:
             table(occasions >> 32 + BIN_BITS, occasions & (1 << BIN_BITS) - 1, len(index.bins)),
             table(candidate, bin_, len(index.bins)),
         ]
-        present = np.flatnonzero(sums[0] + matches.others)
+        present = np.flatnonzero(sums[0] + matches.others + (matches.evidence != 0))
         numbers = np.column_stack([column[present] for column in sums + tables]).astype(np.int64)
         return keys_of(present, np.uint64(0)), numbers, np.zeros(len(present), np.uint8)
 
@@ -137,12 +140,6 @@ class Counter:
         table, row = self._index.table, self._index.row[message]
         member = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(row)))
         return np.asarray(np.lexsort((table.ts[row], table.id[row] ^ table.text[row], member))[starts])
-
-    def _read(self, message: Array) -> Array:
-        """The manner and site of each."""
-        table, (rows, place) = self._index.table, np.unique(self._index.row[message], return_inverse=True)
-        read = np.array([(*Manner.of(one), site_of(one)) for one in map(table.message, rows.tolist())], np.int64)
-        return read.reshape(len(rows), len(Manner._fields) + 1)[place]
 
     def _history(self, message: Array, starts: Array) -> Array:
         """A row for each field of `Surroundings`, and a column for each member."""

@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 
 from shoal.arrays import Array
+from shoal.arrays.runs import distinct, is_in
 from shoal.detector.confirm.match import LONGEST_ODDS
 from shoal.detector.confirm.profile import (
     ALIKE,
@@ -24,11 +25,12 @@ from shoal.detector.confirm.profile import (
     RAREST,
     SAME_SCRIPT,
     SENTENCE,
+    STOP_WORD,
     Profile,
 )
-from shoal.detector.confirm.signature import ANY_TALK, Signature, no_leaning
+from shoal.detector.confirm.signature import ANY_TALK, Marks, Signature, no_leaning
 from shoal.detector.confirm.split import parts_of
-from shoal.detector.everyday import is_everyday
+from shoal.detector.everyday import is_everyday, is_plain
 from shoal.detector.index.tokens import is_address
 
 FEWEST_SAYERS, LEAST_SIGMAS = 3, 4.0
@@ -36,11 +38,9 @@ IN_ROOM_TALK = 0.03
 """A word counts as this common in a room that is talking about it, less the share of its uses that are the group's."""
 LIKELIEST = 0.9
 LEAST_INFORMATION = 3.0
-STOP_WORD = 0.03
-"""Words in this share of all messages are matched only when a signature has too little else."""
 COMMON_WORD, AMPLE_INFORMATION = 0.003, 15.0
-"""Nor are these, for a group that keeps time and has ample without them: in a large network, some bot repeats a line
-with any three of them. With no times to go by, they help to show that a conversation has no edge."""
+"""Words this common are not matched for a group that keeps time and has ample without them: in a large network, some
+bot repeats a line with any three of them. With no times to go by, they help to show that a conversation has no edge."""
 SURE_OF_TIMES = 20.0
 """In nats. Any few users coincide a little, and a signature that believed it would shut out the other members."""
 OWN_TIMES = 0.95
@@ -75,6 +75,9 @@ SHARP_WAVES = 3.0
 """With less synchrony, two waves may be two stretches of one conversation."""
 USES_AN_ACT, FEW_USES = 10, 300
 """Few others say a word if it has at most so many uses for each of the group's acts, or so many in all."""
+FEWEST_PLAIN = 3
+"""So many plain words of a script are no accident together."""
+FEW_ROOMS, MOST_LINES = 8, 32
 LOST_FRINGE, LOST_SIZE = 3, 30
 """A candidate of this size, with this many near misses for each member, has no edge."""
 
@@ -88,7 +91,7 @@ def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
         return [_signature(part.sceptical(), fewest, last=True) for part, fewest in readings]
     signatures = [_signature(part, fewest, with_leads=True) for part, fewest in readings]
     signatures += [_signature(part, fewest) for part, fewest in readings if _is_side_flood(part)]
-    return signatures + (_widened(parts[0]) if len(parts) == 1 else [])
+    return signatures + (_widened(parts[0]) if len(parts) == 1 else []) + (_lines(profile) if parts else [])
 
 
 def key_of(*parts: Array | int) -> int:
@@ -126,7 +129,7 @@ def _is_side_flood(profile: Profile) -> bool:
     if not (profile.shared_words >= LONG_TEXT and profile.brief and profile.copied):
         return False
     leads = profile.tally.leads
-    at = np.isin(leads.word, _leads(profile)[0])
+    at = is_in(leads.word, _leads(profile)[0])
     return bool(at.any() and leads.messages[at].sum() <= MINORITY * leads.uses[at].sum())
 
 
@@ -169,7 +172,7 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
     leads, lead_rates = _leads(profile) if with_leads else (profile.words[:0], profile.inside[:0])
     keeps_time = profile.timed and profile.timing > SURE_OF_TIMES
     recurs, when = keeps_time and profile.recurs, _times(profile, keeps_time and not len(leads))
-    profile = _without(profile, STOP_WORD, 2 * LEAST_INFORMATION)
+    whole, profile = profile, _without(profile, STOP_WORD, 2 * LEAST_INFORMATION)
     if recurs:
         profile = _without(profile, COMMON_WORD, AMPLE_INFORMATION)
     own_words, unseen = profile.own_words, np.zeros(len(leads))
@@ -202,6 +205,10 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
         text=tally.text,
         shares=np.append(profile.shares, tally.leads.uses[tally.leads.word.searchsorted(leads)] / messages),
         leading_share=_leading_share(profile),
+        line_words=_line_words(profile) if whole.has_script and not whole.is_a_visit else 0,
+        marks=Marks() if recurs and whole.synchrony >= SHARP_WAVES else _marks(whole, profile),
+        span=whole.span,
+        room=_room(whole),
     )
 
 
@@ -216,6 +223,37 @@ def _fewest_words(profile: Profile, *, with_leads: bool) -> int:
     fixed = 0 if with_leads else np.count_nonzero(profile.inside >= LIKELIEST)
     some = 1 if profile.own_words < PHRASE else 2 if profile.own_words < SENTENCE else 3
     return max(some, math.ceil(SAME_SCRIPT * fixed))
+
+
+def _marks(profile: Profile, matched: Profile) -> Marks:
+    """For a group that has no sharp waves to mark it. Only the words of `matched` are looked for.
+
+    A fixed phrase may have just two that are not stop words. One bare word is a mark only in a flood. Where there is a
+    script, an act needs half of it even with a name, which may be an everyday word of a language that we do not know.
+    """
+    is_phrase = bool(np.count_nonzero(profile.inside >= LIKELIEST) >= FEWEST_PLAIN)
+    stop_words = round(min(float(matched.inside[matched.outside >= STOP_WORD].sum()), SENTENCE))
+    floods = profile.own_words >= PHRASE or profile.brief or profile.size >= LOST_SIZE
+    in_sentence = FEWEST_PLAIN - is_phrase + stop_words
+    if not profile.has_script:
+        return Marks(in_sentence, in_sentence, 1)
+    script = max(matched.own_words, int(np.count_nonzero(matched.inside > 0.5)))
+    half = min(math.ceil(script / 2), FEWEST_PLAIN)
+    return Marks(in_sentence, half if floods else in_sentence, half)
+
+
+def _line_words(profile: Profile) -> int:
+    """Most of a text's fixed words, however the rest is spelled. 0 for a blend of texts that have a word in common."""
+    fixed = int(np.count_nonzero(profile.inside >= MOST))
+    is_one_text = 2 * fixed >= profile.own_words and (fixed > 1 or profile.own_words < ALONE)
+    return math.ceil(SAME_SCRIPT * fixed) if is_one_text else 0
+
+
+def _room(profile: Profile) -> int:
+    """The least id among the busiest rooms, so that the lines of a raid on several rooms agree."""
+    rooms = profile.tally.rooms
+    busiest = rooms.room[3 * rooms.acts >= rooms.acts.max()]
+    return int(busiest.min()) if len(busiest) <= FEW_ROOMS and FEW_ROOMS * rooms.acts.max() >= rooms.acts.sum() else 0
 
 
 def _bars(profile: Profile, *, last: bool) -> tuple[float, float]:
@@ -258,20 +296,52 @@ def _widened(profile: Profile) -> list[Signature]:
     """Everyone who says an anchor of this script. They may be the rest of its campaign, with other lines or roles."""
     if profile.shared_words < PHRASE or profile.size < FEWEST_SAYERS:
         return []
-    bins, names = profile.index.bins, _anchors(profile) & ~is_everyday(profile.words)
+    names = _anchors(profile) & ~is_everyday(profile.words)
     return [
-        Signature(
-            words=profile.words[at : at + 1],
-            weights=np.full((1, 2), LONGEST_ODDS),
-            rates=bins.shares,
-            leaning=no_leaning(len(bins)),
-            key=key_of(profile.words[at : at + 1]),
-            size=round(profile.size / profile.ours[at]),
-            least_evidence=0.0,
-            shares=profile.shares[at : at + 1],
-        )
+        _everybody_with(profile.words[at : at + 1], round(profile.size / profile.ours[at]), profile)
         for at in np.flatnonzero(names & (profile.ours < NEARLY_ALL))[:MOST_ANCHORS]
     ]
+
+
+def _lines(profile: Profile) -> list[Signature]:
+    """Everyone who posts one of its lines, which are known by words that come just as often as each other.
+
+    A line would otherwise be lost where only some members have it, or where a burst blends it with other lines.
+    """
+    said, is_burst = profile.tally.words, _is_burst_of_lines(profile)
+    at = said.word.searchsorted(np.sort(np.append(profile.uneven, profile.words) if is_burst else profile.uneven))
+    if not is_burst:
+        at = at[said.messages[at] >= MINORITY * profile.tally.sums.sampled_acts]
+    lines = [at[said.messages[at] == times] for times in distinct(said.messages[at])[::-1][:MOST_LINES]]
+    scale = profile.size / profile.tally.sums.sampled_members
+    return [
+        _everybody_with(said.word[line], round(scale * said.members[line[0]]), profile)
+        for line in lines
+        if len(line) >= FEWEST_PLAIN or (is_burst and (len(line) > 1 or not is_plain(said.word[line]).all()))
+    ]
+
+
+def _is_burst_of_lines(profile: Profile) -> bool:
+    """Whether accounts that say little else post little but its words, in one stretch of under half the range."""
+    (first, last), sums = profile.span, profile.tally.sums
+    is_one_stretch = 2 * (last - first) < len(profile.index.bins) and not profile.recurs
+    return is_one_stretch and sums.reticent >= MOST * sums.members and profile.own_words >= MOST * profile.length
+
+
+def _everybody_with(words: Array, size: int, profile: Profile) -> Signature:
+    """Matches any message that has most of these words of the profile."""
+    bins, said = profile.index.bins, profile.tally.words
+    return Signature(
+        words=words,
+        weights=np.full((len(words), 2), LONGEST_ODDS),
+        rates=bins.shares,
+        leaning=no_leaning(len(bins)),
+        key=key_of(words),
+        size=size,
+        least_evidence=0.0,
+        fewest_words=math.ceil(SAME_SCRIPT * len(words)),
+        shares=said.uses[said.word.searchsorted(words)] / profile.index.totals.messages,
+    )
 
 
 def _times(profile: Profile, own: bool) -> Array:
@@ -289,5 +359,5 @@ def _leads(profile: Profile) -> tuple[Array, Array]:
     ours = leads.messages * sums.members / sums.sampled_members / leads.uses
     support = np.where((ours >= ALIKE) | (profile.own_words < ALONE), LEAD_SUPPORT, SHARED_LEAD_SUPPORT)
     at = np.flatnonzero((ours >= least) & (leads.members >= np.maximum(FEWEST_SAYERS, support * sums.sampled_members)))
-    at = at[~np.isin(leads.word[at], profile.words)][:MOST_WORDS]
+    at = at[~is_in(leads.word[at], profile.words)][:MOST_WORDS]
     return leads.word[at], leads.messages[at] / sums.sampled_acts

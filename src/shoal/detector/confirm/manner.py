@@ -1,11 +1,18 @@
 """What the form of a message shows, apart from its keywords."""
 
+import functools
+import re
+from collections.abc import Iterator
+from itertools import chain
 from typing import NamedTuple
 
+import numpy as np
 import regex
 import xxhash
 
+from shoal.arrays import Array
 from shoal.detector.everyday import HOSTS
+from shoal.detector.index.tokens import Index
 from shoal.records.record import Message
 
 _LINK = regex.compile(
@@ -19,6 +26,7 @@ _TAG = regex.compile(r"<@[^\s>]+> ")
 _QUOTE = regex.compile(
     r"(?:>|&gt;).*\n\s*[^>\s]|\[quote\b|(?:.{0,40}\s)?[\"\u201c].{15,}[\"\u201d]\s*\w|.{15,}\s<[-=]+\s*\w"
 )
+_QUOTE_SIGN = re.compile(r'[>&\["\u201c<]')
 _PRICE = regex.compile(r"\p{Sc}\s?\d|\d\s?[%\p{Sc}]|\+\d[\d -]{8}|@(?:everyone|here)\b")
 _DISGUISE = regex.compile(
     r"\p{Latin}[\u0391-\u03c9\p{Cyrillic}]\p{L}|\p{L}\p{Cyrillic}\p{Latin}|\p{Latin}[\u200b-\u200d\u2060]\p{Latin}"
@@ -26,6 +34,7 @@ _DISGUISE = regex.compile(
 )
 _WORD = regex.compile(r"\w{3,}")
 _LONGEST_READ = 500
+_TEXTS_KEPT = 4096
 
 SELLING = frozenset(
     """airdrop bitcoin bonus buy cash casino cheap check claim click code contact crypto deal discord discount download
@@ -63,36 +72,78 @@ class Manner(NamedTuple):
 
     @classmethod
     def of(cls, message: Message) -> "Manner":
-        text = message.text[:_LONGEST_READ]
+        return cls(*_form_of(message, _Text.of(message.text))[:-1])
+
+
+class _Text(NamedTuple):
+    """What a text shows whoever sent it. A flood's is read once."""
+
+    manner: Manner
+    site: int
+    said: set[str]
+
+    @classmethod
+    def of(cls, whole: str) -> "_Text":
+        text = whole[:_LONGEST_READ]
         said = set(_WORD.findall(text.casefold()))
-        names = (_WORD.findall(name.casefold()) for name in (message.user, message.nick))
-        own_name = any(parts and max(parts, key=len) in said for parts in names)
-        link = bool(_LINK.search(text))
-        return cls(
+        link, selling = ("." in text or "://" in text) and bool(_LINK.search(text)), len(said & SELLING)
+        manner = Manner(
             link=link,
-            own_name=own_name,
+            own_name=False,
             command=bool(_COMMAND.match(text)),
             address=bool(_ADDRESS.match(text)),
-            tag=bool(_TAG.match(text)),
-            quote=is_quotation(message.text),
+            tag=text.startswith("<@") and bool(_TAG.match(text)),
+            quote=is_quotation(whole),
             event=not link and len(said) <= LONGEST_NOTICE and not said.isdisjoint(EVENTS),
-            pitch=len(said & SELLING) + bool(_PRICE.search(text)) >= 2,
+            pitch=selling > 1 or (selling > 0 and bool(_PRICE.search(text))),
             disguise=not text.isascii() and bool(_DISGUISE.search(text)),
         )
+        return cls(manner, _site_of(text), said)
+
+
+def _form_of(message: Message, text: _Text) -> tuple[int, ...]:
+    own_name = _longest_word(message.user) in text.said or _longest_word(message.nick) in text.said
+    return text.manner.link, own_name, *text.manner[2:], text.site
+
+
+def _longest_word(name: str) -> str:
+    return name and max(_WORD.findall(name.casefold()), key=len, default="")
+
+
+def forms_of(index: Index, messages: Array) -> Array:
+    """A row for each, with its `Manner` and then its site."""
+    if index.forms is not None:
+        return np.asarray(index.forms[messages])
+    (each, place), read = _decoded(index, messages), functools.lru_cache(_TEXTS_KEPT)(_Text.of)
+    forms = np.fromiter(chain.from_iterable(_form_of(one, read(one.text)) for one in each), np.int64)
+    return forms.reshape(-1, len(Manner._fields) + 1)[place]
+
+
+def are_quotations(index: Index, messages: Array) -> Array:
+    if index.forms is not None:
+        return np.asarray(index.forms[messages, Manner._fields.index("quote")] > 0)
+    each, place = _decoded(index, messages)
+    return np.fromiter((is_quotation(one.text) for one in each), bool)[place]
+
+
+def _decoded(index: Index, messages: Array) -> tuple[Iterator[Message], Array]:
+    """Each of them once, and their places among those."""
+    rows, place = np.unique(index.row[messages], return_inverse=True)
+    return index.table.decoded(rows), place
 
 
 def is_quotation(text: str) -> bool:
     """Of a long text only the ends are read, where the marks and the answer are."""
     half = _LONGEST_READ // 2
-    return bool(_QUOTE.match(text[:half] + text[half:][-half:]))
+    return bool(_QUOTE_SIGN.search(text) and _QUOTE.match(text[:half] + text[half:][-half:]))
 
 
-def site_of(message: Message) -> int:
+def _site_of(text: str) -> int:
     """A hash of the first link less its subdomains and its last part, which cost a spammer nothing to change. Or 0.
 
     On a host that everybody uses, the last part is all that tells one owner from another, and stays.
     """
-    if not (link := _SITE.search(message.text[:_LONGEST_READ])):
+    if "/" not in text or not (link := _SITE.search(text)):
         return 0
     host = link[1].lower()
     return xxhash.xxh32_intdigest(f"{host}{link[2]}{link[3] if host in HOSTS else ''}".encode())

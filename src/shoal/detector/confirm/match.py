@@ -7,7 +7,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
-from shoal.arrays.runs import firsts, runs
+from shoal.arrays.runs import firsts, is_in, runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
 from shoal.detector.index.tokens import MESSAGE_BITS, Index
 from shoal.native import matching
@@ -74,7 +74,15 @@ class MatchedMessages(NamedTuple):
         return MatchedMessages(candidate, message, lone, nats, self.evidence - lost, *self[5:])
 
     def acts_of(self, candidate: int) -> Array:
-        return self.message[slice(*np.searchsorted(self.candidate, [candidate, candidate + 1]))]
+        return self.message[self._rows_of(candidate)]
+
+    def evidence_in(self, candidate: int, acts: Array) -> int:
+        """The part of a candidate's evidence that the senders of these acts have."""
+        rows = self._rows_of(candidate)
+        return int(self.nats[rows][is_in(self.message[rows], acts)].sum())
+
+    def _rows_of(self, candidate: int) -> slice:
+        return slice(*np.searchsorted(self.candidate, [candidate, candidate + 1]))
 
 
 def id_of(hashes: Array) -> Array:

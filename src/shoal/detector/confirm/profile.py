@@ -23,6 +23,10 @@ RAREST = 3e-4
 """No word counts as rarer than this in ordinary talk: any word may be someone's own subject."""
 LEAST_SUPPORT = 0.1
 """The share of the members who must say a word for it to be the group's."""
+STOP_WORD = 0.03
+"""Words in this share of all messages are matched only when a signature has too little else."""
+LOUDER = 1.1
+"""Under five members dominate a candidate with a quarter of its acts, if that is this much more than their due."""
 TIMED_SYNCHRONY, TIMED_NATS = 1.4, 8.0
 """A group keeps time when both its `synchrony` and its `timing` reach these."""
 IN_WAVE = 0.3
@@ -40,6 +44,9 @@ count in the range can tell a coined name from a common word of a language that 
 RARE = 1e-3
 """A word that is in a greater share of ordinary messages is nobody's name."""
 
+STOCK_WORDS = 6.5
+"""Several people seldom think of the same longer sentence."""
+
 _COMMONEST = 0.95
 _NEARLY_ALL = 0.9
 _PASSING_SIGMAS = 4.0
@@ -50,7 +57,7 @@ _PRIOR_TALK = 50
 @dataclass(frozen=True)
 class Profile:
     """A candidate's own words, strongest first: their share of its acts and of all other messages, and the share of
-    each one's uses that is `ours`.
+    each one's uses that is `ours`. The `uneven` words would be its own too, but only some of the members say them.
     """
 
     index: Index
@@ -59,12 +66,21 @@ class Profile:
     inside: Array
     outside: Array
     ours: Array
+    uneven: Array
 
     @classmethod
-    def of(cls, tally: Tally, index: Index, fewest_sayers: int, least_sigmas: float) -> "Profile":
-        """An own word has several sayers, spread over the group, and twice its usual rate for messages this long."""
+    def of(
+        cls, tally: Tally, index: Index, fewest_sayers: int, least_sigmas: float, *, learning: bool = False
+    ) -> "Profile":
+        """An own word has several sayers, spread over the group, and twice its usual rate for messages this long.
+
+        Each line of a raid may have only a few of its members. In `learning`, words that dominate the acts are own too,
+        if the members would otherwise share only a word or two.
+        """
         sums, sampled_acts = tally.sums, max(tally.sums.sampled_acts, 1)
-        [supported] = (tally.words.members >= max(fewest_sayers, LEAST_SUPPORT * sums.sampled_members)).nonzero()
+        support = 0 if tally.is_raid else LEAST_SUPPORT * sums.sampled_members
+        is_said, is_loud = tally.words.members >= max(fewest_sayers, support), _dominate(tally) & learning
+        [supported] = (is_said | is_loud).nonzero()
         word, acts, members, uses = (column[supported] for column in tally.words)
         inside = acts / sampled_acts
         outside = (np.maximum(uses - inside * sums.acts, 0) + 0.5) / (index.totals.messages - sums.acts + _PRIOR_TALK)
@@ -72,15 +88,19 @@ class Profile:
         by_chance = 1 - (1 - np.minimum(outside, 1)) ** longer
         surprise = sigmas(acts, sampled_acts, by_chance + RAREST)
         own = np.flatnonzero((inside > 2 * by_chance) & (surprise > least_sigmas))
-        if len(own):
-            own = own[_even(tally, inside[own], members[own])]
+        uneven = own[:0]
+        if len(own) and not tally.is_raid:
+            is_own = _even(tally, inside[own], members[own]) & is_said[supported[own]]
+            if inside[own[is_own & (outside[own] < STOP_WORD)]].sum() < PHRASE:
+                is_own |= is_loud[supported[own]]
+            own, uneven = own[is_own], own[~is_own]
         own = own[np.argsort(-surprise[own], kind="stable")[:MOST_WORDS]]
         ours = np.minimum(inside[own] * sums.acts / uses[own], 1)
-        return cls(index, tally, word[own], inside[own], outside[own], ours)
+        return cls(index, tally, word[own], inside[own], outside[own], ours, word[uneven])
 
     def with_words(self, kept: Array) -> "Profile":
         words, inside, outside, ours = (one[kept] for one in (self.words, self.inside, self.outside, self.ours))
-        return Profile(self.index, self.tally, words, inside, outside, ours)
+        return Profile(self.index, self.tally, words, inside, outside, ours, self.uneven)
 
     def sceptical(self) -> "Profile":
         """With the lone acts counted as ordinary talk. Otherwise a candidate that has taken in everybody who says a
@@ -109,6 +129,19 @@ class Profile:
     def rare(self) -> Array:
         """Whether each word could be a name or link of the group's own."""
         return np.asarray((self.outside <= RARE + 1 / self._other_talk) & ~is_everyday(self.words))
+
+    @property
+    def is_a_visit(self) -> bool:
+        """Whether strangers each post once in one room, and share no more than well-wishers or askers would.
+
+        That is one short line of everyday words, or in a burst, a name in sentences of their own.
+        """
+        sums, acts = self.tally.sums, self.tally.rooms.acts
+        are_passing = sums.silent >= _NEARLY_ALL * self.size and _NEARLY_ALL * sums.acts <= self.size
+        if not are_passing or acts.max(initial=0) < _NEARLY_ALL * acts.sum() or is_address(self.words).any():
+            return False
+        is_stock_phrase = self.length < STOCK_WORDS and is_everyday(self.words).all()
+        return bool(is_stock_phrase or (self.brief and self.own_words < min(PHRASE, self.length / 2)))
 
     @property
     def most_talk(self) -> int:
@@ -145,6 +178,11 @@ class Profile:
     def shared_words(self) -> float:
         """Own words that two acts have in common."""
         return float(np.square(self.inside).sum())
+
+    @property
+    def has_script(self) -> bool:
+        """Whether the acts are a script: they are mostly own words, or have a phrase in common."""
+        return 2 * self.own_words >= self.length or self.shared_words >= PHRASE
 
     @cached_property
     def information(self) -> Array:
@@ -220,6 +258,13 @@ class Profile:
         acts = self.tally.acts_by_bin
         return bool(np.convolve(acts, np.ones(max(2, len(acts) // 6), int)).max() >= MOST * acts.sum())
 
+    @property
+    def span(self) -> tuple[int, int]:
+        """The first and the last bin of the middle four fifths of the acts."""
+        acts = np.cumsum(self.tally.acts_by_bin)
+        first, last = np.searchsorted(acts, acts[-1] * np.array([1 - MOST, 1 + MOST]) / 2)
+        return int(first), int(last)
+
     @cached_property
     def copied(self) -> bool:
         """Whether the acts are near copies of one text, which is either long or sent in one stretch."""
@@ -235,3 +280,13 @@ def _even(tally: Tally, inside: Array, members: Array) -> Array:
     expected, variance = says @ sampled, (says * (1 - says)) @ sampled
     expected *= min(1, (members / expected)[members.argmax()])
     return np.asarray(expected - members <= np.maximum(0.2 * expected, 2 * np.sqrt(variance)))
+
+
+def _dominate(tally: Tally) -> Array:
+    """Whether each word is in so many acts that the judge would go by them, whoever lacks it.
+
+    Without such words, four accounts' lure would shrink to the one word that six other people say too.
+    """
+    inside, members = tally.words.messages / max(tally.sums.sampled_acts, 1), tally.words.members
+    are_few = (members < FEWEST_MEMBERS) & (inside * tally.sums.sampled_members >= LOUDER * members)
+    return np.asarray((members > 1) & (inside >= np.where(are_few, MINORITY, MOST)))

@@ -23,6 +23,7 @@ ROUNDS, FEWER_ROUNDS, LARGE_NETWORK = 3, 2, 100_000
 FEWEST_FOLLOWED = 2
 
 R = TypeVar("R")
+Cleared = tuple[MatchedMessages, Signatures]
 _Part = tuple[Tallies, Array, Array]
 
 
@@ -33,7 +34,6 @@ class Model(Protocol):
     def index(self) -> Index: ...
     def match(self, signatures: Signatures) -> MatchedMessages: ...
     def count(self, matches: MatchedMessages, signatures: Signatures, *, judging: bool) -> Tallies: ...
-    def cleared(self, matches: MatchedMessages, signatures: Signatures, team: Team) -> MatchedMessages: ...
     def signatures(self, counts: Tally, rounds_left: int) -> list[Signature]: ...
     def verdicts(self, tallies: list[Tally]) -> list[Verdict]: ...
 
@@ -53,25 +53,28 @@ class Rider(NamedTuple):
 NO_RIDER = Rider(np.zeros((0, 0), np.int32), lambda _: [])
 
 
-def confirm(
-    model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
-) -> tuple[list[Verdict], MatchedMessages]:
-    """A verdict on each candidate that lasted, and this seat's acts. Only its judge has a rejection's features."""
+def matched(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER) -> Cleared:
+    """The last signatures, and this seat's acts in them. These are the rounds that read everybody's messages."""
     signatures = Signatures.blank([seed.size for seed in seeds], len(model.index.bins))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(FEWER_ROUNDS if model.index.totals.users >= LARGE_NETWORK else ROUNDS)):
         signatures = _learned(model, matches, signatures, rounds_left, rider, team)
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):
-            return [], matches
-    matches, own = model.cleared(matches, signatures, team), dict[int, Verdict]()
+            break
+    return matches, signatures
+
+
+def verdicts_of(model: Model, matches: MatchedMessages, signatures: Signatures, team: Team) -> list[Verdict]:
+    """A verdict on each candidate that lasted. Only its judge has a rejection's features."""
+    own = dict[int, Verdict]()
 
     def judge(each: list[Tally], *_: Array) -> list[Any]:
         own.update((one.candidate, one) for one in model.verdicts(each))
         return as_columns([one.for_others() for one in own.values()])
 
     shares = added_up(model.count(matches, signatures, judging=True), signatures, NO_RIDER, team, judge)
-    return [own.get(one.candidate, one) for share in shares for one in from_columns(share)], matches
+    return [own.get(one.candidate, one) for share in shares for one in from_columns(share)]
 
 
 def _learned(
@@ -86,7 +89,9 @@ def _learned(
 
     tallies = model.count(matches, signatures, judging=False)
     learned = Signatures.joined(added_up(tallies, signatures, rider, team, learn), bins)
-    return learned.affordable(model.index.totals.messages)
+    affordable = learned.affordable(model.index.totals.messages)
+    team.skipped["candidates"] += len(learned.key) - len(affordable.key)
+    return affordable
 
 
 def added_up(

@@ -15,9 +15,21 @@ from shoal.arrays.runs import ranges
 TICKS_PER_BIN = 8
 """Groups with the same words are told apart by times this fine."""
 ANY_TALK = 1 << 30
+FLOOD = 1000
+"""With so many members, a group breeds versions of itself, and each costs as much to follow as the group."""
 READS_A_MESSAGE, FREE_READS = 2, 50_000_000
 """A round of matching reads so many leading words for each message, or so many in the whole team if that is more.
 Candidates grow with the network, and each would otherwise cost every seat the same."""
+
+
+class Marks(NamedTuple):
+    """How many of a signature's words mark a message as its group's."""
+
+    in_sentence: int = 0
+    bare: int = 0
+    """In a message of little else."""
+    with_name: int = 0
+    """If one of them is not a plain word."""
 
 
 class Signature(NamedTuple):
@@ -28,6 +40,9 @@ class Signature(NamedTuple):
     over 0. `size` is the members expected. Of signatures with one `key`, only one is followed. A copy of `text` is an
     act wherever its words are broken. `shares` are those of all messages that hold each word, if they are known, and
     an act needs a word with at most `leading_share`.
+
+    If the acts are one line, a post of it has `line_words` of the words. It `is_raid` if it unites several lines. Most
+    acts so far fell between the two bins of `span`. `room` is one of the few that they keep to, or 0.
 
     With `by_ticks`, the words are moments, and `least_alone` is for those who miss several. If the group is also
     `on_tour`, they are its stops.
@@ -51,6 +66,11 @@ class Signature(NamedTuple):
     text: int = 0
     shares: Array | None = None
     leading_share: float = 1.0
+    line_words: int = 0
+    is_raid: bool = False
+    marks: Marks = Marks()
+    span: tuple[int, int] = 0, 0
+    room: int = 0
 
 
 class Signatures(NamedTuple):
@@ -78,6 +98,11 @@ class Signatures(NamedTuple):
     by_ticks: Array
     on_tour: Array
     text: Array
+    line_words: Array
+    is_raid: Array
+    marks: Array
+    span: Array
+    room: Array
 
     @classmethod
     def of(cls, each: Sequence[Signature], bins: int) -> "Signatures":
@@ -112,6 +137,11 @@ class Signatures(NamedTuple):
             column("by_ticks", bool),
             column("on_tour", bool),
             column("text", np.uint64),
+            column("line_words", np.int16),
+            column("is_raid", bool),
+            column("marks", np.int8, len(Marks._fields)),
+            column("span", np.int16, 2),
+            column("room", np.uint64),
         )
 
     @classmethod
@@ -136,6 +166,11 @@ class Signatures(NamedTuple):
     @property
     def starts(self) -> Array:
         return np.asarray(np.cumsum(self.lengths) - self.lengths)
+
+    def with_raids(self, sizes: Sequence[float]) -> "Signatures":
+        """With further candidates of these sizes, whose acts are known."""
+        raids = Signatures.blank(sizes, self.rates.shape[1])._replace(is_raid=np.ones(len(sizes), bool))
+        return Signatures._make(map(np.concatenate, zip(self, raids, strict=True)))
 
     def take(self, which: Array) -> "Signatures":
         at = ranges(self.starts[which], self.lengths[which])

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts, runs
+from shoal.arrays.runs import firsts, is_in, runs
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.profile import FEWEST_MEMBERS, Profile
 from shoal.detector.confirm.signature import TICKS_PER_BIN
@@ -65,11 +65,11 @@ def parts_of(profile: Profile) -> list[Profile]:
     if len(tally.traits) < 2 * FEWEST_APART:
         return [profile]
     without_leads = replace(tally, leads=Words(*(column[:0] for column in tally.leads)))
-    own = np.isin(tally.trait_words, profile.words)
+    own = is_in(tally.trait_words, profile.words)
     said = bits(tally.traits[:, :1], len(own))[:, own]
     sides = None if profile.has_one_link or tally.text else _sides(said, *_poles(said))
     if sides and not (profile.has_one_name and _are_mixed(said, *sides)):
-        parts = [np.isin(profile.words, tally.trait_words[own][side]) for side in sides]
+        parts = [is_in(profile.words, tally.trait_words[own][side]) for side in sides]
         return [_with_words(replace(profile, tally=without_leads), part, parts[0] & parts[1]) for part in parts]
     if not profile.recurs:
         return [profile]

@@ -176,6 +176,7 @@ class Tally:
     leaning: Array
     by_ticks: bool
     on_tour: bool
+    is_raid: bool
 
     @property
     def copies(self) -> int:
@@ -247,6 +248,7 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             leaning=signatures.leaning[candidate],
             by_ticks=bool(signatures.by_ticks[candidate]),
             on_tour=bool(signatures.on_tour[candidate]),
+            is_raid=bool(signatures.is_raid[candidate]),
         )
         for at, candidate in enumerate(candidates.tolist())
     ]

@@ -33,8 +33,8 @@ class Verdict(NamedTuple):
     `strength` ranks versions of one group. Its `anchor` may be a whole text. Its acts are a `share` of all messages,
     and are `scripted` if they have most of their words in common. An act's room has `room_share` of them.
     One is `linked` if most acts hold one rare link. One that is `divisible` would still come apart in two.
-    One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's. A group is reported `without`
-    the members of some other candidates.
+    One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's. One that `is_raid` unites several
+    lines, and `is_one_crew` if its accounts mix them. A brief one's `burst` is its first and last bin.
     """
 
     candidate: int
@@ -62,8 +62,10 @@ class Verdict(NamedTuple):
     scripted: bool = False
     linked: bool = True
     most_talk: int = 0
-    without: Sequence[int] = ()
+    is_raid: bool = False
+    is_one_crew: bool = False
     rejected: bool = False
+    burst: tuple[int, ...] = ()
 
     @classmethod
     def of(cls, profile: Profile, pattern: str, probability: float, features: Array, *, divisible: bool) -> "Verdict":
@@ -76,7 +78,7 @@ class Verdict(NamedTuple):
             features=features,
             score=round(profile.score, 1),
             size=profile.size,
-            strength=tally.evidence if tally.by_ticks else _strength(profile),
+            strength=tally.evidence if tally.by_ticks else _rounded(_strength(profile)),
             repeats=tally.sums.acts / profile.size,
             anchor=max(profile.anchor, tally.copies / max(tally.sums.sampled_acts, 1)),
             divisible=divisible,
@@ -93,11 +95,13 @@ class Verdict(NamedTuple):
             share=tally.sums.acts / profile.index.totals.messages,
             room_share=_room_share(profile),
             scripted=not tally.by_ticks and (profile.shared_words >= max(ALONE, profile.length / 2) or profile.copied),
+            is_raid=tally.is_raid,
         )
 
     def accepted(self, profile: Profile) -> "Verdict":
         """With what only a group needs, to be joined with others and to be cleared of bystanders."""
-        return self._replace(linked=profile.has_one_link, most_talk=profile.most_talk)
+        burst = profile.span if profile.brief else ()
+        return self._replace(linked=profile.has_one_link, most_talk=profile.most_talk, burst=burst)
 
     def abridged(self) -> "Verdict":
         """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""
@@ -165,6 +169,11 @@ def _room_share(profile: Profile) -> float:
     return float(rooms.acts @ rooms.size / max(rooms.acts.sum(), 1) / profile.index.totals.messages)
 
 
+def _rounded(value: float) -> float:
+    """Less the last bits of logarithms, in which processors differ."""
+    return float(np.float32(value))
+
+
 def _strength(profile: Profile) -> float:
     """A version with more acts is better, unless they are less alike, or are stray remarks of people who talk a lot.
     One that leaves out people who act is worse, up to a point: beyond it, they are a crowd that the group hides in.
@@ -176,7 +185,10 @@ def _strength(profile: Profile) -> float:
 
 @dataclass(frozen=True)
 class Found:
-    """The `verdict` stands for all its `parts`. `acts` are this seat's. Only a campaign has `reasons` here."""
+    """The `verdict` stands for all its `parts`. `acts` are this seat's.
+
+    A campaign has its `reasons`. A rejection has them if its features are on no seat.
+    """
 
     verdict: Verdict
     parts: Sequence[Verdict]

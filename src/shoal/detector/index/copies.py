@@ -5,30 +5,13 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import firsts, ranges
-from shoal.collectives.standing import Deposit, KeyLayout, StandingSum
+from shoal.collectives.notices import Deposit, KeyLayout
 from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK, key_of, message_of
 
 SHORTEST_COPY, FEWEST_COPIERS = 5, 5
 
 _TEXT_MASK = np.uint64(0xFFFFFFFF << 32)
 """Nearly every text is unique, so each bit of its hash travels. A few in a million then pass for a copied one."""
-
-
-class TextCounts:
-    """Users by text: the team's `sum`, and what this seat has `sent` to it."""
-
-    def __init__(self) -> None:
-        self.sum, self.sent = StandingSum(KeyLayout(MESSAGE_BITS)), Counts.empty()
-
-    def copy(self) -> "TextCounts":
-        copy = TextCounts()
-        copy.sum, copy.sent = self.sum.copy(), self.sent
-        return copy
-
-    def deposit(self, users: Counts) -> Deposit:
-        """Makes these this seat's counts. The result is those of its texts that are copied."""
-        change, self.sent = users.minus(self.sent), users
-        return Deposit(self.sum, [change], lambda totals: totals.keys[totals.counts >= FEWEST_COPIERS])
 
 
 class LongTexts:
@@ -44,6 +27,12 @@ class LongTexts:
         repeats = keys[again[same_user]]
         self.users = Counts.of_sorted(keys)
         np.subtract.at(self.users.counts, np.searchsorted(self.users.keys, repeats), np.int32(1))
+
+    def deposit(self) -> Deposit:
+        """Its result is those of this seat's texts that are copied."""
+        return Deposit(
+            KeyLayout(MESSAGE_BITS), [self.users], lambda totals: totals.keys[totals.counts >= FEWEST_COPIERS]
+        )
 
     def messages(self, texts: Array) -> Array:
         starts = np.searchsorted(self._texts, texts)

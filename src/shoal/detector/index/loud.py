@@ -2,31 +2,14 @@
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.detector.findings import Capped, CappedUser
 from shoal.records.keywords import MOST_KEYWORDS
 from shoal.records.table import Table
 
 MOST_LISTED = 100
-
-
-class CappedUser(msgspec.Struct):
-    """Of their `messages`, only `analyzed` were. Of those, `shortened` were read up to the most keywords of a text."""
-
-    user: str
-    messages: int
-    analyzed: int
-    shortened: int
-
-
-class Capped(msgspec.Struct):
-    """How many `users` met a cap, how many of their messages were `left_out` of the analysis, and the loudest."""
-
-    users: int = 0
-    left_out: int = 0
-    loudest: list[CappedUser] = []
 
 
 def capped_in(table: Table) -> Capped:

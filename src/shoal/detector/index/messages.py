@@ -22,34 +22,28 @@ _ODD = np.uint64(0x9E3779B97F4A7C15)
 
 @dataclass(frozen=True)
 class Users:
-    """Each user's name, its hash, and their number in the earlier search or -1. Those numbers ascend."""
+    """The hash of each user's name, and their number in the earlier search or -1. Both ascend."""
 
-    names: list[str]
     hashes: Array
     earlier: Array
 
     @classmethod
     def none(cls) -> "Users":
-        return cls([], np.zeros(0, np.uint64), np.zeros(0, int))
+        return cls(np.zeros(0, np.uint64), np.zeros(0, int))
 
 
-def with_known_users_first(table: Table, users: Users) -> tuple[Table, Users]:
-    """The same rows, with the known `users` in the order that they had, so that sorted tokens stay sorted."""
-    known, earlier = users.hashes, np.full(len(table.names), -1)
-    if table.names[: len(known)] == users.names:
-        earlier[: len(known)] = np.arange(len(known))
-        return table, Users(list(table.names), np.append(known, stable_hashes(table.names[len(known) :])), earlier)
-    hashes = stable_hashes(table.names)
-    order, ordered = in_order(np.append(known, hashes))
-    twin = np.flatnonzero(~firsts(ordered))
-    old, new = np.sort([order[twin - 1], order[twin]], axis=0) - [[0], [len(known)]]
-    is_pair = (old < len(known)) & (new >= 0) & firsts(ordered[twin])
-    earlier[new[is_pair]] = old[is_pair]
-    order = np.argsort(earlier.astype(np.uint32), kind="stable")
-    number = np.empty(len(order), np.int32)
+def in_order_of_hash(table: Table, known: Users) -> tuple[Table, Users]:
+    """The same rows, with the users numbered in the order of their names' hashes.
+
+    So the `known` users keep their order and sorted tokens stay sorted. And what a seat sends does not depend on the
+    order in which it has met its users, which differs between its replicas.
+    """
+    order, hashes = in_order(stable_hashes(table.names))
+    number, place = np.empty(len(order), np.int32), np.searchsorted(known.hashes, hashes)
     number[order] = np.arange(len(order))
+    is_known = (np.searchsorted(known.hashes, hashes, "right") > place) & firsts(hashes)
     table = replace(table, names=list(map(table.names.__getitem__, order.tolist())), user=number.take(table.user))
-    return table, Users(table.names, hashes[order], earlier[order])
+    return table, Users(hashes, np.where(is_known, place, -1))
 
 
 @dataclass(frozen=True)
@@ -79,6 +73,7 @@ class OrderedMessages:
         keys, ordered = np.empty(count, np.int64), np.empty(count, np.uint64)
         columns = keep, table.user, table.room, bin_, checks, table.word_starts
         postings.order(*columns, starts, row, keys, ordered, length)
+        _break_ties(table, starts, row, keys, ordered, length)
         return cls(users, ticks, bins, starts, row, keys, ordered, length)
 
     def bin_among(self, bins: Bins) -> Array:
@@ -109,3 +104,14 @@ class OrderedMessages:
         numbers, is_known = np.full(len(old.keys), -1, np.int32), np.zeros(len(self.keys), bool)
         postings.match(spans, old_keys, old.checks, self.keys, self.checks, numbers, is_known)
         return numbers, np.flatnonzero(~is_known)
+
+
+def _break_ties(table: Table, starts: Array, row: Array, keys: Array, checks: Array, length: Array) -> None:
+    """Orders each user's messages that have one key, which are mostly repeats of one text, by time and id."""
+    is_first = np.append(firsts(keys), True)
+    is_first[starts] = True
+    tied = np.flatnonzero(~(is_first[:-1] & is_first[1:]))
+    rows, tie = row[tied], np.cumsum(is_first[tied])
+    order = tied[np.lexsort((table.room[rows], table.id[rows], table.ts[rows], checks[tied], tie))]
+    for column in row, checks, length:
+        column[tied] = column[order]

@@ -16,16 +16,11 @@ SPARE = 0.1
 
 @dataclass(frozen=True)
 class SortedTokens:
-    """The tokens of some `messages`, each with the cell that it was last counted for (screen/cells.py), or 0.
-
-    They fill the part `at` of two longer arrays. `went` has the keys that dropped tokens are still counted for.
-    """
+    """The tokens of some `messages`. They fill the part `at` of a longer array."""
 
     messages: OrderedMessages
     all_tokens: Array
-    all_cells: Array
     at: slice
-    went: list[Array]
 
     @classmethod
     def of(cls, table: Table, messages: OrderedMessages, growth: float) -> "SortedTokens":
@@ -34,40 +29,33 @@ class SortedTokens:
         number[messages.row] = np.arange(len(messages.row), dtype=np.int32)
         rows, room = np.flatnonzero(number >= 0), int(growth * messages.length.sum())
         tokens = tokens_of(table, rows, number.take(rows), room)
-        cells = np.zeros(len(tokens), np.uint32)
-        tokens[:room] = cells[:room] = 0  # this maps their pages
-        return cls(messages, tokens, cells, slice(room, len(tokens)), [])
+        tokens[:room] = 0  # this maps their pages
+        return cls(messages, tokens, slice(room, len(tokens)))
 
     @property
     def tokens(self) -> Array:
         return self.all_tokens[self.at]
 
-    @property
-    def cells(self) -> Array:
-        return self.all_cells[self.at]
-
     def mended(self, table: Table, messages: OrderedMessages) -> "SortedTokens":
-        """Those of other messages. They take over the arrays, so these are of no more use."""
+        """Those of other messages. They take over the array, so these are of no more use."""
         numbers, new = messages.since(self.messages)
         added = tokens_of(table, messages.row.take(new), new)
-        went = np.empty(self.messages.length[numbers < 0].sum(), np.uint64)
-        tokens, cells, at = self._after(len(added))
-        end, gone = postings.mend(tokens, cells, at.start, at.stop, numbers, added, went)
-        return SortedTokens(messages, tokens, cells, slice(at.start - len(added), end), [*self.went, went[:gone]])
+        tokens, at = self._after(len(added))
+        end = postings.mend(tokens, at.start, at.stop, numbers, added)
+        return SortedTokens(messages, tokens, slice(at.start - len(added), end))
 
-    def _after(self, room: int) -> tuple[Array, Array, slice]:
-        """Arrays that hold the same, after at least so much free room."""
-        tokens, cells, count = self.all_tokens, self.all_cells, len(self.tokens)
+    def _after(self, room: int) -> tuple[Array, slice]:
+        """An array that holds the same, after at least so much free room."""
+        tokens, count = self.all_tokens, len(self.tokens)
         if room <= self.at.start:
-            return tokens, cells, self.at
+            return tokens, self.at
         if len(tokens) < count + room:
-            size = int((1 + SPARE) * (count + room))
-            tokens, cells = np.empty(size, np.uint64), np.empty(size, np.uint32)
+            tokens = np.empty(int((1 + SPARE) * (count + room)), np.uint64)
         at = slice(len(tokens) - count, len(tokens))
-        tokens.data[at], cells.data[at] = self.tokens.data, self.cells.data  # numpy would copy what overlaps twice
-        return tokens, cells, at
+        tokens.data[at] = self.tokens.data  # numpy would copy what overlaps twice
+        return tokens, at
 
     @property
     def nbytes(self) -> int:
         own = self.messages
-        return sum(each.nbytes for each in (self.all_tokens, self.all_cells, own.row, own.keys, own.checks, own.length))
+        return sum(each.nbytes for each in (self.all_tokens, own.row, own.keys, own.checks, own.length))

@@ -8,10 +8,9 @@ from shoal.arrays import Array
 from shoal.arrays.runs import merge_rows, ranges
 from shoal.collectives.keyed_sum import AllReduce, Ask, narrowed
 from shoal.collectives.team import Team, add
-from shoal.detector.ahead import Ahead, Epochs
+from shoal.detector.ahead import Ahead
 from shoal.detector.index.bins import Bins, Ticks
 from shoal.detector.index.copies import FEWEST_COPIERS, SHORTEST_COPY, LongTexts
-from shoal.detector.index.messages import OrderedMessages, with_known_users_first
 from shoal.detector.index.packed import (
     MESSAGE_BITS,
     MESSAGE_MASK,
@@ -97,8 +96,9 @@ class Index:
     `uses` is the team's messages with each of this seat's sorted `words`, whose tokens lie between `starts`.
     `row` is a message's row in the `table`, which also has the rows that were `left_out`.
     A visit is one user's messages in one room, and `visits` has the first of each.
-    If it was made with an `ahead`, the screen goes on with that, and the index lasts only until its next use.
+    If it was made with an `ahead`, it lasts only until that is next used.
     Unless it `seeks_moments`, it is not searched for groups that share only their timing.
+    One whose table has no texts has the `forms` that were read from them (confirm/manner.py).
     """
 
     table: Table
@@ -122,18 +122,16 @@ class Index:
     starts: Array
     uses: Array
     visits: Array
-    ahead: Ahead | None
     seeks_moments: bool = True
+    forms: Array | None = None
 
     @classmethod
     def of(cls, table: Table, question: Question, team: Team, ahead: Ahead | None = None) -> "Index":
         if len(table) >> MESSAGE_BITS:
             raise ValueError(f"One node can analyze {1 << MESSAGE_BITS} messages at once. Ask for a shorter range.")
-        keep, kept = table.within_caps, ahead or Ahead(lasts=False)
-        epochs = kept.begin(question, team)
-        table, users = with_known_users_first(table, kept.users)
-        messages = OrderedMessages.of(table, keep, users, question)
-        tokens = kept.advance(table, messages)
+        keep = table.within_caps
+        table, ordered = (ahead or Ahead(lasts=False)).advance(table, question)
+        messages, tokens = ordered.messages, ordered.tokens
         activity, user_words = np.diff(messages.starts).astype(np.int32), messages.words_by_user
         starts = np.frombuffer(postings.word_starts(tokens), np.int64)
         user, first = np.repeat(np.arange(len(activity), dtype=np.int32), activity), messages.visits
@@ -142,11 +140,9 @@ class Index:
         rooms = Ask.of(visited, np.column_stack([in_room, np.ones_like(in_room)]), _as_count)
         said = Ask(key_of(tokens.take(starts[:-1])), narrowed(np.diff(starts)), _as_count)
         texts = LongTexts(table.text, messages.row, user, messages.length)
-        sums = AllReduce((messages.ticks, len(activity), _words_by_activity(activity, user_words), epochs), _merged)
-        in_rooms, uses, copies, _ = team.ask(rooms, said, kept.texts.deposit(texts.users), sums, in_all=_USUAL_KEYS)
-        ticks, all_users, words, epochs = sums.whole
-        if not kept.is_in_step(epochs):
-            [copies] = team.ask(kept.texts.deposit(texts.users), in_all=_USUAL_KEYS)
+        sums = AllReduce((messages.ticks, len(activity), _words_by_activity(activity, user_words)), _merged)
+        in_rooms, uses, copies, _ = team.ask(rooms, said, texts.deposit(), sums, in_all=_USUAL_KEYS)
+        ticks, all_users, words = sums.whole
         bins, copied = Bins.holding(ticks, question), np.zeros(len(user), bool)
         copied[texts.messages(copies)] = True
         totals = _totals(all_users, words, bins)
@@ -166,13 +162,12 @@ class Index:
             copied=copied,
             activity=activity,
             volume=user_words / max(totals.length, 1),
-            draw=(users.hashes >> np.uint64(40)) / (1 << 24),
+            draw=(messages.users.hashes >> np.uint64(40)) / (1 << 24),
             tokens=tokens,
             words=word_of(said.keys),
             starts=starts,
             uses=uses,
             visits=first,
-            ahead=ahead,
         )
 
     def uses_of(self, words: Array) -> Array:
@@ -207,12 +202,12 @@ def _words_by_activity(activity: Array, words: Array) -> Array:
     return np.bincount(np.frexp(activity - 1)[1], words, MESSAGE_BITS + 1).astype(np.int64)
 
 
-_Sums = tuple[Ticks, int, Array, Epochs]
+_Sums = tuple[Ticks, int, Array]
 
 
 def _merged(parts: list[_Sums]) -> _Sums:
-    ticks, users, words, epochs = zip(*parts, strict=True)
-    return merge_rows(ticks), sum(users), add(list(words)), Epochs.merged(epochs)
+    ticks, users, words = zip(*parts, strict=True)
+    return merge_rows(ticks), sum(users), add(list(words))
 
 
 def _totals(users: int, words: Array, bins: Bins) -> Totals:

@@ -12,7 +12,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.runs import runs
 from shoal.detector.chance import sigmas
-from shoal.detector.confirm.profile import MOST, Profile
+from shoal.detector.confirm.profile import Profile
 from shoal.detector.confirm.signature import TICKS_PER_BIN
 from shoal.detector.confirm.split import bits
 
@@ -45,7 +45,7 @@ class Case:
         return count / self.profile.tally.sums.sampled_members
 
     def of_read(self, count: float) -> float:
-        return count / self.profile.tally.sums.read
+        return count / max(self.profile.tally.sums.read, 1)
 
     @cached_property
     def ticks(self) -> Array:
@@ -65,7 +65,7 @@ class Case:
     def room_habit(self) -> float:
         """The messages that each of the other speakers sends in the members' rooms."""
         rooms = self.profile.tally.rooms
-        speakers = np.maximum(rooms.speakers - rooms.members * self.scale, 0)
+        speakers = np.maximum(rooms.speakers - self.of_sample(self.profile.size) * rooms.members, 0)
         messages = np.maximum(rooms.size - (rooms.acts + rooms.chat) * self.scale, speakers)
         return float(self.room_weights @ ((messages + USUAL_MESSAGES) / (speakers + USUAL_SPEAKERS)))
 
@@ -106,6 +106,22 @@ def _strangers(case: Case) -> float:
 def _other_scripts(case: Case) -> float:
     history = case.profile.tally.history
     return history.scripted / max(history.others, case.profile.tally.sums.sampled_members)
+
+
+def _script(case: Case) -> float:
+    """A raid is judged as if its lines were one, so that having more of them does not excuse it.
+
+    A line's common words are too few in the whole raid to stand out, so a text that several send is all script.
+    """
+    return max(case.profile.own_words / case.profile.length, _twins(case) if case.profile.tally.is_raid else 0)
+
+
+def _shared_words(case: Case) -> float:
+    return _script(case) * case.profile.length if case.profile.tally.is_raid else case.profile.shared_words
+
+
+def _anchor(case: Case) -> float:
+    return case.profile.exclusive if case.profile.tally.is_raid else case.profile.anchor
 
 
 def _twins(case: Case) -> float:
@@ -166,9 +182,8 @@ def _arrival(case: Case) -> float:
 
 
 def _duration(case: Case) -> float:
-    acts = np.cumsum(case.profile.tally.acts_by_bin)
-    first, last = np.searchsorted(acts, acts[-1] * np.array([1 - MOST, 1 + MOST]) / 2)
-    return float(last - first + 1) / len(acts)
+    first, last = case.profile.span
+    return (last - first + 1) / len(case.profile.index.bins)
 
 
 class Feature(NamedTuple):
@@ -206,8 +221,8 @@ FEATURES = (
     Feature("one_room", Sign.CROWD, lambda c: c.room_weights.max()),
     Feature("roaming", Sign.CAMPAIGN, lambda c: c.of_members(c.profile.tally.sums.visits)),
     # What
-    Feature("script", Sign.CAMPAIGN, lambda c: c.profile.own_words / c.profile.length),
-    Feature("shared_words", Sign.CAMPAIGN, lambda c: c.profile.shared_words),
+    Feature("script", Sign.CAMPAIGN, _script),
+    Feature("shared_words", Sign.CAMPAIGN, _shared_words),
     Feature("twins", Sign.EITHER, _twins),
     Feature(
         "same_again", Sign.EITHER, lambda c: c.profile.tally.sums.sampled_acts / c.profile.tally.texts.members.sum()
@@ -215,7 +230,7 @@ FEATURES = (
     Feature("vocabulary", Sign.EITHER, lambda c: len(c.profile.words)),
     Feature("language", Sign.CROWD, _slope),
     Feature("exclusive", Sign.CAMPAIGN, lambda c: c.profile.exclusive),
-    Feature("anchor", Sign.CAMPAIGN, lambda c: c.profile.anchor),
+    Feature("anchor", Sign.CAMPAIGN, _anchor),
     Feature("length", Sign.CAMPAIGN, lambda c: c.profile.length),
     Feature("length_spread", Sign.CROWD, _length_spread),
     Feature(

@@ -19,6 +19,7 @@ from shoal.detector.judge.reasons import sentence
 
 PARTS_OF_A_NAT = 1000
 MOST_REASONS = 4
+_IS_MANNER, _IS_OF_THE_SEARCH = np.isin(NAMES, Manner._fields), np.isin(NAMES, OF_THE_SEARCH)
 
 
 class Weights(msgspec.Struct):
@@ -68,8 +69,8 @@ class Judge:
         That a group's messages are not notices or commands counts for it, but explains nothing.
         """
         weight = self.contributions(values[None])[0] * (1 if reported else -1)
-        weight[np.isin(NAMES, Manner._fields) & (values == 0) & reported] = 0
-        weight[np.isin(NAMES, OF_THE_SEARCH) & reported] = 0
+        weight[_IS_MANNER & (values == 0) & reported] = 0
+        weight[_IS_OF_THE_SEARCH & reported] = 0
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
         return [sentence(NAMES[at], float(values[at])) for at in strongest if weight[at] > 0]
 

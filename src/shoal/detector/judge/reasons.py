@@ -1,6 +1,7 @@
 """Each of the judge's features as a sentence for an analyst: a fact, which may count for a group or against it."""
 
 import math
+import re
 
 ANY = math.inf
 NONE, ALL = 1e-7, 1 - 1e-7
@@ -189,7 +190,26 @@ WORDINGS: dict[str, _Wordings] = {
 
 def sentence(feature: str, value: float) -> str:
     wording = next(wording for bound, wording in WORDINGS[feature] if value < bound)
-    return wording.format(value, time=_time(value))
+    return worded(wording, value)
+
+
+def worded(wording: str, value: float) -> str:
+    """With the value as people would say it. `{s}` ends a noun that is singular if the value is shown as 1."""
+    found = re.search(r"(about )?\{:(.*?)\}", wording)
+    figure = _figure(value, found[2], found[1] or "") if found else ""
+    said = wording.replace(found[0], figure) if found else wording
+    said = said.format(time=_time(value), s="" if figure.removeprefix("about ") == "1" else "s")
+    return said[0].upper() + said[1:]
+
+
+def _figure(value: float, spec: str, about: str) -> str:
+    """No share is rounded to none or to all, and no whole number has a decimal point."""
+    shown = format(value, spec)
+    if spec.endswith("%") and float(shown[:-1]) == 0 and value >= NONE:
+        return f"under {shown[:-2]}1%"
+    if spec.endswith("%") and float(shown[:-1]) == 100 and value < ALL:
+        return "over 99%"
+    return about + re.sub(r"\.0+\b", "", shown)
 
 
 def _time(seconds: float) -> str:

@@ -4,7 +4,7 @@ Summaries hold only hashes. So for each key and room that is shown, one seat rea
 """
 
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from shoal.arrays.runs import matches
 from shoal.collectives.team import Team
 from shoal.detector.everyday import GRAMMAR
 from shoal.detector.findings import Timeline
+from shoal.detector.index.spelling import parted, with_run_ons
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import LOW_HALF, at_owners, end_to_end, least, paired, places
 from shoal.detector.long.grow import Grower
@@ -40,6 +41,7 @@ class Portrait(NamedTuple):
     keywords: list[str]
     rooms: list[str]
     timeline: Timeline
+    run_on_links: Sequence[str] = ()
 
 
 def as_people(
@@ -75,7 +77,8 @@ def described(
     for field, candidate, texts in zip(Portrait._fields, (range(acts.count), of_key, of_room), whole, strict=False):
         for at, some in sorted(texts):
             getattr(shown[candidate[at]], field).extend(some)
-    return [one._replace(keywords=_keywords(one.keywords)) for one in shown]
+    spelt = ((one, *parted(one.keywords)) for one in shown)
+    return [one._replace(keywords=_keywords(words), run_on_links=links) for one, words, links in spelt]
 
 
 def _hours(span_s: int) -> list[int]:
@@ -133,7 +136,7 @@ def _spelt(keys: list[int], samples: _Samples, read: list[Message]) -> list[tupl
     for message in read:
         texts.setdefault(int(message.ts), []).append(message.text)
     spellings = {
-        at: [words for text in texts.get(second, ()) if (words := keys_in(text).get(keys[at]))]
+        at: [with_run_ons(words, text) for text in texts.get(second, ()) if (words := keys_in(text).get(keys[at]))]
         for at, (_, second) in samples.items()
     }
     return [(at, min(some)) for at, some in spellings.items() if some]

@@ -1,5 +1,6 @@
 """From seeds to candidates: each learns its own keys from its acts, and its acts from those keys, in turns."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -43,7 +44,7 @@ class Grower:
         narrow = wide = self._settled(self._matched(self._matched(seeds)))
         for _ in range(WIDENINGS):
             wide = self._matched(wide.core.plus(self._other_scripts(wide.core)))
-        return self._thinned(narrow.beside(self._settled(wide)))
+        return self._thinned(narrow.beside(self._settled(wide)), first_wide=narrow.count)
 
     def own_keys(self, acts: LongActs) -> OwnKeys:
         return OwnKeys.of(acts, self.owned, self.team)
@@ -52,10 +53,11 @@ class Grower:
         acts = self._thinned(acts.core)
         return self._thinned(self._matched(untied(HeldKeys.of(acts, self.own_keys(acts)), self.team)))
 
-    def _thinned(self, acts: LongActs) -> LongActs:
+    def _thinned(self, acts: LongActs, first_wide: float = math.inf) -> LongActs:
         """Without the candidates that have too few people or the same core as another, or that exceed the budget.
 
-        Over the budget, those that much overlap first give way to the largest of them.
+        Over the budget, those that much overlap first give way to the largest of them. A large wide one is no
+        loss, since each script of a large crew has a narrow candidate.
         """
         core, budget = acts.core, _budget(acts)
         lots = acts.history.lots[core.rows.visit]
@@ -70,8 +72,11 @@ class Grower:
         order, keep = np.lexsort((-size, mark)), np.zeros(acts.count, bool)
         keep[order[firsts(mark[order])]] = True
         keep, is_odd = keep & (people >= FEWEST_VOICES), 2 * odd >= size
-        keep = cheapest(keep & is_odd, size, budget) | cheapest(keep & ~is_odd, size, TALK_SHARE * budget)
-        return acts.only(keep & (np.cumsum(keep) <= MOST_CANDIDATES))
+        kept = cheapest(keep & is_odd, size, budget) | cheapest(keep & ~is_odd, size, TALK_SHARE * budget)
+        kept &= np.cumsum(kept) <= MOST_CANDIDATES
+        is_spare = (np.arange(acts.count) >= first_wide) & (people > MANY)
+        self.team.skipped["candidates"] += int(np.count_nonzero(keep & ~kept & ~is_spare))
+        return acts.only(kept)
 
     def _matched(self, before: LongActs) -> LongActs:
         """The visits that hold the candidates' own keys. Matching on any one key would let a candidate drift."""

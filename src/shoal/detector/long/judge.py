@@ -13,6 +13,7 @@ import xxhash
 
 from shoal.arrays import Array
 from shoal.detector.judge.model import MOST_REASONS, Judge, Weights
+from shoal.detector.judge.reasons import worded
 from shoal.detector.long.features import LONG_FEATURES, LONG_NAMES, SAID_AS
 from shoal.detector.long.members import ACTOR_SIGNS, Actors
 
@@ -45,7 +46,7 @@ class LongJudge(NamedTuple):
         weight = np.bincount([LONG_NAMES.index(SAID_AS.get(name, name)) for name in LONG_NAMES], moved)
         weight[LONG_NAMES.index("outsiders")] *= not reported  # a group is measured without them
         strongest = np.argsort(-weight, kind="stable")[:MOST_REASONS].tolist()
-        return [LONG_FEATURES[at].wording.format(figures[at]) for at in strongest if weight[at] > 0]
+        return [worded(LONG_FEATURES[at].wording, float(figures[at])) for at in strongest if weight[at] > 0]
 
 
 def _in_batches(judge: Judge, features: Array) -> Array:

@@ -13,7 +13,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import distinct, firsts
-from shoal.detector.everyday import HOSTS, is_everyday
+from shoal.detector.everyday import HOSTS, is_everyday, plain_hashes
 from shoal.detector.index.tokens import word_of
 from shoal.detector.long.columns import LOW_HALF, end_to_end, places
 from shoal.detector.long.words import WordTable
@@ -47,11 +47,22 @@ class KeyKind(IntEnum):
 
 LINKED = 1 << KeyKind.LINK | 1 << KeyKind.SITE
 SCRIPTED = LINKED | 1 << KeyKind.PHRASE
+ONE_WORD = 1 << KeyKind.NAME | 1 << KeyKind.WORD
 """Sets of kinds, with a bit for each."""
 
 
 def kind_of(keys: Array) -> Array:
     return np.asarray((keys >> np.uint64(SPARE_BITS)).astype(np.uint8) & 7)
+
+
+def is_plain_word(keys: Array) -> Array:
+    """Whether each is one word that anybody might say. A dictionary's rarer words have the keys of names."""
+    return np.asarray((kind_of(keys) == KeyKind.WORD) | np.isin(keys, _plain_names()))
+
+
+@functools.cache
+def _plain_names() -> Array:
+    return _as_keys(plain_hashes(), KeyKind.NAME)
 
 
 class _Vocabulary(NamedTuple):

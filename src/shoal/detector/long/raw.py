@@ -17,8 +17,8 @@ from shoal.records.record import Message
 from shoal.records.table import Table
 
 
-def detect_long(table: Table, question: Question, team: Team, members: set[str]) -> Findings | None:
-    """As `detect` does, but for slow campaigns."""
+def detect_long(table: Table, question: Question, team: Team, members: set[str], *_: object) -> Findings | None:
+    """As `detect` does, but for slow campaigns, which go by no facts."""
     found = long_from_messages(table, question.start, question.end, team)
     members.update(found.members)
     return found.findings

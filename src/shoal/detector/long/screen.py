@@ -59,7 +59,10 @@ def screened(history: LongHistory, owned: OwnedKeys, team: Team) -> Watched:
     watched = Watched(keys, users, strength >= STRONG, entry, number, how.is_passing | how.is_lone, how.is_habit)
     strength = np.maximum(strength, STRONG * _in_company(history, watched, team))
     order = np.lexsort((users, -strength, kind_of(keys)))
-    strength[order[places(kind_of(keys)[order]) >= MOST_STRONG]] = 0
+    beyond = order[places(kind_of(keys)[order]) >= MOST_STRONG]
+    unwatched = (np.arange(ranks) >= STRONG << _LOT_BITS) & (np.arange(ranks) < least[:, None])
+    team.skipped["keys"] += int(counts[unwatched].sum() + np.count_nonzero(strength[beyond] >= STRONG))
+    strength[beyond] = 0
     return watched._replace(is_strong=strength >= STRONG)
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives.team import Team
-from shoal.detector.confirm.profile import FEWEST_MEMBERS
+from shoal.detector.confirm.profile import ALONE, FEWEST_MEMBERS
 from shoal.detector.findings import Findings, Group, Rejected
 from shoal.detector.long.acts import LongActs
 from shoal.detector.long.describe import Portrait, Reader, described
@@ -116,6 +116,7 @@ def _crews(found: LongCandidates, judge: LongJudge) -> tuple[LongActs, Array]:
     """The plausible candidates and their probabilities, with a campaign's versions joined and blends parted."""
     grower, team, probability = found.grower, found.grower.team, _likely(found.survey, judge)
     is_plausible = _likeliest(probability, probability >= PLAUSIBLE, MOST_PLAUSIBLE)
+    team.skipped["candidates"] += int(np.count_nonzero((probability >= PLAUSIBLE) & ~is_plausible))
     acts, probability = found.survey.acts.only(is_plausible), probability[is_plausible]
     acts, probability = _joined(acts, probability, same_people(acts, team), probability >= judge.groups.threshold)
     for _ in range(PARTINGS):
@@ -129,9 +130,14 @@ def _crews(found: LongCandidates, judge: LongJudge) -> tuple[LongActs, Array]:
 
 def _likely(survey: LongSurvey, judge: LongJudge) -> Array:
     features, probability = features_of(survey), np.zeros(survey.acts.count)
-    is_enough = (survey.sums["all_people"] >= FEWEST_MEMBERS) & is_beyond_chance(features)
+    is_enough = (survey.sums["all_people"] >= FEWEST_MEMBERS) & is_beyond_chance(features) & ~_has_one_word(survey)
     probability[is_enough] = judge.probabilities(features[is_enough])
     return probability
+
+
+def _has_one_word(survey: LongSurvey) -> Array:
+    """Whether most of each candidate's acts share nothing but one plain word, which makes nobody a member."""
+    return np.asarray((2 * survey.sums["plain"] > survey.sums["acts"]) & (survey.over_keys(survey.own.uses) < ALONE))
 
 
 def _likeliest(probability: Array, among: Array, most: int) -> Array:
@@ -177,6 +183,7 @@ def _findings(ruling: LongVerdicts, final: LongSurvey, shown: list[Portrait], fi
         if is_campaign:
             score = float(scores(features))
             shared |= {"timeline": one.timeline, "messages": sum(one.timeline.counts)}
+            shared |= {"run_on_links": list(one.run_on_links)} if one.run_on_links else {}
             groups.append(Group(members=one.members, score=score, pattern=_pattern(one, value["hours"]), **shared))
         else:
             rejected.append(Rejected(size=int(value["members"]), **shared))

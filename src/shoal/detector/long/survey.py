@@ -10,7 +10,7 @@ from shoal.detector.long.acts import LongActs
 from shoal.detector.long.columns import WHOLE, paired, totals_by
 from shoal.detector.long.grow import Grower
 from shoal.detector.long.history import WARM_UP
-from shoal.detector.long.keys import LINKED, KeyKind
+from shoal.detector.long.keys import LINKED, ONE_WORD, KeyKind, is_plain_word
 from shoal.detector.long.own_keys import HeldKeys, OwnKeys
 from shoal.detector.long.summary import HOUR_S
 from shoal.detector.long.sums import Chances
@@ -40,7 +40,9 @@ class LongSurvey:
         places, in_company = _places(acts, grower)
         held, full = HeldKeys.of(acts, grower.own_keys(acts.core)), acts.take(acts.is_full)
         is_tied = held.in_acts(held.own.is_distinctive) > 0
-        of_core = _manners(acts.core) | _lives(acts.core) | places | {"tied": is_tied[acts.rows.is_core]}
+        is_plain = (acts.rows.kinds | ONE_WORD == ONE_WORD) & (held.in_acts(~is_plain_word(held.own.key)) == 0)
+        wording = {"tied": is_tied[acts.rows.is_core], "plain": is_plain[acts.rows.is_core]}
+        of_core = _manners(acts.core) | _lives(acts.core) | places | wording
         of_all = {f"all_{name}": values for name, values in _manners(full).items()}
         sums = grower.team.sum(np.vstack([acts.core.totals([*of_core.values()]), full.totals([*of_all.values()])]))
         named = dict(zip([*of_core, *of_all], sums, strict=True))

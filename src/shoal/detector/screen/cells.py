@@ -4,7 +4,7 @@ A user counts once in a room's bin. They are FIRST in each room's first, or DEVO
 and in much of what they say in that room. Any other habit gives its very first token the role of HABIT.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from enum import IntFlag
 
 import numpy as np
@@ -12,10 +12,6 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import blocks
-from shoal.collectives.keyed_sum import Ask
-from shoal.collectives.standing import Deposit, StandingSum
-from shoal.collectives.team import Team
-from shoal.detector.ahead import Ahead
 from shoal.detector.chance import largest_means
 from shoal.detector.index.bins import FINEST_S
 from shoal.detector.index.packed import MESSAGE_BITS, MESSAGE_MASK
@@ -47,7 +43,6 @@ ALWAYS_DEVOTED = 255
 """A habit is devotion if it is in this share of its user's messages in a room, or is said this many times."""
 MARK_BITS = 8
 
-_TOKENS_A_KEY = 2
 _CACHES_A_BLOCK = 8
 _USER = np.dtype([("volume", "f8"), ("always_from", "u4"), ("repeats_from", "u4")])
 
@@ -66,36 +61,25 @@ def repeat_limits() -> tuple[Array, Array]:
 
 
 class Cells:
-    """Gives every token its cell afresh, since a habit or a room's size may have changed for any of them.
-
-    Only the tokens whose cell is not the one that they were last counted for change the owners' counts.
-    """
+    """Each token's cell: its room, bin and role."""
 
     def __init__(self, index: Index) -> None:
-        ahead = self._ahead = index.ahead or Ahead(lasts=False)
-        ahead.cells = ahead.cells or (StandingSum(LAYOUT), index.totals.messages * index.totals.length / _TOKENS_A_KEY)
-        self._index, (self._sum, self._in_all) = index, ahead.cells
-        self._cells = ahead.postings.cells if ahead.postings else np.zeros(len(index.tokens), np.uint32)
-        self._went = ahead.postings.went if ahead.postings else []
-        self._repeats = list[Array]()
+        self._index, self._cells, self._repeats = index, np.empty(len(index.tokens), np.uint32), list[Array]()
 
-    def change(self) -> list[Counts]:
-        return self._ahead.owed(self._recount)
-
-    def _recount(self) -> list[Counts]:
-        (went := np.concatenate([Counts.empty().keys, *self._went])).sort()
-        self._went.clear()
-        return list(self._changes(went))
-
-    def send(self, change: list[Counts], publish: Callable[[Counts], Array], team: Team, *along: Ask) -> list[Array]:
-        """The notices that concern this seat, and then the results of the asks that went along."""
-        results = team.ask(Deposit(added_to := self._sum.copy(), change, publish), *along, in_all=self._in_all)
-        self._sum = added_to  # which frees the old blocks
-        self._ahead.settle((added_to, self._in_all))
-        return results
+    def counts(self) -> list[Counts]:
+        """This seat's, in blocks whose keys follow each other."""
+        index, (words, messages, users, limits) = self._index, self._tables()
+        longest_run, counts = int(index.activity.max(initial=0)), [Counts.empty()]
+        for at, some, starts in self._blocks():
+            keys, repeats = np.empty((2, starts[-1]), np.uint64)
+            given = index.tokens[at], starts, self._cells[at], words[some], messages, users, limits
+            counted, repeated = cells.recount(*given, REPEAT_RATIO, longest_run, keys, repeats)
+            self._repeats.append(repeats[:repeated].copy())
+            counts.append(Counts.of(keys[:counted]))
+        return counts[1:] or counts
 
     def take_repeats(self) -> Array:
-        """After `change`: the tokens that are repeats, with the message above the word."""
+        """After `counts`: the tokens that are repeats, with the message above the word."""
         parts, self._repeats = self._repeats, []
         return np.concatenate([self._index.tokens[:0], *parts])
 
@@ -124,19 +108,6 @@ class Cells:
             if at.stop > at.start:
                 first, end = np.searchsorted(index.starts, [at.start, at.stop])
                 yield at, slice(first, end), index.starts[first : end + 1] - at.start
-
-    def _changes(self, dropped: Array) -> Iterator[Counts]:
-        """`dropped` has the sorted keys of tokens that are no more."""
-        index, (words, messages, users, limits) = self._index, self._tables()
-        longest_run = int(index.activity.max(initial=0))
-        for at, some, starts in self._blocks():
-            came, went, repeats = np.empty((3, starts[-1]), np.uint64)
-            given = index.tokens[at], starts, self._cells[at], words[some], messages, users, limits
-            come, gone, repeated = cells.recount(*given, REPEAT_RATIO, longest_run, came, went, repeats)
-            self._repeats.append(repeats[:repeated].copy())
-            here, dropped = _through_word(dropped, index.tokens[at.stop - 1])
-            yield Counts.of(came[:come]).minus(Counts.of(np.append(went[:gone], here)))
-        yield Counts.empty().minus(Counts.of(dropped))
 
     def _tables(self) -> tuple[Array, ...]:
         """What `cells.recount` needs to know of each word, message and user, and of each number of times.

@@ -2,18 +2,21 @@
 
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts, times_each
+from shoal.collectives.notices import Deposit
 from shoal.collectives.team import Team
 from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import WORD_BITS, Index, is_address, message_of, word_of
 from shoal.detector.screen.cells import MARK_BITS, Cells, Own
 from shoal.detector.screen.lines import in_fixed_lines
-from shoal.detector.screen.marks import Mark, notices
+from shoal.detector.screen.marks import LAYOUT, Mark, notices
 from shoal.detector.screen.phrases import Phrases
+from shoal.detector.screen.scripts import Script, ScriptSearch
 from shoal.detector.screen.strongest import within_bounds
 from shoal.detector.screen.visitors import Visitors
 
@@ -29,6 +32,7 @@ ERRAND = 0.75
 SWEPT_ROOMS = 3
 """Whoever says a word in this many rooms within one bin makes a burst alone, and its time links them to nobody."""
 
+_TOKENS_A_KEY = 2
 _HABIT, _COPY = (int(flag) << MARK_BITS for flag in (Own.HABIT, Own.COPY))
 _FIXED, _SCRIPTED, _IN_COMPANY, _PHRASED = (_COPY << step for step in range(1, 5))
 """A token is in company if it is half of a shared phrase, or its message has another word in a burst."""
@@ -66,9 +70,17 @@ class Entries:
         )
 
 
-def screen(index: Index, team: Team) -> tuple[Entries, Array]:
-    """The entries, and for each of the index's tokens, whether it is its room's own talk."""
-    tokens, mark, talk = _shortlist(index, team)
+class Screened(NamedTuple):
+    """What the screen makes of a range."""
+
+    entries: Entries
+    talk: Array
+    """For each of the index's tokens, whether it is its room's own talk."""
+    scripts: list[Script]
+
+
+def screen(index: Index, team: Team) -> Screened:
+    tokens, mark, talk, scripts = _shortlist(index, team)
     bursting = np.flatnonzero(_has(mark, Mark.ANY_BURST))
     said, is_clear = message_of(tokens.take(bursting)), _has(mark.take(bursting), Mark.CLEAR_ANY_BURST)
     visit = np.repeat(np.arange(len(index.visits), dtype=np.int32), index.in_room.take(index.visits))
@@ -79,24 +91,20 @@ def screen(index: Index, team: Team) -> tuple[Entries, Array]:
     burst = np.flatnonzero(_has(mark, Mark.BURST))
     mark[burst[times_each(message_of(tokens[burst]), len(index.row)) >= 2]] |= _IN_COMPANY
     kept = np.flatnonzero(_is_habit(mark) | _has(mark, _KEPT))
-    return _weighed(index, visit, tokens.take(kept), mark.take(kept)), talk
+    return Screened(_weighed(index, visit, tokens.take(kept), mark.take(kept)), talk, scripts)
 
 
-def count_ahead(index: Index, team: Team) -> None:
-    """The part of the screen that a later one can build on."""
-    cells = Cells(index)
-    cells.send(cells.change(), lambda totals: totals.keys[:0], team)
-
-
-def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
-    """The tokens that might be kept and their marks, and for all tokens, whether they are their room's own talk.
+def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array, list[Script]]:
+    """The tokens that might be kept and their marks, whether each token is its room's own talk, and the scripts.
 
     None of its sums needs another's result, so all travel together.
     """
-    cells, visitors = Cells(index), Visitors(index)
-    change, phrases = cells.change(), Phrases(index, cells.take_repeats())
+    cells, visitors, search = Cells(index), Visitors(index), ScriptSearch(index)
+    counts, phrases = cells.counts(), Phrases(index, cells.take_repeats())
     publish = partial(notices, bins=index.bins, users=index.totals.users)
-    heard, pairs, lines, *visits = cells.send(change, publish, team, phrases.ask, in_fixed_lines(index), *visitors.asks)
+    asks = phrases.ask, in_fixed_lines(index), search.ask, *visitors.asks
+    in_all = index.totals.messages * index.totals.length / _TOKENS_A_KEY
+    heard, pairs, lines, scripts, *visits = team.ask(Deposit(LAYOUT, counts, publish), *asks, in_all=in_all)
     fixed, links = np.append(lines, visitors.tokens(*visits)), np.searchsorted(index.tokens, visitors.links)
     tokens, mark, talk = cells.marked(heard, np.append(np.searchsorted(index.tokens, fixed), links))
     dropped = visitors.links[~talk[links]]  # in a room that is not talking of the link
@@ -105,7 +113,7 @@ def _shortlist(index: Index, team: Team) -> tuple[Array, Array, Array]:
         at = np.searchsorted(tokens, halves)
         at = at[tokens.take(at, mode="clip") == halves] if len(tokens) else at[:0]
         mark[at[~_has(mark[at], Mark.TALK)]] |= flag
-    return tokens, mark, talk
+    return tokens, mark, talk, search.scripts(scripts)
 
 
 def _weighed(index: Index, visit: Array, tokens: Array, mark: Array) -> Entries:

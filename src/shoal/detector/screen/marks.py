@@ -12,7 +12,7 @@ import numpy as np
 from shoal.arrays import Array
 from shoal.arrays.keyed_counts import Counts
 from shoal.arrays.runs import firsts
-from shoal.collectives.standing import KeyLayout
+from shoal.collectives.notices import KeyLayout
 from shoal.detector.chance import sigmas
 from shoal.detector.index.bins import BIN_BITS, MAX_BINS, Bins
 from shoal.detector.index.packed import MESSAGE_BITS, key_of

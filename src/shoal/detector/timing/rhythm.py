@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import distinct, ranges
+from shoal.arrays.runs import distinct, is_in, ranges
 from shoal.detector.chance import sigmas
 from shoal.detector.confirm.counter import MOMENT_COUNTS
 from shoal.detector.confirm.learn import FEWEST_SAYERS, key_of
@@ -158,7 +158,7 @@ class Rhythms:
         bar = np.where(kept >= turnout.sum() - 1, least, max(least, if_absent))
         member = (evidence > fixed(bar)) & (kept >= fewest)
         said = self._messages(users[member])
-        return said[np.isin(self._spoken.tick[said], ticks)], int(evidence[member].sum())
+        return said[is_in(self._spoken.tick[said], ticks)], int(evidence[member].sum())
 
     def _pace(self, users: Array, ticks: Array) -> Array:
         """Users x waves: how many times their usual pace they talk at around each, and at least 1.

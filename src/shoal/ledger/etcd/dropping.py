@@ -24,6 +24,7 @@ class HistoryDrop(msgspec.Struct, frozen=True):
 
 class _MemberHeader(msgspec.Struct):
     member_id: int
+    cluster_id: int = 0
 
 
 class MemberStatus(msgspec.Struct):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import random
 import ssl
@@ -16,7 +17,9 @@ import aiohttp
 import msgspec
 
 from shoal.ledger.calls import DROP_HISTORY_S, TIMEOUT_S
+from shoal.ledger.etcd.checksums import is_sound, without_checksum
 from shoal.ledger.guard import Guard
+from shoal.ledger.recovery import RECOVERY, Recovery
 from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 
 MOST_CALLS_A_MEMBER = 3
@@ -39,6 +42,9 @@ COMPACTED = b"has been compacted"
 Json = dict[str, Any]
 PROOF: Json = {"key": b"/", "count_only": True}  # the cheapest read that needs a quorum
 DELETE, NOTHING = "kv/deleterange", {"key": b"/"}  # no entry has that key
+RECOVERY_KEY: Json = {"key": RECOVERY.encode()}
+
+log = logging.getLogger(__name__)
 
 
 class KeyValue(msgspec.Struct):
@@ -51,6 +57,7 @@ class KeyValue(msgspec.Struct):
 
 class Header(msgspec.Struct):
     revision: int
+    cluster_id: int = 0
 
 
 class RangeAnswer(msgspec.Struct):
@@ -85,7 +92,7 @@ class Gateway:
             raise ValueError("an etcd ledger needs at least one endpoint")
         self._members = [endpoint.rstrip("/") for endpoint in random.sample(endpoints, len(endpoints))]
         self._guard = guard
-        self._confirming = asyncio.Lock()
+        self._confirming, self._rotten = asyncio.Lock(), set[str]()
         self._sent: set[asyncio.Task[Answer]] = set()
         self._room = {member: asyncio.Semaphore(MOST_CALLS_A_MEMBER) for member in self._members}
         self._answered_at = self._surveyed_at = -math.inf
@@ -94,6 +101,8 @@ class Gateway:
         self._looked_at, self._looking = time.monotonic(), set[asyncio.Task[None]]()
         self._session = _session(ssl_context)
         self._streams = _session(ssl_context)  # a stream would take the warm connection from the next call
+        self._recoveries: dict[int, tuple[Recovery, Json]] = {}  # by cluster id, with a condition that holds only there
+        self._fence: list[Json] = []
         self.member = self._members[0]
 
     @property
@@ -103,15 +112,20 @@ class Gateway:
     @property
     def _hedge_s(self) -> float:
         """Where every answer is slow, as on a starved core, asking more members would only slow them all further."""
-        return min(max(HEDGE_S, TIMES_USUAL * statistics.median(self._took_s)), TIMEOUT_S / 2)
+        return min(max(HEDGE_S, TIMES_USUAL * statistics.median(self._took_s)), ABANDON_AFTER_S / 2)
+
+    @property
+    def _patience_s(self) -> float:
+        """Nor would giving up help then: the caller would only ask again, and take a slow ledger for a lost one."""
+        return max(TIMEOUT_S, 2 * self._hedge_s)
 
     async def read(self, request: Json, path: str = "kv/range") -> Answer:
         """Asks the usual member, then another whenever one fails or is slow. The first answer wins."""
-        first = self._members.index(self.member)
+        first = self._members.index(usual := self.member)
         asked: dict[asyncio.Task[Answer], str] = {}
         trouble = "no answer in time"
         with suppress(TimeoutError), ExitStack() as unfinished:
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(self._patience_s):
                 for turn in itertools.count(1):
                     member = self._members[(first + turn - 1) % len(self._members)]
                     if member not in asked.values():
@@ -121,7 +135,7 @@ class Gateway:
                     done, _ = await asyncio.wait(asked, timeout=self._hedge_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
                         try:
-                            return self._answered(asked.pop(task), task.result())
+                            return self._answered(asked.pop(task), task.result(), usual)
                         except (LedgerFull, Compacted):
                             raise
                         except LedgerUnavailable as error:
@@ -131,13 +145,18 @@ class Gateway:
         raise LedgerUnavailable(f"etcd: {trouble}")
 
     async def write(self, path: str, request: Json) -> Answer:
-        """Sends a write once, to a member that has just answered. A second copy could land long after the first."""
+        """Sends a write once, to a member that has just answered. A second copy could land long after the first.
+
+        However long a transaction is held up, it lands in no ledger from another recovery.
+        """
         with suppress(TimeoutError):
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(self._patience_s):
                 while True:
                     await self.confirm(max(FRESH_S, self._hedge_s / 2))
+                    fenced = request | {"compare": [*request.get("compare", ()), *self._fence]}
+                    sent = fenced if path == "kv/txn" else request
                     try:
-                        return self._answered(member := self.member, await self._call(member, path, request))
+                        return self._answered(member := self.member, await self._call(member, path, sent), member)
                     except LedgerUnavailable as error:
                         self._answered_at = -math.inf
                         if not isinstance(error.__cause__, aiohttp.ClientConnectorError):
@@ -156,7 +175,7 @@ class Gateway:
 
         async def answers(member: str) -> bool:
             with suppress(TimeoutError, LedgerUnavailable):
-                patience_s = TIMEOUT_S if self._serving.get(member, True) else RETURN_PATIENCE_S
+                patience_s = self._patience_s if self._serving.get(member, True) else RETURN_PATIENCE_S
                 return bool(await asyncio.wait_for(self._call(member, "kv/range", PROOF), patience_s))
             return False
 
@@ -215,7 +234,10 @@ class Gateway:
         task.add_done_callback(_ignore_error)
         return await asyncio.shield(task)
 
-    def _answered(self, member: str, answer: Answer) -> Answer:
+    def _answered(self, member: str, answer: Answer, usual: str) -> Answer:
+        """`usual` was the member when the call began. A node that has moved on since is not brought back."""
+        if self.member not in (usual, member):
+            return answer
         self.member, self._answered_at = member, time.monotonic()
         if self._answered_at > self._looked_at + LOOK_AROUND_EVERY_S and not self._looking and self._members[1:]:
             self._looked_at = self._answered_at
@@ -225,25 +247,51 @@ class Gateway:
         return answer
 
     async def _move_nearer(self) -> None:
-        """Only from a far member to a near one, so that on one site the nodes stay spread over all of them."""
-        if not await self._is_near(far := self.member):
-            for member in self._members:
-                if member != far and await self._is_near(member):
-                    self._answered(member, await self._call(member, "kv/range", PROOF))
-                    return
+        """Only to a member that is much nearer, so that on one site the nodes stay spread over all of them."""
+        if (usual_s := await self._ping_s(usual := self.member)) < FAR_S:
+            return
+        others = [member for member in self._members if member != usual]
+        ping_s, nearest = min(zip(await asyncio.gather(*map(self._ping_s, others)), others, strict=True))
+        if ping_s < usual_s - FAR_S:
+            self._answered(nearest, await self._call(nearest, "kv/range", PROOF), self.member)
 
-    async def _is_near(self, member: str) -> bool:
+    async def _ping_s(self, member: str) -> float:
+        """The quickest of a few round trips, or the first that shows the member to be near."""
+        quickest_s = math.inf
         with suppress(aiohttp.ClientError, OSError):
             for _ in range(0 if self._session.closed else PINGS):
                 sent_at = time.monotonic()
                 async with self._session.get(f"{member}/version") as response:
                     await response.read()
-                if time.monotonic() - sent_at < FAR_S:
-                    return True
-        return False
+                if (quickest_s := min(quickest_s, time.monotonic() - sent_at)) < FAR_S:
+                    break
+        return quickest_s
 
     async def _post(self, member: str, path: str, request: Json) -> Answer:
         floor, sent_at = self._guard.floor(), time.monotonic()
+        answer = await self._exchange(member, path, request)
+        self._took_s.append(time.monotonic() - sent_at)
+        if cluster_id := answer.header.cluster_id:
+            recovery, fence = self._recoveries.get(cluster_id) or await self._identify(member, cluster_id)
+            self._guard.meet(recovery)
+            self._fence = [fence]
+        if answer.header.revision < floor and path != DELETE:  # only an answer through the log proves a loss
+            await self._post(member, DELETE, NOTHING)
+            self._guard.floor()
+            raise LedgerUnavailable(f"{member} gave a stale answer")
+        self._guard.check(floor, answer.header.revision)
+        return self._sound(member, answer)
+
+    async def _identify(self, member: str, cluster_id: int) -> tuple[Recovery, Json]:
+        answer = self._sound(member, await self._exchange(member, "kv/range", RECOVERY_KEY))
+        if answer.header.cluster_id != cluster_id:
+            raise LedgerUnavailable(f"{member} has just changed ledgers")
+        stored = answer.kvs[0].value if answer.kvs else b""
+        fence = {"target": "VALUE", "value": stored} if stored else {"target": "MOD", "mod_revision": 0}
+        self._recoveries[cluster_id] = Recovery.of(without_checksum(stored)), RECOVERY_KEY | fence | {"result": "EQUAL"}
+        return self._recoveries[cluster_id]
+
+    async def _exchange(self, member: str, path: str, request: Json) -> Answer:
         if self._session.closed:
             raise LedgerUnavailable("the ledger is closed")
         try:
@@ -255,15 +303,17 @@ class Gateway:
                 raise Compacted(f"{member} has compacted that revision")
             if response.status != 200:
                 raise LedgerUnavailable(f"{member} answered {response.status}: {body[:200].decode(errors='replace')}")
-            answer = ANSWER.decode(body)
+            return ANSWER.decode(body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise LedgerUnavailable(f"{member}: {str(error) or 'no answer in time'}") from error
-        self._took_s.append(time.monotonic() - sent_at)
-        if answer.header.revision < floor and path != DELETE:  # only an answer through the log proves a loss
-            await self._post(member, DELETE, NOTHING)
-            self._guard.floor()
-            raise LedgerUnavailable(f"{member} gave a stale answer")
-        self._guard.check(floor, answer.header.revision)
+
+    def _sound(self, member: str, answer: Answer) -> Answer:
+        pages = answer, *(each.response_range for each in answer.responses)
+        if not all(is_sound(pair.key, pair.value) for page in pages for pair in page.kvs):
+            if member not in self._rotten:
+                log.error("The etcd member %s gave a value that fails its checksum. Replace its disk.", member)
+            self._rotten.add(member)
+            raise LedgerUnavailable(f"{member} gave a value that fails its checksum")
         return answer
 
 

@@ -7,7 +7,7 @@ of hundreds of lanes asks for them all together, and pays a few round trips.
 import asyncio
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ import msgspec
 
 from shoal.ledger.calls import DROP_HISTORY_S, MOST_KEYS, writes_of
 from shoal.ledger.etcd.batching import CallBatcher
+from shoal.ledger.etcd.checksums import is_json, is_sound, with_checksum, without_checksum
 from shoal.ledger.etcd.dropping import HISTORY_KEY, MEMBER_STATUS, HistoryDrop, MemberStatus
 from shoal.ledger.etcd.gateway import (
     MOST_CALLS_A_MEMBER,
@@ -55,12 +56,16 @@ class _KeyRange(NamedTuple):
 
 
 class EtcdLedger:
-    """Make it inside the running loop."""
+    """Make it inside the running loop. While the cluster `is_upgrading`, only JSON is written with a checksum."""
 
     def __init__(
-        self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, guard: Guard | None = None
+        self,
+        endpoints: Sequence[str],
+        ssl_context: ssl.SSLContext | None,
+        guard: Guard | None = None,
+        is_upgrading: Callable[[], bool] = lambda: False,
     ) -> None:
-        self._guard = guard or Guard()
+        self._guard, self._is_upgrading = guard or Guard(), is_upgrading
         self._gateway = Gateway(endpoints, ssl_context, self._guard)
         self._followers: dict[str, Follower] = {}
         self._reads = CallBatcher(self._read, MOST_KEYS, READS_AT_ONCE)
@@ -99,9 +104,13 @@ class EtcdLedger:
     ) -> int | None:
         revisions = {**(given or {}), key: expected}.items()
         compare = [{"key": k.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": r} for k, r in revisions]
-        puts = [{"request_put": {"key": k.encode(), "value": v}} for k, v in writes_of(key, value, also).items()]
+        puts = [self._put(k.encode(), v) for k, v in writes_of(key, value, also).items()]
         answer = await self._swaps.ask({"compare": compare, "success": puts})
         return answer.header.revision if answer.succeeded else None
+
+    def _put(self, key: bytes, value: bytes) -> Json:
+        may_check = is_json(value) or not self._is_upgrading()
+        return {"request_put": {"key": key, "value": with_checksum(key, value) if may_check else value}}
 
     async def delete(self, start: str, stop: str) -> None:
         if keys := _range(start, stop):
@@ -135,7 +144,9 @@ class EtcdLedger:
             if not (behind := [member for member, id in (await self._serving_ids()).items() if id not in now.done]):
                 return
             if time.monotonic() > deadline:
-                raise LedgerUnavailable(f"{behind[0]} has not cleared its log, which needs release 0.4.0 or later")
+                raise LedgerUnavailable(
+                    f"{behind[0]} has not cleared its log; is it run by `shoal etcd` of this release?"
+                )
             await asyncio.sleep(DROP_POLL_S)
 
     async def _serving_ids(self) -> dict[str, int]:
@@ -196,11 +207,9 @@ class EtcdLedger:
 
     async def _delete(self, ranges: list[_KeyRange]) -> list[None]:
         """A full etcd refuses transactions, but no plain delete."""
-        if ranges[1:]:
-            with suppress(LedgerFull):
-                requests = [{"request_delete_range": each.request} for each in ranges]
-                await self._gateway.write("kv/txn", {"success": requests})
-                return [None] * len(ranges)
+        with suppress(LedgerFull):
+            await self._gateway.write("kv/txn", {"success": [{"request_delete_range": it.request} for it in ranges]})
+            return [None] * len(ranges)
         for each in ranges:
             await self._gateway.write("kv/deleterange", each.request)
         return [None] * len(ranges)
@@ -290,12 +299,14 @@ class Follower:
                 if result is None or result.canceled:
                     return
                 for event in result.events:
+                    if not is_sound(event.kv.key, event.kv.value):
+                        return
                     self._guard.saw(event.kv.mod_revision)
                     self._publish(_entry(event.kv) if event.type == "PUT" else None)
 
 
 def _entry(pair: KeyValue) -> Entry:
-    return Entry(pair.value, pair.mod_revision)
+    return Entry(without_checksum(pair.value), pair.mod_revision)
 
 
 def _range(start: str, stop: str, revision: int = 0) -> _KeyRange | None:

@@ -12,6 +12,7 @@ acknowledged write, and so erase it. It cannot tell an old disk by looking, so i
 - While a revoked member is out, two are left, and each write needs both. If one of them then loses its disk, the other
   has every write and can never have a quorum. So it commits its whole log and goes on alone, and the rest join it.
   If it has had no quorum since it started, its own disk may be the old one, so every other member's must be lost.
+- A member whose ledger a recovery has replaced counts as blank, and becomes so once it hears of that.
 - A new cluster is made only when every member has seen that every disk is blank.
 """
 
@@ -32,6 +33,7 @@ class Waiting(msgspec.Struct, frozen=True):
     position: Position | None
     failures: int = 0
     saw_all_blank: bool = False
+    recovery: int = 0  # the number of the one that its ledger is from
 
     @property
     def blank(self) -> bool:

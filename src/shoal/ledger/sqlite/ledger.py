@@ -101,7 +101,7 @@ class SqliteLedger:
         return reply.answer
 
     async def _end_if_old(self, line: "Line") -> bool:
-        """A server of release 0.4.0 ignores `given`, and may outlive an upgrade. Only format level 5 relies on that."""
+        """A server lives as long as it has a client, so an early release may have started it. Those ignore `given`."""
         if not line.checks_given:
             line.checks_given = REVISION.decode(await self._ask(line, Swap("/", 0, {}, {"//": 1}))) is None
         if not line.checks_given:

@@ -1,7 +1,7 @@
 // Calls to the node that served this page.
 
 import { el, search } from "./dom.js";
-import { token } from "./identity.js";
+import { credentials } from "./identity.js";
 import { afterProgress, PROGRESS } from "./progress.js";
 
 /** A `status` of 0 means that the node did not answer. */
@@ -10,6 +10,16 @@ export class Refusal extends Error {
     super(`${reason[0].toUpperCase()}${reason.slice(1)}.`);
     this.status = status;
   }
+}
+
+/** How many erasures had ended before the latest answer. When that rises, whatever is on screen may name the erased. */
+export let erasures = null;
+
+function noteErasures({ headers }) {
+  if (!headers.has("Shoal-Erasures")) return;
+  const before = erasures;
+  erasures = Math.max(before, headers.get("Shoal-Erasures"));
+  if (before !== null && erasures > before) dispatchEvent(new Event("erased"));
 }
 
 function silent() {
@@ -24,9 +34,10 @@ function plainly(reason) {
 }
 
 async function call(method, path, body, signal) {
-  const headers = { Authorization: `Bearer ${(token.get() ?? "").replace(/[^ -~]/g, "?")}` };
+  const headers = credentials();
   if (/^(report|evidence|case)\?/.test(path)) headers[PROGRESS] = "1";
   let response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal }).catch(silent);
+  noteErasures(response);
   if (response.headers.has(PROGRESS)) response = await afterProgress(response).catch(silent);
   if (response.ok) return response;
   const answer = await response.json().catch(() => ({}));
@@ -36,6 +47,12 @@ async function call(method, path, body, signal) {
 export const send = async (...request) => (await call(...request)).json().catch(silent);
 
 export const get = (path, parameters = {}, signal) => send("GET", path + search(parameters), undefined, signal);
+
+/** The `name` of whom a proxy has signed on, or the `error` that says why they may not. Without sign-on it has neither. */
+export async function signedOn() {
+  const answer = await fetch("v1/me").then((response) => response.json()).catch(() => ({}));
+  return answer.name || /sign-on/.test(answer.error) ? answer : {};
+}
 
 /** With the `fingerprint` by which an export can demand to be of the same. */
 export async function getReport(parameters) {

@@ -3,11 +3,14 @@
 import { get, send } from "./api.js";
 import { action, askingAction, el, fill, named, problem, search, spelled } from "./dom.js";
 import { tokenName } from "./identity.js";
+import { whileShown } from "./status.js";
 
-const POLL_MS = 5000;
+const GROUPS_A_CALL = 200;
 
-/** The claims, which are read again every few seconds for as long as `holder` is on screen. */
-export function followedClaims(holder) {
+/** The claims, which are read again every few seconds for as long as `holder` is on screen.
+ * A claim is refused if a colleague has ruled since the group's row was read, and then `readRows` is called. */
+export function followedClaims(holder, readRows) {
+  const ruledAt = new Map();
   let [assignees, changes] = [new Map(), 0];
   function show(claims) {
     assignees = new Map(Object.entries(claims).map(([id, { by }]) => [id, by]));
@@ -24,17 +27,31 @@ export function followedClaims(holder) {
       changes += 1;
       show(claims);
     } catch (error) {
-      if (error.status === 409) await refresh().catch(() => {});
+      if (error.status === 409) await Promise.allSettled([refresh(), readRows()]);
       throw error;
     }
   }
-  const timer = setInterval(() => (holder.isConnected ? document.hidden || refresh().catch(() => {}) : clearInterval(timer)), POLL_MS);
+  function learn(rows) {
+    for (const { id, assignee, ruled_at: at } of rows) {
+      assignees.set(id, assignee);
+      if (at !== undefined) ruledAt.set(id, at);
+    }
+    holder.querySelectorAll(".claim").forEach((control) => control.redraw());
+  }
+  async function inCalls(groups, call) {
+    for (let first = 0; first < groups.length; first += GROUPS_A_CALL) {
+      await call(groups.slice(first, first + GROUPS_A_CALL)).catch((error) => {
+        throw first ? new Error(`The first ${first} groups are done. For the next, the node said: ${error.message}`) : error;
+      });
+    }
+  }
+  whileShown(holder, refresh);
   return {
     of: (id) => assignees.get(id) ?? null,
     isColleagues: (id) => ![null, undefined, tokenName.get()].includes(assignees.get(id)),
-    learn: (rows) => rows.forEach(({ id, assignee }) => assignees.set(id, assignee)),
-    claim: (groups, takeOver = false) => change("POST", "claims", { groups, take_over: takeOver }),
-    release: (groups) => change("DELETE", `claims${search({ group: groups })}`),
+    learn,
+    claim: (groups, takeOver = false) => inCalls(groups, (some) => change("POST", "claims", { groups: some, take_over: takeOver, ruled_at: Object.fromEntries(some.map((id) => [id, ruledAt.get(id)])) })),
+    release: (groups) => inCalls(groups, (some) => change("DELETE", `claims${search({ group: some })}`)),
   };
 }
 

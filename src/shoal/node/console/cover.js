@@ -1,10 +1,11 @@
-// Which of a group's members its verdict is on, and which the analyst leaves out of her next one.
+// Which of a group's members its verdict is on, and whom the analyst's next one would be on.
 
 import { digest } from "./digests.js";
-import { action, el, fill, joined, named, place, some } from "./dom.js";
+import { action, el, fill, named, place, problem, some, table } from "./dom.js";
 import { retype } from "./drafts.js";
 import { count, counted } from "./format.js";
-import { memberLink } from "./report.js";
+import { consequences, previewOf, sparing, unforeseenIn } from "./outcome.js";
+import { memberLink, userLink } from "./report.js";
 
 /** How much of a group its verdict covers, if that is not all of it. */
 export function share(cover) {
@@ -12,55 +13,96 @@ export function share(cover) {
   return cover.is_known ? `${count(cover.ruled.length)} of ${count(cover.ruled.length + cover.unruled.length)}` : "on whom is unknown";
 }
 
-/** The parts of a group's page that follow the verdict's cover. Whoever has been left out stays out, so the `fields`
- * have only the digests of the names that she has ticked or unticked herself. */
-export function covering(group, first, end) {
-  let [cover, ruled, excepted, leftOut, stillOut = []] = [];
-  const fields = ["except", "include"].map((name) => el("input", { name, type: "hidden", value: "[]", oninput: redraw }));
-  const members = new Map(group.members.map((name) => [digest(name), name]));
-  const digests = () => fields.map(({ value }) => JSON.parse(value));
-  const typed = () => digests().map((keys) => keys.flatMap((key) => members.get(key) ?? []));
-  // Somebody who is gone from the very version in which she ticked them has been erased or allowlisted, and will not be covered.
-  const [version, tickedIn] = [place()[1].get("version"), el("input", { name: "ticked_in", type: "hidden", oninput: redraw })];
-  const elsewhere = () => (tickedIn.value === version ? [] : digests()[0].filter((key) => !members.has(key)));
-  const tickedElsewhere = () => `You ticked ${counted(elsewhere().length, "name")} to leave out, which this result does not have.`;
+function part(spec, draw) {
+  const holder = el(`${spec}.covering`, { redraw: () => fill(holder, draw()) });
+  return holder.redraw();
+}
 
-  /** She may have ticked them in another result, where they had another name. */
-  function toSave() {
-    if (elsewhere().length) throw new Error(`Nothing was saved. ${tickedElsewhere()} Rule where you ticked, or drop those ticks.`);
-    return typed();
+const redraw = () => document.querySelectorAll(".covering").forEach((each) => each.redraw());
+
+/** An inclusion answers one decision, so a draft's tick cannot overrule a later one. */
+const inclusionOf = ({ name, decision }) => digest(`${decision.sequence} ${name}`);
+
+/** The parts of a group's page that follow its verdict's cover, and the node's preview of the next.
+ * The `fields` have digests of just the names that she has ticked or unticked herself. */
+export function covering(group, first, { source, to: end }) {
+  const [except, include, tickedIn] = ["except", "include", "ticked_in"].map((name) => el("input", { name, type: "hidden", value: name === "ticked_in" ? "" : "[]" }));
+  const names = new Map(group.members.map((name) => [digest(name), name]));
+  const keysIn = ({ value }) => JSON.parse(value);
+  const toggle = (field, key, isIn) => retype(field, JSON.stringify([...keysIn(field).filter((each) => each !== key), ...(isIn ? [key] : [])]));
+  const ticked = () => keysIn(except).flatMap((key) => names.get(key) ?? []);
+  const toInclude = (passed) => passed.filter((each) => keysIn(include).includes(inclusionOf(each))).map(({ name }) => name);
+  let [cover, ruled, excepted] = [];
+  let [others, passed, leftOut] = [[], new Map(), new Set()];
+  let [verdict, preview] = ["", {}]; // `preview` is the last that was asked for
+  let outcome; // of the last preview that has been answered
+
+  // Somebody who is gone from the very version in which she ticked them has been erased or allowlisted, and will not be covered.
+  const version = place()[1].get("version");
+  const strays = () => (tickedIn.value === version ? [] : keysIn(except).filter((key) => !names.has(key)));
+  const aboutStrays = () => `You ticked ${counted(strays().length, "name")} to leave out, which this result does not have.`;
+
+  function refresh() {
+    const included = toInclude([...passed.values()]);
+    leftOut = new Set([...ticked(), ...[...passed.keys()].filter((name) => !included.includes(name))]);
+    redraw();
   }
-  function part(spec, draw) {
-    const holder = el(`${spec}.covering`, { redraw: () => fill(holder, draw()) });
-    return holder.redraw();
+  /** Until she has chosen a verdict, the form says whom `coordinated` would pass over. */
+  const previewUnder = (id) => previewOf(id, source, { verdict: verdict || "coordinated", except: ticked(), shown: group.members }, toInclude);
+
+  /** Asks the node again if her choices have changed, or if the last answer `isStale`. */
+  function follow(chosen = verdict, isStale = false) {
+    verdict = chosen;
+    const key = JSON.stringify([verdict, ticked(), include.value]);
+    if (isStale || key !== preview.key) {
+      const mine = (preview = { key, isPending: true });
+      mine.answer = previewUnder(group.id).then((answer) => (mine.outcome = answer), (error) => (mine.failure = error)).then(() => {
+        mine.isPending = false;
+        if (mine !== preview) return;
+        if (mine.outcome) [outcome, passed] = [mine.outcome, new Map(mine.outcome.passed_over.map((each) => [each.name, each]))];
+        refresh();
+      });
+    }
+    refresh();
+    return preview.answer;
   }
-  function redraw() {
-    const [ticked, unticked] = typed();
-    leftOut = new Set([...ticked, ...excepted, ...stillOut].filter((name) => !unticked.includes(name)));
-    document.querySelectorAll(".covering").forEach((each) => each.redraw());
+  /** The request that saves just what is on screen. A preview that is on its way may only confirm that. */
+  async function toSave() {
+    if (strays().length) throw new Error(`Nothing was saved. ${aboutStrays()} Rule where you ticked, or drop those ticks.`);
+    const [before, answered] = [unforeseenIn(outcome, group.members), follow(verdict, Boolean(preview.failure))];
+    const mine = preview;
+    await answered;
+    if (mine.failure) throw mine.failure;
+    if (mine.key === preview.key && unforeseenIn(mine.outcome, group.members) === before) return mine.outcome.request;
+    throw Object.assign(new Error("Nothing was saved yet. Read whom this verdict touches, and click Save again."), { isWarning: true });
+  }
+  /** The same for a group that has another id by now, or null if she would be surprised by what it does there. */
+  async function toSaveUnder(id) {
+    const there = await previewUnder(id);
+    return unforeseenIn(there, group.members) === unforeseenIn(outcome, group.members) ? there.request : null;
   }
   function show(now) {
     [cover, ruled, excepted] = [now, new Set(now?.ruled), new Set(now?.excepted)];
-    if (now?.is_known) stillOut = now.excepted;
     redraw();
   }
-  /** For those whom the cover lacks: the exceptions of a pool, a part, or a verdict that no longer stands.
-   * The standing verdict also covers the `others`, whom she may have ticked in another result. */
-  function keepOut({ excepted: names, others = [] }) {
-    others.forEach((name) => members.set(digest(name), name));
-    stillOut = [...excepted, ...names.filter((name) => group.members.includes(name))];
-    redraw();
+  /** The standing verdict also covers these, whom she may have ticked in another result. */
+  function showOthers(unshown) {
+    (others = unshown).forEach((name) => names.set(digest(name), name));
+    follow();
   }
   function leaveOut(name, isOut) {
-    if (!elsewhere().length) retype(tickedIn, version ?? "");
-    const [ticked, unticked] = digests().map((keys) => keys.filter((each) => each !== digest(name)));
-    if (isOut) ticked.push(digest(name));
-    else if (stillOut.includes(name)) unticked.push(digest(name));
-    [ticked, unticked].forEach((keys, at) => retype(fields[at], JSON.stringify(keys)));
+    if (!strays().length) retype(tickedIn, version ?? "");
+    if (passed.has(name)) toggle(include, inclusionOf(passed.get(name)), !isOut);
+    toggle(except, digest(name), isOut && !passed.has(name));
   }
   /** Once they are saved, they must not undo what a colleague decides later. */
-  const forgetTicks = () => fields.forEach((each) => (each.value = "[]"));
+  const forgetTicks = () => (except.value = include.value = "[]");
 
+  function box(name, ariaLabel, meansOut = true) {
+    const oninput = ({ target }) => leaveOut(name, target.checked === meansOut);
+    const tick = el("input.covering.undrafted", { type: "checkbox", ariaLabel, oninput });
+    return Object.assign(tick, { redraw: () => Object.assign(tick, { checked: leftOut.has(name) === meansOut }) }).redraw();
+  }
   function warning() {
     if (!cover?.unruled.length) return null;
     if (!cover.is_known) return el("p.callout.warn", "Whom the verdict covers cannot be read just now, or was never kept. So nobody counts as ruled on.");
@@ -69,30 +111,57 @@ export function covering(group, first, end) {
     const title = el("strong", `The verdict covers ${share(cover)} members.`);
     return el("p.callout.warn", title, line(unseen, "Not shown when it was given"), line(cover.excepted, "Left out of it"));
   }
-  function intent() {
+  function whomItCovers() {
     const covered = group.members.filter((name) => !leftOut.has(name)).length;
     if (!leftOut.size) return `It will cover the ${counted(covered, "member")} shown here. To leave one out, tick them in the table of members.`;
     const putBack = (name) => Object.assign(action("×", () => leaveOut(name, false), "button.plain"), { title: "Do not leave them out" });
-    return [`It will cover ${counted(covered, "member")}, and leave out `, joined([...leftOut].map((name) => el("span", named(name), " ", putBack(name))), ", "), "."];
+    const spares = verdict === "coordinated" && ticked().length > 0 && " Whoever you tick is spared in every group, until an analyst includes them.";
+    return [`It will cover ${counted(covered, "member")}, and leave out `, some([...leftOut], 20, (name) => el("span", named(name), " ", putBack(name))), ".", spares];
   }
   function strayTicks() {
-    const drop = () => retype(fields[0], JSON.stringify(digests()[0].filter((key) => members.has(key))));
-    return elsewhere().length > 0 && [` ${tickedElsewhere()} `, action("Drop those ticks", drop, "button.plain")];
+    const drop = () => retype(except, JSON.stringify(keysIn(except).filter((key) => names.has(key))));
+    return strays().length > 0 && [` ${aboutStrays()} `, action("Drop those ticks", drop, "button.plain")];
   }
-  function others({ verdict, member_list: list }) {
-    const number = cover?.is_known && list ? list.members - cover.ruled.length : 0;
-    return number > 0 && el("p.note", `It also covers ${count(number)} not shown here. They stay ${verdict} if you give that verdict again, and any other releases them.`);
+  /** It is drawn again only for other decisions, so that a box keeps the focus. */
+  function passedOver() {
+    const holder = el("div.passed.covering");
+    const columns = [["Include", ({ name }) => box(name, `Include ${name}`, false), "tight"], ["Passed over", ({ name, decision }) => [memberLink(name, end), el("small", sparing(decision))]]];
+    holder.redraw = () => {
+      const rows = [...passed.values()];
+      if (holder.drawn !== (holder.drawn = JSON.stringify(rows))) fill(holder, rows.length > 0 && table(columns, rows, 10));
+      return holder;
+    };
+    return holder.redraw();
   }
-  function box(name) {
-    const onchange = ({ target }) => leaveOut(name, target.checked);
-    const tick = el("input.covering.undrafted", { type: "checkbox", ariaLabel: `Leave out ${name}`, checked: leftOut.has(name), onchange });
-    return Object.assign(tick, { redraw: () => (tick.checked = leftOut.has(name)) });
+  function intent() {
+    const effects = () => [
+      preview.failure && preview.failure.status !== 404 && problem({ message: `What this verdict would do cannot be read. ${preview.failure.message}` }),
+      verdict && outcome?.request.verdict === verdict && consequences(outcome, false),
+    ];
+    const holder = el("div.intent.covering", el("p.note", part("span", () => [whomItCovers(), strayTicks()])), passedOver(), part("div.effects", effects));
+    return Object.assign(holder, { redraw: () => Object.assign(holder, { ariaBusy: String(preview.isPending ?? true) }) }).redraw();
+  }
+  function alsoCovered({ verdict: standing }) {
+    const words = `. They stay ${standing} if you give that verdict again, and lose it with any other.`;
+    return others.length > 0 && el("p.note", `It also covers ${count(others.length)} not shown here: `, some(others, 8, userLink), words);
   }
   const standing = (name) => (ruled.has(name) ? "yes" : excepted.has(name) ? "left out" : cover?.is_known === false ? "unknown" : "no");
-  const columns = (nameIn) => [
+  const columns = (nameIn, label = (name) => `Leave out ${name}`) => [
     ["Ruled on", (row) => part("span", () => standing(nameIn(row))), "tight"],
-    ["Leave out", (row) => box(nameIn(row)), "tight"],
+    ["Leave out", (row) => box(nameIn(row), label(nameIn(row))), "tight"],
   ];
   show(first);
-  return { fields: [...fields, tickedIn], toSave, show, keepOut, forgetTicks, columns, others: (ruling) => part("div", () => others(ruling)), warning: () => part("div", warning), intent: () => part("p.note.intent", () => [intent(), strayTicks()]) };
+  return {
+    fields: [except, include, tickedIn],
+    follow,
+    toSave,
+    toSaveUnder,
+    show,
+    showOthers,
+    forgetTicks,
+    columns,
+    intent,
+    others: (ruling) => part("div", () => alsoCovered(ruling)),
+    warning: () => part("div", warning),
+  };
 }

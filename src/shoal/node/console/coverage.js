@@ -1,7 +1,7 @@
 // Is the picture whole? Windows and relays by slot, late and rejected records, and the nodes.
 
 import { badge, el, link, said, section, some, spelled, table } from "./dom.js";
-import { count, counted, moment, span, sum } from "./format.js";
+import { count, counted, duration, moment, span, sum } from "./format.js";
 import { heading, missingWindows, outages, readReport, silentRelays, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
 
@@ -84,6 +84,7 @@ function delivery({ coverage }) {
     ["Relay", ({ relay }) => said(relay), "tight"],
     ["Delivery", ({ state }) => badge(state), "tight"],
     ["Watermark (UTC)", ({ watermark }) => (watermark === null ? "" : moment(Math.floor(watermark))), "tight"],
+    ["Rejected for want of room", ({ over_quota: lines }) => (lines ? count(lines) : ""), "number"],
     ["This result may lack (UTC)", lacking, "wide"],
   ];
   return [
@@ -119,6 +120,16 @@ function intake(status) {
   ];
 }
 
+function behind({ result_s: result, passed_over: passed, reissues, saving_s: saving }) {
+  const clauses = [
+    result && `the next result's range ended ${duration(result)} ago`,
+    passed && `${counted(passed, "earlier range")} without a result`,
+    reissues && `${counted(reissues, "range")} to reissue`,
+    saving && `acknowledgements take ${duration(saving)}`,
+  ].filter(Boolean);
+  return clauses.length > 0 && el("p.note", `Behind: ${clauses.join("; ")}.`);
+}
+
 function nodes(status, failure) {
   const figure = (name) => (node) => (node.state === "down" ? "" : count(node[name]));
   const columns = [
@@ -133,5 +144,5 @@ function nodes(status, failure) {
   const worstFirst = status.nodes.toSorted((a, b) => (a.state === "up") - (b.state === "up") || b.backlog - a.backlog);
   const summary = failure ? `${failure.message} These figures are from ${moment(status.now)}.` : status.summary;
   const kind = status.healthy && !failure ? "good" : "bad";
-  return [el(`p.callout.${kind}`, said(summary)), outages(status.outages), table(columns, worstFirst, 20)];
+  return [el(`p.callout.${kind}`, said(summary)), behind(status.behind ?? {}), outages(status.outages), table(columns, worstFirst, 20)];
 }

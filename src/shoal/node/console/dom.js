@@ -3,6 +3,7 @@
 import { count } from "./format.js";
 
 const UNSEEN = /(?![\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+const BLANK = /^[\s\u2800\p{Default_Ignorable_Code_Point}]+$/u;
 const BY_NUMBER = /\\(?:x[0-9a-f]{2}|u[0-9a-f]{4}|U000[0-9a-f]{5})/g;
 const BY_LETTER = { "\t": "\\t", "\n": "\\n", "\r": "\\r" };
 
@@ -31,8 +32,10 @@ function byNumber(character) {
 /** Control characters and direction marks are spelled out, as the commands do. */
 export const spelled = (text) => text.replace(UNSEEN, (character) => BY_LETTER[character] ?? byNumber(character));
 
-/** A name or a room, in a form that can be typed again. Fields drop spaces at its ends, so those are spelled out too. */
+/** A name or a room, in a form that can be typed again. Fields drop spaces at its ends, so those are spelled out too.
+ * So is all of a name that would show as nothing. */
 export function spelledName(name) {
+  if (BLANK.test(name)) return [...name].map(byNumber).join("");
   const literal = name.replace(BY_NUMBER, (shown) => (unspelled(shown) === shown ? shown : byNumber("\\") + shown.slice(1)));
   return literal.replace(UNSEEN, byNumber).replace(/^\s|\s$/g, byNumber);
 }
@@ -41,7 +44,7 @@ export function spelledName(name) {
 export function unspelled(text) {
   return text.replace(BY_NUMBER, (shown) => {
     const character = String.fromCodePoint(parseInt(shown.slice(2), 16));
-    const isShownSo = /[\s\\]/.test(character) || spelled(character) !== character;
+    const isShownSo = character === "\\" || BLANK.test(character) || spelled(character) !== character;
     return isShownSo && byNumber(character) === shown ? character : shown;
   });
 }
@@ -100,7 +103,7 @@ export const clickDone = () => pressed?.promise;
 
 export const link = (page, parameters, ...children) => el("a", { href: address(page, parameters) }, children);
 
-export const badge = (kind) => el(`span.badge.${kind}`, kind);
+export const badge = (words, kind = words) => el(`span.badge.${kind}`, words);
 
 export const section = (title, ...children) => el("section", el("h2", title), children);
 
@@ -161,7 +164,7 @@ export const notesOn = ({ notes = [] }) => notes.map((note) => el("p.callout.war
 /** What is wrong with a number or a time in a form of filters, if anything. */
 export function slipIn(filters) {
   const odd = [...filters.elements].find(({ type, validity }) => (type === "number" ? !validity.valid : validity.badInput));
-  const wanted = odd?.type === "number" ? `a whole number${odd.validity.rangeUnderflow ? `, from ${odd.min} up` : ""}` : "a date and a time of day";
+  const wanted = odd?.type === "number" ? `a whole number${odd.validity.rangeUnderflow ? `, from ${odd.min} up` : odd.validity.rangeOverflow ? `, up to ${odd.max}` : ""}` : "a date and a time of day";
   return odd && new Error(`${odd.labels[0].textContent} must be ${wanted}.`);
 }
 

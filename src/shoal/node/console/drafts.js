@@ -1,20 +1,25 @@
 // What the analyst has typed. It is in the tab's storage, so it outlasts a reload, and it goes with her to another node.
 // A form that is `about` a group has one draft, whichever result shows the group. Any other belongs to its history entry.
 
+import { erasures, send } from "./api.js";
+import { unspelled } from "./dom.js";
 import { noteDrafting } from "./identity.js";
 
 export const FIELDS = "input:not([type=password]), textarea, select";
 
-const MOST_DRAFTS = 50;
+const WORDS = "textarea, input:not([type]), [type=search], .words"; // the fields that may name somebody
+const MOST_PAGES = 50; // whose drafts are kept. A draft about a group is never dropped to make room
 
 let onScreen = null; // the history entry whose page is shown, which is the last one while the next is loading
+let erasuresOnScreen = 0; // how many had ended when that page was read
 
 const stored = () => new Map(JSON.parse(sessionStorage.getItem("drafts")));
 
 function change(edit) {
   const drafts = stored();
   edit(drafts);
-  sessionStorage.setItem("drafts", JSON.stringify([...drafts].slice(-MOST_DRAFTS)));
+  for (const key of [...drafts.keys()].filter((each) => typeof each !== "string").slice(0, -MOST_PAGES)) drafts.delete(key);
+  sessionStorage.setItem("drafts", JSON.stringify([...drafts]));
   tellOtherTabs();
 }
 
@@ -45,7 +50,8 @@ function noteDraft({ target }) {
   change((drafts) => {
     const [key, draft] = [keyOf(fields[0]), drafts.get(keyOf(fields[0])) ?? {}];
     for (const field of fields.filter((each) => each === target || !Object.hasOwn(draft, nameOf(each)))) {
-      draft[nameOf(field)] = { value: field.toDraft?.(field.value) ?? field.value, checked: field.checked };
+      const since = field.matches(WORDS) ? erasuresOnScreen : undefined;
+      draft[nameOf(field)] = { value: field.toDraft?.(field.value) ?? field.value, checked: field.checked, since };
     }
     drafts.delete(key); // so that it is the newest
     drafts.set(key, draft);
@@ -56,10 +62,26 @@ for (const kind of ["input", "submit"]) addEventListener(kind, noteDraft, true);
 
 export const pause = () => new Promise((done) => setTimeout(done, 20));
 
+/** Has the node take out of the drafts the names that it has erased `since` each text was typed. */
+export async function maskDrafts() {
+  const outdated = (drafts) => [...drafts.values()].flatMap(Object.values).filter(({ value, since }) => value && since < erasures);
+  for (let typed; (typed = outdated(stored())).length; ) { // she may type on meanwhile
+    const [now, texts, since] = [erasures, typed.map(({ value }) => unspelled(value)), Math.min(...typed.map((each) => each.since))];
+    const masked = await send("POST", "masked", { texts, since });
+    change((drafts) => {
+      for (const each of outdated(drafts)) {
+        const at = texts.indexOf(unspelled(each.value));
+        if (at >= 0) Object.assign(each, { since: now }, masked[at] !== texts[at] && { value: masked[at] });
+      }
+    });
+  }
+}
+
 /** For a page that has just been drawn. Each field gets its text as soon as it is there. */
 export async function restoreDrafts(main) {
   const [page, restored] = [main.firstChild, new WeakSet()];
   onScreen = history.state?.entry; // the address may have just moved on
+  erasuresOnScreen = erasures;
   while (page === main.firstChild) {
     const drafts = stored();
     for (const field of keptFields(main).filter((each) => !restored.has(each))) {
@@ -94,7 +116,7 @@ export function packedDrafts() {
 
 /** They come in the address, so only a field's text is taken from them. */
 export function unpackDrafts(packed) {
-  const plain = (draft) => Object.entries(draft).map(([name, { value, checked }]) => [name, { value: String(value), checked: Boolean(checked) }]);
+  const plain = (draft) => Object.entries(draft).map(([name, { value, checked, since }]) => [name, { value: String(value), checked: Boolean(checked), since: since && Math.max(since | 0, 0) }]);
   try {
     change((drafts) => JSON.parse(packed).forEach(([key, draft]) => drafts.set(key ?? history.state.entry, Object.fromEntries(plain(draft)))));
   } catch {

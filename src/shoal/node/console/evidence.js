@@ -16,7 +16,7 @@ export function touches({ missing, silent, renamed }, report) {
       ? `${counted(missing.length, "window")} missing, ${count(own.length)} of them in its members' lanes. `
       : !hasGaps(report) && "No window is missing. ",
     carriers.length > 0 && ["Relays that carry its members were silent for a time: ", some(carriers, 6), ". "],
-    !carriers.length && (silent.length ? "No silent relay is known to carry its members. " : "No relay was silent. "),
+    !carriers.length && (silent.length ? "No silent relay is known to carry its members. " : !report.made && "No relay was silent. "),
     renamed > 0 && `${counted(renamed, "member")} also spoke under other names, as after a netsplit.`,
   ];
   return el(`p.callout.${missing.length ? "bad" : carriers.length || renamed || isPartial(report) ? "warn" : "good"}`, sentences);
@@ -31,7 +31,7 @@ export function keywordRates(group, evidence) {
   const columns = [
     ["Keyword", keywordLink],
     ["Members' messages", (keyword) => share(theirs(keyword), "strong"), "tight"],
-    ["Everyone else's", (keyword) => share(rates.get(keyword)?.background, "faint") || el("span.note", "not measured in this result"), "tight"],
+    ["Everyone else's", (keyword) => share(rates.get(keyword)?.background, "faint") || el("span.note", { title: "This result does not measure it" }, "not measured"), "tight"],
     evidence && ["Messages", (keyword) => count(counts.get(keyword).messages), "number"],
     evidence && ["Members", (keyword) => count(counts.get(keyword).members), "number"],
   ];
@@ -42,7 +42,7 @@ export const memberCell = (report, name) => [memberLink(name, report.to), el("sm
 
 export function membersAndSamples(evidence, source, report, cover) {
   const [strong, weak] = [false, true].map((isWeakest) => evidence.samples.filter((each) => each.is_weakest === isWeakest));
-  const samples = (messages) => samplesTable(messages, report.to);
+  const samples = (messages, more = []) => samplesTable(messages, report.to, more);
   const holder = el("div", samples(strong));
   async function showSamplesOf({ name }) {
     const everyone = action("Show the whole group's", () => fill(holder, samples(strong)), "button.plain");
@@ -51,6 +51,7 @@ export function membersAndSamples(evidence, source, report, cover) {
     holder.parentElement.scrollIntoView({ block: "start" });
   }
   const hasKeywords = evidence.keywords.length > 0;
+  const hasTags = evidence.members.some((member) => member.shared_tags);
   const columns = [
     ["Member", (member) => memberCell(report, member.name)],
     ["Other names", (member) => some(member.other_names, 3)],
@@ -58,6 +59,7 @@ export function membersAndSamples(evidence, source, report, cover) {
     hasKeywords && ["With keywords", (member) => count(member.with_keywords), "number"],
     ["In bursts", (member) => count(member.in_bursts), "number"],
     hasKeywords && ["Keywords used", (member) => some(member.keywords, 5), "wide"],
+    hasTags && ["Shared tags", (member) => some((member.shared_tags ?? []).map((number) => `tag ${number}`), 3)],
     ...cover.columns((member) => member.name),
     ["", (member) => action("Samples", () => showSamplesOf(member), "button.plain"), "tight"],
   ];
@@ -66,16 +68,16 @@ export function membersAndSamples(evidence, source, report, cover) {
   const burst = `The strongest come first. A burst is ${count(evidence.bin_s)} s in which at least 3 members spoke, and twice as many as usual.`;
   return [
     section("Sample messages", holder),
-    weak.length > 0 && section("The weakest members", el("p.note", weakest), samples(weak)),
+    weak.length > 0 && section("The weakest members", el("p.note", weakest), samples(weak, cover.columns((each) => each.user, (name) => `Leave the weak member ${name} out`))),
     section(
       "Why each member is in it",
-      el("p.note", burst),
+      el("p.note", burst, hasTags && " Members with the same tag number sent messages with the same tag, such as a picture's or a network's."),
       filtered("Find a member", evidence.members, names, (members) => table(columns, members, 25)),
     ),
   ];
 }
 
-function samplesTable(messages, end) {
+function samplesTable(messages, end, moreColumns) {
   const shown = (each) => each.nick || each.name;
   const unknown = { title: "The record named no relay, or the node that took it in is down." };
   const columns = [
@@ -84,6 +86,7 @@ function samplesTable(messages, end) {
     ["Room", (each) => named(each.room)],
     ["Relays", (each) => (each.relays.length ? some(each.relays, 3) : el("span.note", unknown, "not known"))],
     ["Text", (each) => el("div.text", marked(each)), "wide"],
+    ...moreColumns,
   ];
   return table(columns, messages, 10);
 }

@@ -2,18 +2,20 @@
 
 import { get, getReport, lookUp } from "./api.js";
 import { covering } from "./cover.js";
-import { allowForm, goOnTo, verdictPanel } from "./decisions.js";
+import { allowForm } from "./decisions.js";
 import { address, badge, el, fill, joined, later, link, place, said, section, some, table } from "./dom.js";
 import { draftOn } from "./drafts.js";
 import { keywordRates, memberCell, membersAndSamples, touches } from "./evidence.js";
 import { count, counted, moment, percent, span } from "./format.js";
-import { hiddenByAllowlist } from "./groups.js";
+import { hiddenByAllowlist, inPublished } from "./groups.js";
 import { campaigns, keptCases, matchesTable } from "./history.js";
+import { madeLine } from "./make.js";
 import { membersPlot } from "./plots.js";
 import { placeInQueue } from "./related.js";
-import { exports, filterOf, isPartial, memberLink, readReport, successorOf, titleOf, wholeness } from "./report.js";
+import { exports, filterOf, isPartial, keywordLink, memberLink, readReport, successorOf, titleOf, wholeness } from "./report.js";
 import { ruleOn } from "./rules.js";
 import { PATTERNS, terms } from "./terms.js";
+import { goOnTo, verdictPanel } from "./verdicts.js";
 
 const KEPT = "This is the case that was kept when the group was given a verdict.";
 const LAST_SEEN = "This is the group as it was last seen. That result and its messages have expired.";
@@ -22,7 +24,7 @@ export async function groupPage(parameters, view) {
   const id = parameters.get("group") || "none";
   const report = await readReport(parameters, view, { group: id }).catch((error) => followDraft(id, parameters, error));
   const [group] = report.groups;
-  const list = link("groups", { ...report.source, kept: null, last_seen: null, ...filterOf(parameters) }, titleOf(report));
+  const list = report.made ? link("queue", {}, "Queue") : link("groups", { ...report.source, kept: null, last_seen: null, ...filterOf(parameters) }, titleOf(report));
   const rooms = report.rooms && [" · only in ", some(Object.keys(report.rooms), 5)];
   const back = el("p.note", list, ` · ${span(report)} UTC`, rooms);
   if (!group) return [back, el("h1", id), hiddenByAllowlist(report)];
@@ -31,8 +33,8 @@ export async function groupPage(parameters, view) {
   const [stored, past] = [get("evidence", source), lookUp({ group: id })];
   const evidence = stored.then((each) => ofEveryMember(each, report));
   const whenRead = (draw, without = () => null) => later(evidence.then(draw, without));
-  const track = report.tracking[id];
-  const facts = [counted(group.members.length, "member"), `score ${count(group.score)}`, group.pattern];
+  const [track, published] = [report.tracking[id], report.published?.[group.id] ?? []];
+  const facts = [counted(group.members.length, "member"), !report.made && `score ${count(group.score)}`, group.pattern];
   const allow = el("details", el("summary", "Allowlist every member"), allowForm(showAllowed, group.members));
   /** A name that has changed hands since this range means somebody else now, so its member stays. */
   async function showAllowed({ notes = {} }) {
@@ -43,9 +45,9 @@ export async function groupPage(parameters, view) {
   }
   const lapse = el("div");
   const drawLapse = ({ outdated }) => fill(lapse, outdated?.[group.id] && saysSomethingElse(outdated[group.id]));
-  const [cover, here] = [covering(group, report.covers[group.id], report.to), location.hash];
+  const [cover, here] = [covering(group, report.covers[group.id], report), location.hash];
   let onScreen = report;
-  /** The page's own ruling changes what it shows, and so what it exports. */
+  /** The page's own ruling changes what it shows, and so what it exports. It is true if the page has been read again. */
   async function onChange() {
     const now = await getReport(source);
     if (here !== location.hash) return;
@@ -60,11 +62,14 @@ export async function groupPage(parameters, view) {
   return [
     back,
     el("div.title", el("h1", id), track && badge(track.status), exports(source, () => onScreen)),
-    el("p", joined([...facts, el("span", "busiest in ", some(group.rooms, 6))], " · ")),
-    el(group.pattern === "conversation" ? "p.callout" : "p", PATTERNS[group.pattern]),
-    parameters.has("kept") && el("p.callout", parameters.has("last_seen") && !report.messages ? LAST_SEEN : KEPT),
+    el("p", joined([...facts, group.rooms.length > 0 && el("span", "busiest in ", some(group.rooms, 6))], " · ")),
+    report.made && madeLine(report.made),
+    published.length > 0 && el("p.callout.warn", "Some of its members are in published groups: ", inPublished(published), "."),
+    group.pattern === "conversation" ? !published.length && el("p.callout", PATTERNS.conversation) : el("p", PATTERNS[group.pattern]),
+    parameters.has("kept") && !report.made && el("p.callout", parameters.has("last_seen") && !report.messages ? LAST_SEEN : KEPT),
     isPartial(report) && wholeness(report),
     parameters.has("was") && succession(parameters.get("was"), id),
+    report.added_links?.[group.id] && el("p.callout.bad", "It has escaped a benign rule, since several members added ", some(report.added_links[group.id], 8, keywordLink, " "), "."),
     lapse,
     cover.warning(),
     whyReported(group),
@@ -74,11 +79,11 @@ export async function groupPage(parameters, view) {
     el(
       "div.columns",
       section("Keywords", whenRead((found) => keywordRates(group, found), () => keywordRates(group))),
-      el("div", section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), ruleOn(group, report), allow), later(placeInQueue(id))),
+      el("div", section("Decide", verdictPanel(group, report.source, cover, group.id in report.outdated, onChange), !report.made && ruleOn(group, report), allow), later(placeInQueue(id))),
     ),
     whenRead((found) => membersAndSamples(found, source, report, cover), () => plainMembers(group, report, cover)),
     hiddenByAllowlist(report),
-    section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
+    !report.made && section("In retained versions", later(past.then((found) => matchesTable(found, 10)))),
     later(past.then(campaigns)),
     later(past.then(keptCases)),
   ];

@@ -4,10 +4,12 @@ import { share } from "./cover.js";
 import { address, badge, choice, clickDone, el, field, fill, link, place, problem, said, section, some } from "./dom.js";
 import { named, slipIn, spelledName, table, unspelled } from "./dom.js";
 import { count, counted, percent } from "./format.js";
+import { makeLink } from "./make.js";
 import { FIRST_LONG } from "./notices.js";
 import { sparkline } from "./plots.js";
 import { filterOf, heading, keywordLink, missingWindows, nextLong, nextRefresh, readReport, titleOf, wholeness } from "./report.js";
 import { live } from "./status.js";
+import { surgesNote } from "./surges.js";
 import { PATTERNS, terms } from "./terms.js";
 
 export async function groupsPage(parameters, view) {
@@ -18,6 +20,7 @@ export async function groupsPage(parameters, view) {
   return [
     heading(report, `${titleOf(report)}: ${report.messages ? counted(groups, "group") : nothing}`, () => (list.slip ? Promise.reject(list.slip) : list.report)),
     wholeness(report, link("coverage", report.source, "Coverage")),
+    surgesNote(report),
     groups ? [terms(), filterable(report, filterOf(parameters), list)] : nothingFound(report),
     hiddenByAllowlist(report),
     nearestMisses(report),
@@ -118,7 +121,7 @@ export const firstFew = (items, most, show) => [
 function ranking(report, filter) {
   const open = ({ id }) => link("group", { ...report.source, ...filter, group: id }, id);
   const columns = [
-    ["Group", (group) => [open(group), kindOf(group)], "id"],
+    ["Group", (group) => [open(group), kindOf(group, report.published?.[group.id])], "id"],
     ["Score", (group) => count(group.score), "number"],
     ["Members", (group) => count(group.members.length), "number"],
     report.version && ["History", (group) => pastOf(report.tracking[group.id]), "tight"],
@@ -141,8 +144,14 @@ function verdictOf({ verdicts, covers, outdated, by_rule: rules = {} }, id) {
   return id in verdicts && [badge(verdicts[id].verdict), el("small", share(covers[id]))];
 }
 
-export const kindOf = ({ pattern }) =>
-  el("small", { title: PATTERNS[pattern] ?? "" }, pattern, pattern === "conversation" && ": no accusation");
+/** The published groups that some members of a query's group are in. */
+export const inPublished = (published) =>
+  some(published, 2, ({ id, version, members }) => el("span", `${count(members)} in `, link("group", { version, group: id }, id)));
+
+export const kindOf = ({ pattern }, published) =>
+  published
+    ? [el("small", pattern), el("small", inPublished(published))]
+    : el("small", { title: PATTERNS[pattern] ?? "" }, pattern, pattern === "conversation" && ": no accusation");
 
 function pastOf(track) {
   if (!track) return null;
@@ -151,13 +160,14 @@ function pastOf(track) {
   return [badge(track.status), el("small", change)];
 }
 
-function nearestMisses({ rejected = [] }) {
+function nearestMisses({ version, rejected = [] }) {
   const columns = [
     ["Members", (each) => count(each.size), "number"],
     ["Likelihood", (each) => percent(each.probability), "number"],
     ["Keywords", (each) => some(each.keywords, 4)],
     ["Rooms", (each) => some(each.rooms, 2)],
     ["Why not", (each) => some(each.reasons, 2, said, " "), "wide"],
+    version && ["", (each) => each.keywords.length > 0 && makeLink({ version, near_miss: rejected.indexOf(each) + 1 }), "tight"],
   ];
   const title = `${counted(rejected.length, "candidate")} came close, but not close enough to be reported`;
   return rejected.length > 0 && el("details", el("summary", title), table(columns, rejected));

@@ -1,13 +1,14 @@
 // Retained versions, and look-ups across them.
 
 import { get, lookUp } from "./api.js";
-import { signed } from "./decisions.js";
-import { address, badge, choice, el, folded, form, link, named, notesOn, said, section, some, table, unspelled } from "./dom.js";
+import { address, badge, choice, el, folded, form, later, link, named, notesOn, said, section, some, table, unspelled } from "./dom.js";
 import { visit, withControls } from "./dom.js";
 import { count, counted, span } from "./format.js";
 import { mayInvestigate } from "./identity.js";
 import { accountLink, searchLink } from "./messages.js";
 import { keywordLink, outages, userLink } from "./report.js";
+import { signed } from "./signing.js";
+import { standingsUnder } from "./standing.js";
 import { live } from "./status.js";
 
 const KINDS = ["user", "keyword", "group"];
@@ -23,9 +24,9 @@ export function searchForm() {
 export async function lookUpPage(parameters) {
   const kind = KINDS.find((each) => parameters.has(each)) ?? "user";
   if (!parameters.get(kind)) throw new Error("Type a name, a keyword or a group's id to look up.");
-  const [found, allowlist] = await Promise.all([lookUp({ [kind]: parameters.get(kind) }), get("allowlist")]);
+  const [found, allowlist] = await Promise.all([lookUp({ [kind]: parameters.get(kind), at: parameters.get("at") }), get("allowlist")]);
   const text = found.read_as ?? parameters.get(kind);
-  const people = new Set([kind === "user" && folded(text), ...found.matches.map((match) => match.member)]);
+  const people = new Set([kind === "user" && (found.exact_ids ? text : folded(text)), ...found.matches.map((match) => match.member)]);
   const listing = (words, entries) =>
     entries.filter((entry) => entry.users.some((user) => people.has(user)))
       .map((entry) => el("p.callout", words, said(entry.reason), signed(entry)));
@@ -40,6 +41,7 @@ export async function lookUpPage(parameters) {
     found.people?.length > 0 && el("p", "This name is or was an alias or a nick of ", some(found.people, 5, userLink), "."),
     listing("On the allowlist: ", allowlist.entries),
     listing("Taken off the allowlist. ", allowlist.removed),
+    kind === "user" && later(standingsUnder(text)),
     el("section", matchesTable(found)),
     campaigns(found),
     keptCases(found),
@@ -62,13 +64,14 @@ export function keptCases({ cases, unreadable_cases: unread = [] }) {
   const source = ({ version, from, to, rooms }) => (version ? { version } : { from, to, room: rooms });
   const columns = [
     ["Case", (each) => link("group", { ...source(each), kept: true, group: each.group }, `Case of ${each.group}`), "id"],
+    cases.some(({ made }) => made) && ["Made by", ({ made }) => made && named(made.by)],
     ["Range (UTC)", span, "tight"],
     ["Members", (each) => count(each.size), "number"],
-    ["Messages", (each) => (each.messages === null ? "expired" : count(each.messages)), "number"],
+    ["Messages", (each) => (each.messages === null ? (each.made ? "none kept" : "expired") : count(each.messages)), "number"],
     ["Keywords", (each) => some(each.keywords, 5, keywordLink, " "), "wide"],
   ];
   const unknown = unread.length > 0 && el("p.callout.bad", `Unknown: could not search ${counted(unread.length, "kept case")}.`);
-  return [unknown, cases.length > 0 && section("Kept with verdicts", table(columns, cases))];
+  return [unknown, cases.length > 0 && section(cases.some(({ made }) => made) ? "Made, or kept with verdicts" : "Kept with verdicts", table(columns, cases))];
 }
 
 export function matchesTable({ matches, unreadable, people }, page) {

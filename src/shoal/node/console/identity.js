@@ -58,6 +58,15 @@ export const token = {
   },
 };
 
+/** A proxy holds the token of somebody who has signed on. Their slot has only this and their name. */
+export const BY_PROXY = "proxy ";
+
+export function credentials() {
+  const secret = token.get() ?? "";
+  if (secret.startsWith(BY_PROXY)) return { "Shoal-Shown-As": encodeURIComponent(secret.slice(BY_PROXY.length)) };
+  return { Authorization: `Bearer ${secret.replace(/[^ -~]/g, "?")}` };
+}
+
 /** For work of several calls. What it returns throws once the tab has become somebody else's. */
 export function asThisPerson() {
   const secret = token.get();

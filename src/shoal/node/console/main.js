@@ -3,15 +3,16 @@
 
 import { accountPage } from "./account.js";
 import { ALERT_PAGES } from "./alerts.js";
-import { get } from "./api.js";
+import { get, Refusal, signedOn } from "./api.js";
 import { coveragePage } from "./coverage.js";
 import { decisionsPage } from "./decisions.js";
 import { action, address, askingAction, el, field, fill, form, joined, link, place, problem, said, spelled } from "./dom.js";
-import { restoreDrafts, unpackDrafts } from "./drafts.js";
+import { maskDrafts, restoreDrafts, unpackDrafts } from "./drafts.js";
 import { groupPage } from "./group.js";
 import { campaignsPage, groupsPage } from "./groups.js";
 import { lookUpPage, searchForm, versionsPage } from "./history.js";
-import { draftingInOtherTabs, INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
+import { BY_PROXY, draftingInOtherTabs, INVESTIGATORS, signedIn, token, tokenName, tokenRole } from "./identity.js";
+import { makePage } from "./make.js";
 import { elsewhere, FIRST_LONG, notices, nowViewing } from "./notices.js";
 import { arrive, leave, restore } from "./places.js";
 import { queryPage } from "./query.js";
@@ -19,12 +20,15 @@ import { queuePage } from "./queue.js";
 import { guardedPage } from "./roles.js";
 import { conversationPage, searchPage } from "./search.js";
 import { live, poll, redrawLive } from "./status.js";
+import { surgesPage } from "./surges.js";
 
 const PAGES = new Map([
   ["queue", queuePage],
   ["groups", groupsPage],
   ["campaigns", campaignsPage],
+  ["surges", surgesPage],
   ["group", groupPage],
+  ["make", makePage],
   ["coverage", coveragePage],
   ["versions", versionsPage],
   ["query", queryPage],
@@ -35,7 +39,7 @@ const PAGES = new Map([
   ["account", guardedPage({ title: "Account", draw: accountPage, roles: INVESTIGATORS })],
   ...ALERT_PAGES,
 ]);
-const TABS = ["Queue", "Groups", "Campaigns", "Coverage", "Versions", "Query", "Search", "Decisions", "Alerts"];
+const TABS = ["Queue", "Groups", "Campaigns", "Surges", "Coverage", "Versions", "Query", "Search", "Decisions", "Alerts"];
 
 const [main, nav, aside, skip] = ["main", "nav", "aside", ".skip"].map((tag) => document.querySelector(tag));
 let turn = 0;
@@ -60,7 +64,7 @@ async function show() {
   drawNav(ALERT_PAGES.has(page) ? "alerts" : page);
   poll();
   const view = { reload: show };
-  const content = await learnName().then(() => PAGES.get(page)(parameters, view)).catch((error) => error);
+  const content = await learnName().then(() => PAGES.get(page)(parameters, view)).then((drawn) => maskDrafts().then(() => drawn)).catch((error) => error);
   if (mine !== turn) return;
   if ([401, 403].includes(content.status)) return signIn(whyRefused(content));
   fill(main, content instanceof Error ? failed(content) : content);
@@ -82,8 +86,9 @@ async function learnName() {
 }
 
 function whyRefused({ status, message }) {
+  if (/sign-on/.test(message)) return message;
   if (status === 403) return "That is not an analyst's or an admin's token.";
-  return /revoked/.test(message) ? `${message} Ask an admin for a new one.` : "The cluster does not know that token.";
+  return /revoked|expired/.test(message) ? `${message} Ask an admin for a new one.` : "The cluster does not know that token.";
 }
 
 function markTab(page) {
@@ -123,7 +128,12 @@ function signIn(reason) {
   });
   const others = signedIn().map(({ name, resume }) => action(["Continue as ", said(name)], () => (resume(), show())));
   const hint = el("p.note", "Use your own token. An admin makes one with: shoal token add NAME --role analyst");
-  fill(main, el("div.sign-in", el("h1", "Sign in"), others.length > 0 && el("p", joined(others)), hint, entry, reason && problem({ message: reason })));
+  const offer = el("div", { hidden: true });
+  signedOn().then(({ name, error }) => {
+    if (name) fill(offer, action(["Sign on as ", said(name)], () => (token.set(BY_PROXY + name), show()), "button.primary")).hidden = false;
+    else if (error && !reason) fill(offer, problem(new Refusal(401, error))).hidden = false;
+  });
+  fill(main, el("div.sign-in", el("h1", "Sign in"), offer, others.length > 0 && el("p", joined(others)), hint, entry, reason && problem({ message: reason })));
   [nav.hidden, main.ariaBusy, document.title] = [true, "false", "Shoal"];
   input.focus();
 }
@@ -146,6 +156,13 @@ addEventListener("hashchange", async ({ oldURL }) => {
   if (await show()) restore(main, before);
 });
 addEventListener("again", show);
+addEventListener("erased", async () => {
+  leave(main, location.hash, shown.version);
+  const before = arrive();
+  if (!(await show())) return;
+  main.append(el("p.callout.toast", { role: "status" }, "Somebody has been erased, so this page was read again."));
+  restore(main, before);
+});
 addEventListener("forgotten", () => fill(main)); // it was drawn for somebody else
 addEventListener("leaving", () => (draftingInOtherTabs().some((name) => name !== tokenName.get()) ? signIn() : signOut()));
 new ResizeObserver(() => main.style.setProperty("--notices", `${aside.offsetHeight}px`)).observe(aside);

@@ -32,7 +32,7 @@ export function conversationLink({ room, ts, id }, label = moment(ts)) {
 /** If the range is not all there, the refusal offers the part that is. */
 export function ask(page, parameters) {
   return get(page, parameters).catch((error) => {
-    const without = error.status === 409 && /missing/.test(error.message) && link(page, { ...parameters, allow_missing: true }, "Answer without them");
+    const without = error.status === 409 && /missing/.test(error.message) && link(page.split("/")[0], { ...parameters, allow_missing: true }, "Answer without them");
     throw Object.assign(error, { remedy: without || (page === "search" && searchablePart(error.message, parameters)) });
   });
 }
@@ -49,7 +49,11 @@ export function speaker({ user, name, nick }, at) {
   return [accountLink(user, at), [...others].map((each) => el("small", "as ", named(each)))];
 }
 
-export const textOf = ({ text }) => el("div.text", said(text));
+/** With its facts. Each tag searches for itself. */
+export function textOf({ text, tags = [], created, via }) {
+  const facts = [...tags.map((tag) => searchLink({ tag }, named(tag))), via && ["via ", named(via)], created && `account made ${moment(created)}`];
+  return [el("div.text", said(text)), facts.filter(Boolean).map((each) => el("small", each))];
+}
 
 export function messagesTable(messages, end) {
   const columns = [
@@ -92,7 +96,7 @@ export function covered(found) {
     el("p.note", `This covers ${counted(sum(short.runs.map((run) => run.sealed)), "sealed window")}, for the time from ${span(found)} UTC.`),
     windows.length > 0 && el("p.callout.bad", `It leaves out ${counted(windows.length, "missing window")}.`),
     areUnread && el("p.callout.bad", "Some aliases cannot be read, so people may be shown under the names that they spoke under."),
-    clocksCapped && el("p.note", "Some copies from a clock that was far off may count twice."),
+    clocksCapped && el("p.note", "Some relays' clocks are not fully measured, so a message may count twice or have a wrong time."),
     outages(down),
   ];
 }

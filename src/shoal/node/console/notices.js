@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { action, address, el, joined, link, place, spelled, visit } from "./dom.js";
 import { packedDrafts } from "./drafts.js";
 import { moment, span } from "./format.js";
-import { token } from "./identity.js";
+import { BY_PROXY, token } from "./identity.js";
 import { filterOf } from "./report.js";
 import { live, otherNodes, redrawLive } from "./status.js";
 
@@ -31,7 +31,7 @@ export function elsewhere() {
     location.assign(there);
   };
   const links = otherNodes().map(({ name, url }) => el("a", { href: at(url), onclick: moveTo(url) }, name));
-  return links.length > 0 && ["Open this page on ", joined(links, ", "), "."];
+  return links.length > 0 && !token.get()?.startsWith(BY_PROXY) && ["Open this page on ", joined(links, ", "), "."];
 }
 
 function lostTouch(status, failure) {

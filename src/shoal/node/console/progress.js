@@ -22,9 +22,10 @@ export async function afterProgress(response) {
       const { progress, status, headers } = JSON.parse(new TextDecoder().decode(unread.subarray(0, end)));
       unread = unread.subarray(end + 1);
       if (!progress) return new Response(await withTheRest(unread, reader), { status, headers });
-      const { step, done, of } = progress;
+      const { step, done, of, waiting } = progress;
       const bar = el("progress", { max: of, value: done, ariaLabel: "The query's progress" });
-      fill(shown, [bar, ` The query is ${step}: ${count(done)} of ${count(of)} stretches of the range.`]);
+      const reached = `${step}: ${count(done)} of ${count(of)} stretches of the range`;
+      fill(shown, [bar, ` The query is ${waiting ? `waiting for its turn, among ${count(waiting)}` : reached}.`]);
     }
   } finally {
     shown.remove();

@@ -1,7 +1,7 @@
 // Asks for the groups in any sealed range, or inside some rooms.
 
 import { get } from "./api.js";
-import { address, el, field, form, place, unspelled } from "./dom.js";
+import { address, el, field, form, unspelled } from "./dom.js";
 import { duration, iso, moment, typedTime } from "./format.js";
 
 export async function queryPage() {
@@ -27,9 +27,9 @@ function roomsIn(text) {
 }
 
 /** It is asked here first, so that a refusal leaves the form as it was. The node keeps the answer. */
-async function run({ from, to, rooms, missing }, entry) {
-  const room = roomsIn(rooms);
+async function run({ from, to, rooms, missing }) {
+  const [room, entry] = [roomsIn(rooms), history.state.entry];
   const source = { from: typedTime(from), to: typedTime(to), room, allow_missing: Boolean(missing) };
   await get("report", source);
-  if (entry.isConnected && place()[0] === "query") location.hash = address("groups", source);
+  if (entry === history.state?.entry) location.hash = address("groups", source);
 }

@@ -17,7 +17,7 @@ export async function readReport(parameters, view, more = {}) {
   const isLatest = !parameters.has("version") && !parameters.has("from");
   try {
     const report = await getReport({ ...asked, ...more });
-    const source = report.version ? { version: report.version, kept: parameters.get("kept") } : asked;
+    const source = report.version || report.made ? { version: report.version, kept: parameters.get("kept") } : asked;
     view.version = report.version;
     return { ...report, source };
   } catch (error) {
@@ -103,7 +103,10 @@ const relaysBehind = ({ coverage }) => coverage.delivery.filter(({ state }) => s
 
 /** Whether a group of it may lack members or messages, for any reason. */
 export const isPartial = (report) =>
-  hasGaps(report) || relaysBehind(report).length > 0 || Boolean(report.interim || report.long?.shortened || report.capped?.users);
+  hasGaps(report) ||
+  relaysBehind(report).length > 0 ||
+  report.skipped?.length > 0 ||
+  Boolean(report.interim || report.long?.shortened || report.capped?.users || report.coverage.over_quota);
 
 /** Whether the picture is whole. */
 export function wholeness(report, ...more) {
@@ -129,6 +132,7 @@ export function wholeness(report, ...more) {
       silent.length > 0 && [`${counted(silent.length, "relay")} silent for a time: `, some(silent, 6), ". "],
       !silent.length && report.messages > 0 && "No relay was silent. ",
       behind.length > 0 && [`${counted(behind.length, "relay")} behind, so some records may be missing: `, some(behind, 6), ". "],
+      report.coverage.over_quota > 0 && `${counted(report.coverage.over_quota, "line")} rejected for want of room. `,
       Object.keys(clocks).length > 0 && ["Clocks that are off: ", some(Object.entries(clocks), 4, offBy), ". "],
       report.interim && "This is an interim version. It will not be reissued, and is kept for an hour. ",
       report.long?.shortened && "The range is shorter than the long horizon, because a node has no memory for more. ",
@@ -136,6 +140,7 @@ export function wholeness(report, ...more) {
       more,
     ),
     capped(report),
+    report.skipped?.map(({ reason }) => el("p.callout.warn", reason)),
   ];
 }
 
@@ -143,7 +148,8 @@ function capped(report) {
   const { users, left_out: leftOut, loudest } = report.capped ?? {};
   if (!users) return null;
   const weight = `${counted(users, "user")} wrote too much to be analysed whole; ${counted(leftOut, "message")} left out`;
-  return el("p.callout.warn", `${weight}, but counted. The loudest: `, some(loudest, 5, ({ user }) => memberLink(user, report.to)), ".");
+  const names = loudest.length > 0 && [" The loudest: ", some(loudest, 5, ({ user }) => memberLink(user, report.to)), "."];
+  return el("p.callout.warn", `${weight}, but counted.`, names);
 }
 
 export const keywordLink = (keyword) => el("a.chip", { href: address("lookup", { keyword }) }, said(keyword));

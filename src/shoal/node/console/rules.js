@@ -1,8 +1,8 @@
 // Benign rules: crowds that need nobody's attention, and what each rule has hidden.
 
 import { get, send } from "./api.js";
-import { address, askingAction, el, field, form, link, notesOn, said, section, some, table, unspelled, visit } from "./dom.js";
-import { count, moment } from "./format.js";
+import { action, address, askingAction, badge, el, field, fill, form, link, notesOn, said, section, some, table, unspelled, visit } from "./dom.js";
+import { count, counted, moment } from "./format.js";
 import { ending, origin, termFields, termsOf } from "./orders.js";
 
 let added = {}; // the answer to the last rule that was added, which alone has notes on what was typed
@@ -13,7 +13,7 @@ export async function rulesPage(parameters, view) {
   const columns = [
     ["Rule", ({ id }) => link("rules", { rule: id }, id), "id"],
     ["Vouches for", ({ links, script }) => some([...links, ...script], 6, said), "half"],
-    ["Rooms", ({ rooms }) => some(rooms, 3)],
+    ["Rooms", ({ rooms, all_rooms: isForAll }) => (isForAll ? el("em", "all") : some(rooms, 3))],
     ["Reason", ({ reason, by }) => [said(reason), el("small", "by ", said(by))]],
     ["Term", ending, "tight"],
   ];
@@ -34,14 +34,46 @@ function addForm(like) {
     field("Links, one on each line", area("links")),
     field("Script", area("scripts")),
     field("Rooms, one on each line", area("rooms")),
+    el("label.check", el("input", { type: "checkbox", name: "all_rooms" }), "It holds everywhere"),
     termFields(),
+    el("p", action("Try it on the retained groups", tryIt)),
   ];
+  function vouched(values) {
+    const where = values.all_rooms ? { all_rooms: true } : {};
+    return { links: lines(values.links), scripts: lines(values.scripts), like: values.like.trim() || null, rooms: lines(values.rooms).map(unspelled), ...where };
+  }
   async function add(values) {
-    const vouched = { links: lines(values.links), scripts: lines(values.scripts), like: values.like.trim() || null };
-    added = await send("POST", "rules", { ...vouched, rooms: lines(values.rooms).map(unspelled), ...termsOf(values) });
+    added = await send("POST", "rules", { ...vouched(values), ...termsOf(values) });
     visit(address("rules", { rule: added.id }));
   }
-  return el("div.narrow", form("Add the rule", fields, add));
+  async function tryIt() {
+    const typed = () => vouched(Object.fromEntries(new FormData(entry)));
+    const [asked, answer] = [JSON.stringify(typed()), await send("POST", "rules/preview", typed())];
+    fill(tried, asked === JSON.stringify(typed()) && dryRun(answer));
+  }
+  const [entry, tried] = [form("Add the rule", fields, add), el("div")];
+  entry.addEventListener("input", ({ target }) => ["reason", "days"].includes(target.name) || fill(tried));
+  return [el("div.narrow", entry), tried];
+}
+
+function dryRun(answer) {
+  const { tried, hidden, escaping, warnings } = answer;
+  const groupLink = ({ id, version }) => link(version ? "group" : "lookup", { group: id, version }, id);
+  const columns = [
+    ["Group", groupLink, "id"],
+    ["Members", ({ size }) => count(size), "number"],
+    ["Last seen", (group) => moment(group.last_seen), "tight"],
+    ["Keywords and rooms", ({ keywords, rooms }) => [some(keywords, 6, said), el("small", some(rooms, 3))], "wide"],
+    ["Verdict", ({ verdict }) => verdict && badge(verdict), "tight"],
+    ["Going by", (group) => (group.is_read ? "messages" : "keywords"), "tight"],
+  ];
+  return [
+    warnings.map((warning) => el("p.callout.bad", { role: "alert" }, warning)),
+    notesOn(answer),
+    el("p", { role: "status" }, `It would have hidden ${count(hidden.length)} of ${counted(tried, "group")}. Nothing was saved.`),
+    hidden.length > 0 && table(columns, hidden),
+    escaping.length > 0 && el("p", "These fit it, but their messages would have escaped it: ", some(escaping, 10, groupLink), "."),
+  ];
 }
 
 function onePage(rule, view) {
@@ -59,8 +91,9 @@ function onePage(rule, view) {
     origin(rule),
     added.id === rule.id && notesOn(added),
     el("dl", parts.map(([label, items, show]) => items.length > 0 && [el("dt", label), el("dd", some(items, 30, show))])),
+    rule.all_rooms && el("p", "It holds in all rooms."),
     !(rule.script.length || rule.usual_words.length) && el("p.callout.warn", "It knows no words, so a group with three beside the link escapes it. Give a script or a group for those."),
-    section("What it hid", rule.hid.length ? table(columns, rule.hid) : el("p", "It has hidden no group.")),
+    section("What it hid", el("p.note", "A rule starts with the next version that is published after it was added. Earlier ones keep their groups."), rule.hid.length ? table(columns, rule.hid) : el("p", "It has hidden no group.")),
   ];
 }
 

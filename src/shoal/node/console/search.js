@@ -1,7 +1,8 @@
 // Search of all sealed messages, and the conversation around one.
 
-import { address, el, field, form, link, problem, section, some, spelledName, unspelled, visit, table } from "./dom.js";
+import { address, el, field, form, link, named, problem, section, some, spelledName, unspelled, visit, table } from "./dom.js";
 import { counted, iso, typedTime } from "./format.js";
+import { makeFromSearch } from "./make.js";
 import { accountLink, ask, askedIn, busiestTable, conversationLink, covered, messagesTable } from "./messages.js";
 import { NO_ROOM, roomLink, roomName, speaker, textOf, timelinePlot } from "./messages.js";
 
@@ -22,13 +23,14 @@ function searchFields(asked) {
     field("Words, links or sites", el("input", { name: "q", type: "search", value: asked.q ?? "" })),
     field("User", name("user")),
     field("Room", name("room")),
+    field("Tag", name("tag")),
     field("From (UTC)", time("from")),
     field("To (UTC)", time("to")),
   ];
-  return form("Search", fields, ({ q, user, room, from, to }) => {
+  return form("Search", fields, ({ q, user, room, tag, from, to }) => {
     const [start, end] = [from, to].map((text) => text && typedTime(text));
-    const given = { q: q.trim(), user: unspelled(user.trim()), room: isInNoRoom && room === NO_ROOM ? asked.room : unspelled(room.trim()), from: start, to: end };
-    visit(address("search", { ...given, all: !Object.values(given).some(Boolean) }));
+    const given = { q: q.trim(), user: unspelled(user.trim()), room: isInNoRoom && room === NO_ROOM ? asked.room : unspelled(room.trim()), tag: unspelled(tag.trim()), from: start, to: end };
+    visit(address("search", { ...given, at: given.user === asked.user && asked.at, all: !Object.values(given).some(Boolean) }));
   });
 }
 
@@ -36,11 +38,15 @@ function results(found, asked, before) {
   const { total, first, users } = found;
   const account = (name) => accountLink(name, found.to);
   const heading = el("h2", { role: "status" }, counted(total, "message"), users.length > 0 && [" by ", some(users, 5, account)]);
-  if (!first) return [heading, covered(found)];
+  const ofHolder = (user) => link("search", { ...asked, user, at: found.to }, named(user));
+  const holders = Object.keys(found.other_holders);
+  const others = holders.length > 0 && el("p", "Search instead for the messages of ", some(holders, 5, ofHolder), ".");
+  if (!first) return [heading, covered(found), others];
   return [
-    heading,
+    el("div.title", heading, makeFromSearch(asked)),
     el("p", "First seen at ", conversationLink(first), ", from ", account(first.user), " in ", roomName(first.room), "."),
     covered(found),
+    others,
     timelinePlot(found.timeline, found, asked),
     el(
       "div.columns.even",
@@ -57,7 +63,7 @@ export async function conversationPage(parameters) {
   const found = await ask("conversation", askedIn(parameters));
   const { room, messages, anchor } = found;
   const columns = [["Time (UTC)", (each) => conversationLink(each), "tight"], ["User", (each) => speaker(each, found.coverage.read_through), "tight"], ["Text", textOf]];
-  const lines = table(columns, messages, messages.length);
+  const lines = el("div.lines", table(columns, messages, messages.length));
   const row = anchor !== null && Object.assign(lines.querySelectorAll("tbody tr")[anchor], { ariaCurrent: "true" });
   // A page that has been seen before goes back to where it was.
   if (row) setTimeout(() => scrollY || row.scrollIntoView({ block: "center" }));

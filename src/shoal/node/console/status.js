@@ -26,6 +26,11 @@ export function redrawLive() {
   document.querySelectorAll(".live").forEach((holder) => holder.redraw());
 }
 
+/** Does the `work` every few seconds, until the `holder` has left the page. A failure only waits for the next time. */
+export function whileShown(holder, work) {
+  const timer = setInterval(() => (holder.isConnected ? document.hidden || work().catch(() => {}) : clearInterval(timer)), POLL_MS);
+}
+
 /** They are kept, for a page that is opened just as its node stops answering. */
 export const otherNodes = () => JSON.parse(localStorage.getItem("nodes")) ?? [];
 

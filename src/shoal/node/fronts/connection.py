@@ -40,12 +40,12 @@ def plain_post(fields: list[tuple[bytes, bytes]]) -> tuple[str, int] | None:
 
 
 class Posted(NamedTuple):
-    """`answer` is told how many records were saved, and any reason for a 503, as in `GatheringTaken`."""
+    """`answer` is told the receipt, and any reason for a 503, as in `GatheringTaken`."""
 
     secret: str
     body: bytes
     came_at: float
-    answer: Callable[[int, str], None]
+    answer: Callable[[Receipt | None, str], None]
 
 
 class FrontRoom:
@@ -102,14 +102,14 @@ class FrontConnection(asyncio.Protocol):
         self._room.free_bytes -= self._size
         return True
 
-    def _answer(self, saved: int, refusal: str) -> None:
+    def _answer(self, receipt: Receipt | None, refusal: str) -> None:
         self._is_posted = False
         if self._transport.is_closing():
             self._end_request()
             return
         is_reading = not self._transport.get_write_buffer_size()  # its earlier answers
-        if saved:
-            self._respond("200 OK", Receipt(saved, 0, []))
+        if receipt:
+            self._respond("200 OK", receipt)
         elif refusal:
             self._respond("503 Service Unavailable\r\nRetry-After: 1", {"error": refusal})
         if self._unread or not is_reading:

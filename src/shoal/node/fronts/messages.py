@@ -15,7 +15,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from shoal.records.folding import IdForm
 from shoal.records.parse import ROW, Parsed
+from shoal.records.receipt import Receipt
 from shoal.runtime.processes.inboxes import BUFFER_BYTES
 
 MOST_BODY_BYTES = 1 << 20
@@ -35,14 +37,16 @@ class Gathering(NamedTuple):
 
 
 class GatheringTaken(NamedTuple):
-    """How many records each request had, if all were saved in their own windows.
+    """Each request's receipt, if all its records were saved in their own windows.
 
-    One with 0 gets the `refusal`, since a node that is full must not be sent it again. Without one, it is tunnelled.
+    Any other gets the `refusal`, since a node that is full must not be sent it again. Without one, it is tunnelled.
+    `ids` is the form for the requests that follow, which changes when an upgrade is finished.
     """
 
     number: int
-    saved: list[int]
+    receipts: list[Receipt | None]
     refusal: str = ""
+    ids: IdForm = IdForm.SPELT
 
 
 class FarEnd(NamedTuple):

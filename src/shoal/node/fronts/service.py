@@ -23,7 +23,6 @@ from shoal.node.http.connections import Connections, Tunnelled
 from shoal.node.http.records import WAS_PLAIN
 from shoal.node.http.web import Handler
 from shoal.node.parts import Parts
-from shoal.records.parse import TRIMMED_LEVEL
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Correspondent
@@ -95,7 +94,7 @@ class Fronts:
             await asyncio.sleep(LOOK_EVERY_S)
             seconds, cores, keeper = time.monotonic() - began, cores_in_use(), parts.keeper
             is_busy = time.thread_time() - began_cpu_s >= BUSY_SHARE * seconds and not keeper.load.is_refreshing
-            are_many = self._bytes > LEAST_BYTES_A_SECOND * seconds and keeper.calendar.page.level >= TRIMMED_LEVEL
+            are_many = self._bytes > LEAST_BYTES_A_SECOND * seconds
             self._idle_looks = 0 if are_many and (is_busy or self._fronts) else self._idle_looks + 1
             self._expected.append(Counter())
             for front in self._fronts:
@@ -117,7 +116,8 @@ class Fronts:
                 take_over(hatch, lambda tunnel, far_end: self._connections.serve_tunnel(tunnel, *far_end))
                 stack.callback(asyncio.get_running_loop().remove_reader, hatch.fileno())
                 mute = Correspondent(lambda _: None, lambda _: None, sockets=[their_stream, their_hatch])
-                living = parts.refresher.pool.converse(partial(serve_as_front, self._tls), mute)
+                serve = partial(serve_as_front, self._tls, parts.keeper.calendar.page.id_form)
+                living = parts.refresher.pool.converse(serve, mute)
                 await first_done(living, self._listen(front, messages, hatch, parts), front.is_unwanted.wait())
         except (RetryLater, TaskFailed, OSError) as error:
             log.warning("A process that read records has stopped: %s", error)
@@ -126,11 +126,11 @@ class Fronts:
 
     async def _listen(self, front: _FrontProcess, messages: FrontStream, hatch: socket.socket, parts: Parts) -> None:
         async def answer(gathering: Gathering) -> None:
-            taken = GatheringTaken(gathering.number, [0] * len(gathering.first_lines))
+            taken = GatheringTaken(gathering.number, [None] * len(gathering.first_lines))
             try:
                 taken = await take(parts, gathering)
             finally:
-                messages.send(taken)
+                messages.send(taken._replace(ids=parts.keeper.calendar.page.id_form))
 
         while True:
             message = await messages.receive()

@@ -20,7 +20,7 @@ from shoal.windows.save.backlog import LIVE_FOR_S
 
 
 async def take(parts: Parts, gathering: Gathering) -> GatheringTaken:
-    """The requests that get 0 will come again, so nothing of them is counted here."""
+    """The requests that get no receipt will come again, so nothing of them is counted here."""
     started, saved, refusal = time.perf_counter(), [0] * len(gathering.first_lines), ""
     with contextlib.suppress(*PASSING, LedgerWentBack, OSError):
         async with asyncio.timeout(GIVE_UP_AFTER_S):
@@ -33,10 +33,19 @@ async def take(parts: Parts, gathering: Gathering) -> GatheringTaken:
                 except RetryLater as error:
                     refusal = "" if parts.keeper.rerouting.is_cut_off() else str(error)
     parts.dispatcher.count("clients", gathering.body_bytes)
-    for count, waited_s in zip(saved, gathering.waited_s, strict=True):
-        if count:
-            parts.gauges.note_receipt(Receipt(count, 0, []), waited_s + time.perf_counter() - started)
-    return GatheringTaken(gathering.number, saved, refusal)
+    stripped = _counts(gathering.parsed.stripped, gathering).tolist()
+    receipts = [
+        Receipt(all_, 0, [], without_facts=some) if all_ else None for all_, some in zip(saved, stripped, strict=True)
+    ]
+    for receipt, waited_s in zip(receipts, gathering.waited_s, strict=True):
+        if receipt:
+            parts.gauges.note_receipt(receipt, waited_s + time.perf_counter() - started)
+    return GatheringTaken(gathering.number, receipts, refusal)
+
+
+def _counts(lines: NDArray[np.int64], gathering: Gathering) -> NDArray[np.intp]:
+    """How many of these lines, which ascend, are each request's."""
+    return np.diff(np.searchsorted(lines, gathering.first_lines), append=len(lines))
 
 
 async def _save_live(parts: Parts, gathering: Gathering, token: str) -> list[int]:
@@ -47,11 +56,13 @@ async def _save_live(parts: Parts, gathering: Gathering, token: str) -> list[int
 
     keeper, parsed, page = parts.keeper, gathering.parsed, parts.keeper.calendar.page
     lines, is_replay = parsed.rows["line"], page.clock is not None
-    counts = np.diff(np.searchsorted(lines, gathering.first_lines), append=len(lines))
+    counts = _counts(lines, gathering)
     live_from = page.closed_through if is_replay else max(page.closed_through, keeper.liveness.now() - LIVE_FOR_S)
     is_plain = counts > 0
     is_plain[requests_of([each.line for each in parsed.rejected])] = False
     is_plain[requests_of(lines[parsed.ts < live_from])] = False
+    if not page.is_upgrading:  # the front had yet to hear of that
+        is_plain[requests_of(parsed.stripped)] = False
     if not is_plain.all():
         parsed = replace(parsed.only(np.repeat(is_plain, counts)), rejected=[])
     if is_plain.any():

@@ -7,17 +7,18 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from shoal.access import revoked
-from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken, Revocation
-from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
-from shoal.access.table import NAME, AccessTable, BadChange, Token, read_table
+from shoal.access.calls import MOST_EVENTS, USUAL_EVENTS, ListedToken, NewToken, Revocation, SignOnState
+from shoal.access.gate import CUT_OFF, MONITORING_LEASE_S
+from shoal.access.sign_on import fetch_keys
+from shoal.access.table import NAME, AccessTable, BadChange, SignOn, Token, read_table
 from shoal.node.http.records import Epoch
-from shoal.node.http.web import ROLE, Refusal, allow, caller, json, read_json, read_parameters, require_level
+from shoal.node.http.web import ROLE, Refusal, allow, caller, json, read_json, read_parameters
 from shoal.node.parts import parts_of
 from shoal.runtime.network import RetryLater
-
-INVESTIGATOR_LEVEL = 5  # a node of release 0.4.0 could not read a table of tokens that has one
 
 routes = web.RouteTableDef()
 
@@ -52,9 +53,11 @@ async def list_tokens(request: web.Request) -> web.Response:
 @allow("admin")
 async def add_token(request: web.Request) -> web.Response:
     asked = await read_json(request, NewToken)
-    if asked.role == "investigator":
-        await require_level(request, INVESTIGATOR_LEVEL, "an investigator's token")
-    token = Token(request.match_info["token"], asked.role, asked.sha256, caller(request), int(time.time()))
+    name, now = request.match_info["token"], int(time.time())
+    if (token := Token(name, asked.role, asked.sha256, caller(request), now, until=asked.until)).has_expired(now):
+        raise Refusal(400, "that token would have expired already; give a later time")
+    if token.until:
+        await _require_upgraded(request, "tokens cannot expire")
     return _listed(await _change(request, lambda table: table.with_token(token)))
 
 
@@ -71,6 +74,38 @@ async def revoke_token(request: web.Request) -> web.Response:
     return _listed(await _change(request, revoke))
 
 
+@routes.get("/v1/sso")
+@allow("admin")
+async def read_sign_on(request: web.Request) -> web.Response:
+    return json(SignOnState((await read_table(parts_of(request).keeper.ledger))[0].sign_on or None))
+
+
+@routes.put("/v1/sso")
+@allow("admin")
+async def set_sign_on(request: web.Request) -> web.Response:
+    provider = await read_json(request, SignOn)
+    await _require_upgraded(request, "there is no single sign-on")
+    try:
+        await fetch_keys(provider)
+    except RetryLater as error:
+        raise Refusal(400, f"nothing was changed: {error}") from error
+    await _change(request, lambda table: replace(table, sign_on=provider))
+    return json(SignOnState(provider))
+
+
+@routes.delete("/v1/sso")
+@allow("admin")
+async def end_sign_on(request: web.Request) -> web.Response:
+    await _change(request, lambda table: replace(table, sign_on=UNSET))
+    return json(SignOnState(None))
+
+
+async def _require_upgraded(request: web.Request, lacked: str) -> None:
+    """A node of the last release would pass over what it does not know, and drop it with its next change."""
+    if (await parts_of(request).keeper.calendar.refresh()).is_upgrading:
+        raise Refusal(409, f"{lacked} until the upgrade is finished; see `shoal upgrade`")
+
+
 @routes.get("/v1/revocations")
 @allow("admin")
 async def list_revocations(request: web.Request) -> web.Response:
@@ -80,8 +115,11 @@ async def list_revocations(request: web.Request) -> web.Response:
 
 @routes.get(revoked.PATH)
 async def tell_revocations(request: web.Request) -> web.Response:
-    """It takes no token, since a client asks before it trusts any node with one. It never reads the ledger."""
-    if not (gate := parts_of(request).access.gate).holds(TOKEN_LEASE_S):
+    """It takes no token, since a client asks before it trusts any node with one. It never reads the ledger.
+
+    It is answered for as long as status is, since no client could ask for that otherwise.
+    """
+    if not (gate := parts_of(request).access.gate).holds(MONITORING_LEASE_S):
         raise RetryLater(CUT_OFF)
     return json(Revocation(sorted(gate.revoked_certificates)))
 
@@ -112,4 +150,4 @@ async def _change(request: web.Request, change: Callable[[AccessTable], AccessTa
 
 
 def _listed(table: AccessTable) -> web.Response:
-    return json([ListedToken(each.name, each.role, each.by, each.at, each.exposed) for each in table.tokens])
+    return json([ListedToken(it.name, it.role, it.by, it.at, it.exposed, it.until) for it in table.tokens])

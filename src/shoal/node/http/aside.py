@@ -22,7 +22,7 @@ async def unless_aside(request: web.Request, handler: Handler) -> web.StreamResp
     try:
         if not view.is_aside or path.startswith(_STILL_SERVED):
             response = await handler(request)
-            if path == "/v1/status" and view.is_aside:
+            if path == "/v1/status" and parts.keeper.rerouting.is_cut_off():
                 response.headers[ASIDE_HEADER] = "1"
             return response
     except RetryLater:

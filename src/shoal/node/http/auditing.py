@@ -1,5 +1,6 @@
 """Turns a guarded call into an event of the audit log."""
 
+import re
 import time
 from collections.abc import Iterable
 
@@ -7,8 +8,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from shoal.access.audit import Action, Event, start_of
+from shoal.access.audit import start_of
+from shoal.access.audit_event import Action, Event
 from shoal.node.parts import parts_of
+from shoal.records.facts import HIDDEN
 from shoal.runtime.network import RetryLater
 
 CALLER, BODY, NOTED = web.RequestKey("caller", str), web.RequestKey("body", bytes), web.RequestKey("noted", bool)
@@ -23,10 +26,19 @@ UNAUDITED = {
     "/metrics",
     "/v1/results",
 }
-EXPORTS = ("/v1/messages", "/v1/salvage", "/v1/objects", "/v1/case", "/v1/backup")
-OF_THE_CLUSTER = ("/v1/expiry", "/v1/upgrade", "/v1/tokens")  # they show no user
+EXPORTS = (
+    "/v1/messages",
+    "/v1/salvage",
+    "/v1/objects",
+    "/v1/case",
+    "/v1/backup",
+    "/v1/people/evidence",
+    "/v1/decisions",
+)
+OF_THE_CLUSTER = ("/v1/expiry", "/v1/upgrade", "/v1/tokens", "/v1/sso")  # they show no user
 ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the name
 REFUSED = (401, 403)
+_TAG = re.compile(rb'("tag"\s*:\s*")(?:[^"\\]|\\.)*+')
 
 
 @web.middleware
@@ -39,7 +51,8 @@ async def audited(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 def note_speakers(request: web.Request, users: Iterable[str]) -> None:
     """For a call whose address does not say whose messages it shows."""
-    request[_SPEAKERS] = msgspec.json.encode({"messages_of": sorted(set(users))}).decode()
+    asked = {"asked": start_of(body.decode(errors="replace"))} if (body := request.get(BODY)) else {}
+    request[_SPEAKERS] = msgspec.json.encode({**asked, "messages_of": sorted(set(users))}).decode()
 
 
 async def audit_answer(request: web.Request, response: web.StreamResponse) -> None:
@@ -67,23 +80,32 @@ def note_call(request: web.Request, status: int | None) -> Event | None:
     in_bulk = status in REFUSED or route.startswith(
         ("/v1/objects", "/v1/backup/seals")
     )  # so that they are counted, and not listed
-    parts, address = parts_of(request), request.rel_url.raw_path_qs.encode(errors="replace").decode()
+    parts, (address, body) = parts_of(request), _without_tags(request)
     event = Event(
         at=round(time.time(), 6),
         name=name,
         action=action,
         call=f"{request.method} {route if in_bulk or route == ERASING else address}",
-        detail=request.get(_SPEAKERS) or start_of(request.get(BODY, b"").decode(errors="replace")),
+        detail=request.get(_SPEAKERS) or start_of(body.decode(errors="replace")),
         status=status,
         node=parts.keeper.name,
         address=request.remote or "",
     )
-    parts.access.audit.note(event, may_repeat=in_bulk or is_read, body=b"" if in_bulk else request.get(BODY, b""))
+    parts.access.audit.note(event, may_repeat=in_bulk or is_read, body=b"" if in_bulk else body)
     return event
 
 
+def _without_tags(request: web.Request) -> tuple[str, bytes]:
+    """Its address and its body. A tag may stand for a person's address, and the log outlasts their erasure."""
+    url, body = request.rel_url, request.get(BODY, b"")
+    url = url.update_query(tag=HIDDEN) if "tag" in url.query else url
+    body = _TAG.sub(rb"\1" + HIDDEN.encode(), body) if request.path == "/v1/watches" else body
+    return url.raw_path_qs.encode(errors="replace").decode(), body
+
+
 def _action(request: web.Request) -> Action:
-    if request.method in ("GET", "HEAD") or request.path in ("/v1/queries", "/v1/objects"):
+    only_reads = request.path in ("/v1/queries", "/v1/objects", "/v1/masked") or request.path.endswith("/preview")
+    if request.method in ("GET", "HEAD") or only_reads:
         is_export = request.path.startswith(EXPORTS) and request.path != "/v1/cases"
         return "export" if is_export or "format" in request.query else "read"
-    return "ruling" if request.path.startswith("/v1/verdicts") else "change"
+    return "ruling" if request.path.startswith(("/v1/verdicts", "/v1/releases", "/v1/inclusions")) else "change"

@@ -44,6 +44,7 @@ async def read_backup(request: web.Request) -> web.Response:
     keeper = parts.keeper
     if read_parameters(request, LedgerAsked).only:
         return json(await snapshot.of_withdrawals(keeper.ledger, keeper.liveness.now()))
+    await keeper.calendar.erasure_keys()  # a restore needs them for the erasures that come after this backup
     await parts.refresher.archive.groups.keep_for_a_backup()
     return json(await snapshot.of_ledger(keeper.ledger, keeper.liveness.now()))
 

@@ -1,4 +1,4 @@
-"""The calls that analysts make: reports and exports, evidence, look-ups, verdicts and the allowlist."""
+"""The calls that analysts make: reports and exports, evidence, look-ups and the allowlist."""
 
 import asyncio
 import contextlib
@@ -16,33 +16,31 @@ from shoal.casework import exports
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
 from shoal.casework.case_json import case_in_pieces
-from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict, NewVerdict
-from shoal.casework.evidence import Evidence
+from shoal.casework.decisions import AllowlistChange, BadDecision, Conflict
+from shoal.casework.evidence_answer import Evidence
 from shoal.casework.filters import Filter, Text
 from shoal.casework.history import AFTER_EVERY_LONG, PAGE_VERSIONS
-from shoal.casework.keeping import Found
-from shoal.casework.queue.bulk import GROUP_ID, GroupId
-from shoal.casework.readings import name_readings, refanged, room_readings, was_read_as
-from shoal.casework.report import Report, fingerprint
-from shoal.casework.search import Term
-from shoal.identity.names import as_shown
-from shoal.node.http.auditing import BODY
+from shoal.casework.made.answers import is_made
+from shoal.casework.report import Report, fingerprint, shows_messages
+from shoal.casework.term import Term
+from shoal.casework.verdicts.answers import GROUP_ID, GroupId
+from shoal.casework.verdicts.deciding import Found, NobodyKnown
 from shoal.node.http.query_rooms import in_rooms_meant
 from shoal.node.http.records import Epoch
 from shoal.node.http.results import Range, published
 from shoal.node.http.web import Refusal, allow, caller, json, may_search, read_json, read_parameters
 from shoal.node.parts import parts_of
-from shoal.refresh.archive.head import FIRST_LONG, is_long
+from shoal.records.link_readings import refanged
+from shoal.records.readings import name_readings, room_among, was_read_as
 from shoal.refresh.queries import NotRetained
-from shoal.refresh.result import Result
+from shoal.refresh.result import FIRST_LONG, Result, is_long
 from shoal.refresh.short_coverage import with_short_coverage
-from shoal.runtime.network import RetryLater
-from shoal.search.service import SEARCH_LEVEL
+from shoal.runtime.tasks import or_none
 from shoal.search.typed import Meanings
+from shoal.windows.settings import Settings
 
 T = TypeVar("T")
 
-MOST_VERDICT_BYTES = 16 << 20  # it may list all the members that were shown
 Number = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
 
 FORMATS: dict[str, tuple[str, Callable[[Report], bytes]]] = {
@@ -89,7 +87,7 @@ class ResultAsked(Filter, kw_only=True):
 
     def holds(self, case: KeptCase) -> bool:
         if span := self.range:
-            rooms = {next(filter(case.rooms.__contains__, room_readings(each)), each) for each in self.room}
+            rooms = {room_among(each, case.rooms) for each in self.room}
             return (case.start, case.end, set(case.rooms)) == (*span.seconds, rooms)
         return self.version in (None, case.version) and (not self.long or is_long(case.version or 0))
 
@@ -114,36 +112,9 @@ class CaseAsked(ExportAsked, kw_only=True):
     group: GroupId
 
 
-class VerdictAsked(ResultAsked, kw_only=True):
-    """The source is where the analyst saw the group. With none, it is the newest retained range that has the group.
-
-    With `seen`, the call is refused unless that is still the `revision` of the group's verdicts.
-    """
-
-    seen: int | None = None
-
-
-class UndoAsked(msgspec.Struct, forbid_unknown_fields=True):
-    """It withdraws the verdict. With `revert`, which needs `seen`, the verdict that it overruled then stands again."""
-
-    seen: int | None = None
-    revert: bool = False
-
-    def __post_init__(self) -> None:
-        if self.revert and self.seen is None:
-            raise ValueError("`revert` needs `seen`, or a repeat of the call would go back twice")
-
-
 class EvidenceAsked(ResultAsked, kw_only=True):
     group: GroupId
     member: Text | None = None
-
-
-class MemberListsAsked(msgspec.Struct, forbid_unknown_fields=True):
-    """The call is refused while a list cannot be read, unless it is to `allow_missing` ones."""
-
-    group: tuple[GroupId, ...]
-    allow_missing: bool = False
 
 
 class Paging(msgspec.Struct, forbid_unknown_fields=True):
@@ -158,7 +129,10 @@ class VersionsAsked(Paging):
 
 
 class LookUp(Paging):
+    """With `at`, `user` is only the person whom a range that ends then calls so, and no other holder of the name."""
+
     user: Text | None = None
+    at: Epoch | None = None
     keyword: Text | None = None
     group: Text | None = None
 
@@ -166,10 +140,9 @@ class LookUp(Paging):
         if sum(term is not None for term in (self.user, self.keyword, self.group)) != 1:
             raise ValueError("give exactly one of `user`, `keyword` and `group`")
 
-    @property
-    def term(self) -> Term:
+    def term(self, settings: Settings) -> Term:
         if self.user:
-            return Term("user", self.user)
+            return Term.of_user(self.user, settings)
         return Term("keyword", self.keyword) if self.keyword else Term("group", self.group or "")
 
 
@@ -182,6 +155,11 @@ async def _result(request: web.Request, source: ResultAsked) -> Result:
 
 
 async def _found(request: web.Request, source: ResultAsked, id: str) -> Found:
+    """A made group has only one result, so it needs no source."""
+    if is_made(id):
+        if (made := await parts_of(request).casework.made.read(id)) is None:
+            raise Refusal(404, f"there is no made group {id}; one that gets no verdict expires as a version does")
+        return made, made.groups[0]
     result = await _result(request, source)
     id = await parts_of(request).casework.id_in(result, id)
     if (group := next((each for each in result.groups if each.id == id), None)) is None:
@@ -201,15 +179,18 @@ def _shown(report: Report, id: str) -> Report:
 
 
 def _with_messages(request: web.Request, report: Report) -> Report:
-    """Any people who talk in a room may be listed as a conversation, so reading what they said is a search."""
-    if not may_search(request) and any(group.pattern == "conversation" for group in report.groups):
-        raise Refusal(403, "a conversation's messages need a token of the investigator or admin role")
+    for group in () if may_search(request) else report.groups:
+        if not shows_messages(group.pattern):
+            kind = "conversation" if group.pattern == "conversation" else "made group"
+            raise Refusal(403, f"a {kind}'s messages need a token of the investigator or admin role")
     return report
 
 
 async def _kept(request: web.Request, source: ResultAsked, id: str) -> CaseFile | None:
     """Any case with the messages of the same range stands in for one that lacks them, as that of a reissue may."""
     keeping = parts_of(request).casework.keeping
+    if is_made(id):
+        return await keeping.read(id, lambda each: each.messages is not None)
     if (case := await keeping.read(id, source.holds)) and case.messages is not None:
         return case
     found: Found | None = (case.report, case.report.groups[0]) if case else None
@@ -232,12 +213,13 @@ async def _or_kept(
     if source.kept:
         if case := await _kept(request, source, id):
             return await parts_of(request).casework.as_last_seen(case) if source.last_seen else case
-        raise Refusal(404, f"no such case of {id} is kept; one is kept when a group is given a verdict")
+        if not is_made(id):
+            raise Refusal(404, f"no such case of {id} is kept; one is kept when a group is given a verdict")
     try:
         return await read()
     except (NotRetained, Refusal) as error:
         is_gone = isinstance(error, NotRetained) or error.status == 404
-        if is_gone and (source.is_named or from_anywhere) and (case := await _kept(request, source, id)):
+        if is_gone and (source.is_named or from_anywhere or is_made(id)) and (case := await _kept(request, source, id)):
             return case
         raise
 
@@ -247,7 +229,7 @@ async def _file(
 ) -> web.Response:
     if asked.fingerprint not in (None, shown := await asyncio.to_thread(fingerprint, report)):
         raise Refusal(412, "nothing was exported: the groups, their members or their verdicts have changed since")
-    name = f"shoal-{f'v{report.version}' if report.version else 'query'}{ending}"
+    name = f"shoal-{f'v{report.version}' if report.version else 'made' if report.made else 'query'}{ending}"
     headers = {"Content-Type": content_type, "Content-Disposition": f'attachment; filename="{name}"'}
     return web.Response(body=await asyncio.to_thread(write), headers=headers | {"Shoal-Fingerprint": shown})
 
@@ -264,8 +246,10 @@ async def read_report(request: web.Request) -> web.Response:
         raise Refusal(400, "`kept` needs a `group`")
     else:
         report = await casework.report(await _result(request, asked), None)
-    user = asked.user and (await _meant(request, Term("user", asked.user))).text
+    user = asked.user and (await _meant(request, Term.of_user(asked.user, casework.settings))).text
     report = await casework.filtered(report, replace(asked.filter, user=user))
+    if (asked.range or report.made) and not asked.kept and asked.format == "json":
+        report = await casework.with_published(report)
     if asked.coverage:
         report = with_short_coverage(report, parts_of(request).keeper.calendar.settings)
     ending = f"{f'-{asked.group}' if asked.group else ''}.{asked.format}"
@@ -300,7 +284,7 @@ def _case_file(case: CaseFile) -> bytes:
 @allow("analyst", "admin")
 async def read_evidence(request: web.Request) -> web.Response:
     asked = read_parameters(request, EvidenceAsked, repeated="room")
-    member = asked.member and as_shown(asked.member)
+    member = asked.member and parts_of(request).keeper.calendar.settings.as_shown(asked.member)
 
     def require_member(report: Report) -> None:
         if member and member not in report.groups[0].members:
@@ -348,43 +332,31 @@ async def list_versions(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def look_up(request: web.Request) -> web.Response:
     asked = read_parameters(request, LookUp)
-    term = await _meant(request, typed := asked.term)
-    found = await parts_of(request).casework.look_up(term, asked.before, asked.limit)
+    casework = parts_of(request).casework
+    term = await _meant(request, typed := asked.term(casework.settings))
+    who = await or_none(casework.names.person_called(term.name, asked.at)) if asked.user and asked.at else None
+    if who and who.shown != term.name:
+        term = replace(term, text=who.shown)
+    found = await casework.look_up(term, asked.before, asked.limit)
+    found = found.since(min(since for since, _ in [(who.since, who.until), *who.again])) if who else found
     notes = was_read_as(typed.text, term.text)
     if found.is_empty and not (asked.before or found.next):
         notes.append(f"No retained version or kept case has that {term.kind}.")
-    return json(replace(found, read_as=None if term == typed else term.text, notes=notes))
+    read_as = None if term == typed else term.text
+    return json(replace(found, read_as=read_as, exact_ids=casework.settings.exact_ids, notes=notes))
 
 
 async def _meant(request: web.Request, typed: Term) -> Term:
     """A name keeps its "@" if anybody is known by just that, even somebody who is in no group."""
     if typed.kind != "user":
-        mended = Term(typed.kind, refanged(typed.text))
-        return mended if mended != typed and await parts_of(request).casework.has_nothing_on(typed) else typed
+        words, has_nothing_on = typed.as_words, parts_of(request).casework.has_nothing_on
+        if words and await has_nothing_on(typed) and not await has_nothing_on(words):
+            return words
+        return Term(typed.kind, refanged(typed.text))
     parts, (_, *bare) = parts_of(request), name_readings(typed.text)
-    if not bare or parts.keeper.calendar.page.level < SEARCH_LEVEL or not await parts.casework.has_nothing_on(typed):
+    if not bare or not await parts.casework.has_nothing_on(typed):
         return typed
-    return typed if await Meanings(parts.search).may_have_spoken(typed.text) else Term("user", bare[0])
-
-
-@routes.get("/v1/verdicts")
-@allow("analyst", "admin")
-async def list_verdicts(request: web.Request) -> web.Response:
-    return json(await parts_of(request).casework.decisions.verdicts())
-
-
-@routes.get(f"/v1/verdicts/{{group:{GROUP_ID}}}")
-@allow("analyst", "admin")
-async def read_verdicts(request: web.Request) -> web.Response:
-    return json(await parts_of(request).casework.decisions.verdicts_on(request.match_info["group"]))
-
-
-@routes.get("/v1/member-lists")
-@allow("analyst", "admin")
-async def read_member_lists(request: web.Request) -> web.Response:
-    casework, asked = parts_of(request).casework, read_parameters(request, MemberListsAsked, repeated="group")
-    verdicts = await casework.decisions.verdicts_of(sorted(set(asked.group)))
-    return json(await casework.member_lists.standing(verdicts, must_read=not asked.allow_missing))
+    return typed if await Meanings(parts.search).may_have_spoken(typed.text) else replace(typed, text=bare[0])
 
 
 async def in_source(request: web.Request, source: ResultAsked, id: str) -> Found:
@@ -393,67 +365,10 @@ async def in_source(request: web.Request, source: ResultAsked, id: str) -> Found
     return (found.report, found.report.groups[0]) if isinstance(found, CaseFile) else found
 
 
-async def _newest(request: web.Request, id: str) -> Found | None:
-    """None for a group that has expired and has no kept case, or that may be in a version which cannot be read.
-
-    The latter's basis is found afterwards. That is not so if an earlier ruling has one, which it would take over.
-    """
-    casework = parts_of(request).casework
-    try:
-        found = await casework.keeping.meant_by(id)
-    except RetryLater as error:
-        if any(each.basis for each in (await casework.decisions.verdicts_on(id)).rulings):
-            raise RetryLater(f"nothing was changed: {error}; ask again, or name a version or a kept case") from error
-        return None
-    if found is None and not (await casework.decisions.verdicts_on(id)).rulings:
-        raise Refusal(404, f"no retained version has a group {id}; if a query found it, give that query's range")
-    return found
-
-
 def call_key(request: web.Request) -> str | None:
     """What a call has in common with its repeats, and with no other."""
     key = request.headers.get("Idempotency-Key")
     return xxhash.xxh3_64_hexdigest(ascii((caller(request), key)).encode()) if key else None
-
-
-async def _read_verdict(request: web.Request) -> NewVerdict:
-    """The audit log passes through the ledger, so it is told only how many names were given."""
-    try:
-        verdict = await read_json(request, NewVerdict, MOST_VERDICT_BYTES)
-    finally:
-        body, request[BODY] = request.get(BODY, b""), b""
-    fields = msgspec.json.decode(body)
-    counts = {name: len(fields[name]) for name in ("except", "shown", "include") if fields.get(name) is not None}
-    request[BODY] = msgspec.json.encode(fields | counts) if counts else body
-    return verdict
-
-
-@routes.put(f"/v1/verdicts/{{group:{GROUP_ID}}}")
-@allow("analyst", "admin")
-async def give_verdict(request: web.Request) -> web.Response:
-    casework, id = parts_of(request).casework, request.match_info["group"]
-    asked, verdict = read_parameters(request, VerdictAsked, repeated="room"), await _read_verdict(request)
-    ended = casework.cases.erasures_ended
-    found = await (in_source(request, asked, id) if asked.is_named or asked.kept else _newest(request, id))
-    with refusing():
-        verdicts = await casework.keeping.rule(
-            id, verdict, found, caller(request), asked.seen, ended, call=call_key(request)
-        )
-    await casework.queue.claims.release([id], call=call_key(request))
-    return json(await casework.member_lists.with_released(verdicts))
-
-
-@routes.delete(f"/v1/verdicts/{{group:{GROUP_ID}}}")
-@allow("analyst", "admin")
-async def undo_verdict(request: web.Request) -> web.Response:
-    casework, id = parts_of(request).casework, request.match_info["group"]
-    asked = read_parameters(request, UndoAsked)
-    with refusing():
-        if asked.revert and asked.seen is not None:
-            verdicts = await casework.decisions.revert(id, caller(request), asked.seen, call_key(request))
-        else:
-            verdicts = await casework.decisions.rule(id, None, caller(request), asked.seen, call=call_key(request))
-    return json(await casework.member_lists.with_released(verdicts))
 
 
 @contextlib.contextmanager
@@ -462,6 +377,8 @@ def refusing() -> Iterator[None]:
         yield
     except Conflict as error:
         raise Refusal(409, str(error)) from error
+    except NobodyKnown as error:
+        raise Refusal(404, str(error)) from error
     except BadDecision as error:
         raise Refusal(400, str(error)) from error
 

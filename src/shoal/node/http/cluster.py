@@ -6,12 +6,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from shoal.access.gate import CUT_OFF, TOKEN_LEASE_S
-from shoal.erasure import keyring
-from shoal.ledger.encrypted import PLAIN_HISTORY
+from shoal.access.gate import CUT_OFF, MONITORING_LEASE_S, TOKEN_LEASE_S
+from shoal.migrations.running import raise_level
 from shoal.node import upgrade
 from shoal.node.addresses import Addresses
 from shoal.node.http.web import Refusal, allow, json, read_json, read_parameters
@@ -19,14 +17,16 @@ from shoal.node.listeners import ListenerReport
 from shoal.node.metrics import scrape
 from shoal.node.parts import parts_of
 from shoal.node.rpc import redials
-from shoal.node.survey import cluster_status
+from shoal.node.survey import cluster_status, survey
 from shoal.runtime.network import RetryLater
+from shoal.runtime.tasks import first_done
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import Roster, zones_in_turn
 from shoal.windows.settings import Member
 
 LINKS_RETURN_S = 1.5 * redials.FIRST_PAUSE_S
 CATCH_UP_WAIT_S = 5.0
+MIGRATIONS_WAIT_S = 120.0
 
 Newcomers: Any = Member | list[Member]
 routes = web.RouteTableDef()
@@ -47,16 +47,16 @@ async def health(request: web.Request) -> web.Response:
 
 
 @routes.get("/metrics")
-@allow("metrics", "analyst", "admin")
+@allow("metrics", "analyst", "admin", lease_s=MONITORING_LEASE_S)
 async def metrics(request: web.Request) -> web.Response:
     body = await scrape(parts_of(request))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
 @routes.get("/v1/status")
-@allow("metrics", "analyst", "admin")
+@allow("metrics", "analyst", "admin", lease_s=MONITORING_LEASE_S)
 async def status(request: web.Request) -> web.Response:
-    return json(await cluster_status(parts_of(request)))
+    return json((await survey(parts_of(request))).status)
 
 
 @routes.post("/v1/listeners")
@@ -70,23 +70,23 @@ async def report_hearing(request: web.Request) -> web.Response:
 @allow("admin")
 async def show_upgrade(request: web.Request) -> web.Response:
     nodes = (await cluster_status(parts := parts_of(request))).nodes
-    return json(upgrade.described(parts.keeper.calendar.page.level, nodes))
+    return json(upgrade.described(parts.keeper.calendar, nodes))
 
 
 @routes.post("/v1/upgrade")
 @allow("admin")
 async def finish_upgrade(request: web.Request) -> web.Response:
     nodes = (await cluster_status(parts := parts_of(request))).nodes
-    try:
-        level = upgrade.level_for_all(nodes)
-    except ValueError as error:
-        raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
-    if parts.keeper.calendar.page.level < keyring.LEVEL:
-        await parts.keeper.ledger.swap(PLAIN_HISTORY, 0, b"1")
-    page = await parts.keeper.calendar.update(lambda page: replace(page, level=max(page.level, level)))
-    await parts.keeper.calendar.update_roster(lambda roster: roster)  # the new level may spread crews better
-    await parts.eraser.until_purged()
-    return json(upgrade.described(page.level, nodes))
+    if not upgrade.is_raised((await (calendar := parts.keeper.calendar).refresh()).level, nodes):
+        try:
+            upgrade.level_for_all(nodes)
+        except ValueError as error:
+            raise Refusal(409, f"the upgrade cannot be finished: {error}") from error
+        await raise_level(calendar)
+    await first_done(calendar.until(lambda page: not page.migrations), timeout_s=MIGRATIONS_WAIT_S)
+    if calendar.page.migrations:
+        raise RetryLater(f"the level is raised, and the migration {calendar.page.migrations[0]} goes on; ask again")
+    return json(upgrade.described(calendar, nodes))
 
 
 class Unless(msgspec.Struct, forbid_unknown_fields=True):

@@ -1,4 +1,7 @@
-"""The call that erases a person."""
+"""The calls that erase a person, and that take erased names out of a client's own texts."""
+
+import asyncio
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -20,6 +23,28 @@ class WhomToErase(msgspec.Struct, forbid_unknown_fields=True):
 
     name: Name
     at: Epoch | None = None
+
+
+class TextsToMask(msgspec.Struct, forbid_unknown_fields=True):
+    """The `texts` have no name from the first `since` erasures, which is what `Shoal-Erasures` said when they began."""
+
+    texts: list[str]
+    since: Annotated[int, msgspec.Meta(ge=0)]
+
+
+@routes.post("/v1/masked")
+@allow("analyst", "admin")
+async def mask_texts(request: web.Request) -> web.Response:
+    """A text is emptied if it may have a name whose hash the cluster has dropped. The audit log gets no text."""
+    try:
+        asked = await read_json(request, TextsToMask)
+    finally:
+        request[BODY] = b""
+    parts = parts_of(request)
+    erased, ended = parts.keeper.calendar.erased, parts.casework.cases.erasures_ended
+    if not {each.number for each in erased.each}.issuperset(range(asked.since + 1, ended + 1)):
+        return json([""] * len(asked.texts))
+    return json(await asyncio.to_thread(lambda: list(map(erased.from_text, asked.texts))))
 
 
 @routes.post("/v1/erasures")

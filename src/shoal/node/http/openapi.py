@@ -16,6 +16,7 @@ _SCHEMAS = "#/components/schemas/"
 _PATH_PARAMETERS = {
     "version": "A version's number, or `latest`, or `long` for the newest long result",
     "group": "A group's id",
+    "made": "The id that a preview has given",
     "name": "A node's name",
     "token": "A token's name",
     "webhook": "A webhook's id",

@@ -5,22 +5,36 @@ from typing import Any
 
 import msgspec
 
-from shoal.access.audit import Event
-from shoal.access.calls import ListedToken, NewToken, Revocation
+from shoal.access.audit_event import Event
+from shoal.access.calls import ListedToken, NewToken, Revocation, SignOnState
+from shoal.access.table import SignOn
 from shoal.casework.case import CaseFile, KeptCase
-from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, ChangedVerdicts, NewVerdict, Verdicts
-from shoal.casework.events.webhooks import NewWebhook, Webhook
-from shoal.casework.evidence import Evidence
-from shoal.casework.history import Matches, Versions
+from shoal.casework.decisions import Allowlist, AllowlistChange, ChangedAllowlist, DraftVerdict, NewVerdict, Verdicts
+from shoal.casework.events.webhook import NewWebhook, Webhook
+from shoal.casework.evidence_answer import Evidence
+from shoal.casework.made.answers import GroupDraft, GroupSource, MadeGroup, NewGroup
 from shoal.casework.member_list import MemberList
-from shoal.casework.queue.bulk import BulkOutcome, BulkVerdict, VerdictReach
+from shoal.casework.queue.answers import BulkOutcome, DayCount, DayReport, QueuePage, VerdictReach
+from shoal.casework.queue.bulk import BulkVerdict
 from shoal.casework.queue.claims import Claimed
-from shoal.casework.queue.rows import DayCount, QueuePage
 from shoal.casework.report import Report
-from shoal.casework.rules.rule import BenignRule
-from shoal.casework.rules.service import AddedRule, NewRule, RuleRecord
+from shoal.casework.rules.rule import AddedRule, BenignRule, DraftRule, NewRule, RuleDryRun, RuleRecord
+from shoal.casework.surge_answers import SurgeList
+from shoal.casework.verdicts.answers import (
+    BanList,
+    ChangedVerdicts,
+    DecisionRow,
+    PersonAsked,
+    PersonDecided,
+    PersonDecision,
+    PersonStanding,
+    TakenIn,
+    VerdictOutcome,
+)
+from shoal.casework.verdicts.evidence import PersonEvidence
+from shoal.casework.versions import Matches, Versions
 from shoal.casework.watches.watch import NewWatch, TextWatch, WatchList, WatchRecord
-from shoal.erasure.service import ErasedPerson
+from shoal.erasure.answer import ErasedPerson
 from shoal.node.addresses import Addresses
 from shoal.node.http.access import AuditAsked, Caller
 from shoal.node.http.backup import GivenUp, LaneAsked, LedgerAsked
@@ -28,28 +42,36 @@ from shoal.node.http.casework import (
     CaseAsked,
     EvidenceAsked,
     LookUp,
-    MemberListsAsked,
     ReportAsked,
-    UndoAsked,
-    VerdictAsked,
     VersionsAsked,
 )
 from shoal.node.http.cluster import Newcomers, Unless, WhenLeaving
-from shoal.node.http.erasing import WhomToErase
-from shoal.node.http.expiry import GiveUp
+from shoal.node.http.decisions import ReportTime
+from shoal.node.http.erasing import TextsToMask, WhomToErase
+from shoal.node.http.expiry import GiveUp, Salvaged
+from shoal.node.http.made import SurgesAsked
 from shoal.node.http.queue import DaysAsked, GroupsAsked, NewClaims, QueueAsked, ReachAsked
 from shoal.node.http.records import Clock
 from shoal.node.http.results import Export, ObjectsAsked, Query, Range, VersionAsked
 from shoal.node.http.search import AccountParameters, ConversationParameters, SearchParameters
+from shoal.node.http.verdicts import (
+    BansAsked,
+    IntakeEndAsked,
+    MemberListsAsked,
+    UndoAsked,
+    UndoPreviewAsked,
+    VerdictAsked,
+    VerdictsAsked,
+)
 from shoal.node.listeners import ListenerReport
 from shoal.node.snapshot import Snapshot
 from shoal.node.status import Status
 from shoal.node.upgrade import Upgrade
 from shoal.records.receipt import Receipt
 from shoal.records.watermark import Watermarks, WatermarksTaken
-from shoal.refresh.lead.expiry import Expiry
+from shoal.refresh.expiry_answer import Expiry
 from shoal.refresh.result import Result
-from shoal.search.answers import Account, Conversation, SearchResult
+from shoal.search.answers import Account, Conversation, Leads, SearchResult
 from shoal.windows.placement import Roster
 from shoal.windows.retuning import NewTiming, ShownSettings
 from shoal.windows.seal.listing import SealedWindow
@@ -124,6 +146,14 @@ OPERATIONS = [
               INVESTIGATORS, Conversation, query=ConversationParameters, errors=(409, 410)),
     Operation("readAccount", "GET /v1/account", "Read one person's names, rooms, pace, messages and groups",
               INVESTIGATORS, Account, query=AccountParameters, errors=(409,)),
+    Operation("readLeads", "GET /v1/account/leads", "Find others who posted one person's links, tags and texts",
+              INVESTIGATORS, Leads, query=AccountParameters, errors=(409,)),
+    Operation("listSurges", "GET /v1/surges", "List a version's surges, with sample lines for investigators",
+              READERS, SurgeList, query=SurgesAsked, errors=(404,)),
+    Operation("previewGroup", "POST /v1/made-groups/preview", "Read whom a made group would have, and save nothing",
+              READERS, GroupDraft, body=GroupSource, errors=(404, 409, 410)),
+    Operation("makeGroup", "PUT /v1/made-groups/{made}", "Make a group of the people whom a preview has shown",
+              READERS, MadeGroup, body=NewGroup, errors=(404, 409, 410)),
     Operation("readQueue", "GET /v1/queue", "List every retained group, with its verdict, claim and related groups",
               READERS, QueuePage, query=QueueAsked, errors=(409,), also_answers=("text/csv",)),
     Operation("readDays", "GET /v1/queue/days", "Count the retained groups by their first day and their verdict",
@@ -139,7 +169,7 @@ OPERATIONS = [
     Operation("giveVerdicts", "POST /v1/verdicts", "Give one verdict to the groups of a reach",
               READERS, BulkOutcome, body=BulkVerdict),
     Operation("listVerdicts", "GET /v1/verdicts", "List every group's verdicts",
-              READERS, list[Verdicts]),
+              READERS, list[Verdicts], query=VerdictsAsked),
     Operation("readVerdicts", "GET /v1/verdicts/{group}", "Read a group's verdicts",
               READERS, Verdicts, errors=(404,)),
     Operation("giveVerdict", "PUT /v1/verdicts/{group}", "Give a group a verdict",
@@ -148,6 +178,28 @@ OPERATIONS = [
               READERS, ChangedVerdicts, query=UndoAsked, errors=(404, 409)),
     Operation("readMemberLists", "GET /v1/member-lists", "Read whom these groups' standing verdicts cover",
               READERS, list[MemberList], query=MemberListsAsked),
+    Operation("previewVerdict", "POST /v1/verdicts/{group}/preview", "Read what a verdict would do, and save nothing",
+              READERS, VerdictOutcome, query=VerdictAsked, body=DraftVerdict, errors=(404, 409, 410, 422)),
+    Operation("previewUndo", "GET /v1/verdicts/{group}/preview", "Read what a withdrawal or going back would do",
+              READERS, VerdictOutcome, query=UndoPreviewAsked, errors=(404,)),
+    Operation("readNewcomers", "GET /v1/verdicts/{group}/newcomers", "Read whom a verdict has taken in by itself",
+              READERS, TakenIn, errors=(404,)),
+    Operation("undoNewcomers", "DELETE /v1/verdicts/{group}/newcomers", "Take back a verdict's newcomers, or stop it",
+              READERS, ChangedVerdicts, query=IntakeEndAsked, errors=(404, 409)),
+    Operation("readBans", "GET /v1/bans", "Read the whole ban list, with the position of the log of decisions",
+              READERS, BanList, query=BansAsked),
+    Operation("listDecisions", "GET /v1/decisions", "List what each decision did to each person",
+              READERS, list[DecisionRow], query=ReportTime, also_answers=("text/csv",)),
+    Operation("countDays", "GET /v1/decisions/days", "Count each day's groups, accounts, waits, bans and releases",
+              READERS, list[DayReport], query=ReportTime, errors=(409,), also_answers=("text/csv",)),
+    Operation("readPeople", "GET /v1/people", "Read how it stands with those whom decisions name so",
+              READERS, list[PersonStanding], query=PersonAsked),
+    Operation("readPersonEvidence", "GET /v1/people/evidence", "Export one person's part in the kept cases",
+              READERS, PersonEvidence, query=PersonAsked, errors=(404, 409)),
+    Operation("releasePerson", "POST /v1/releases", "Take one person off the ban list, and spare them",
+              READERS, PersonDecided, body=PersonDecision, errors=(404, 409)),
+    Operation("includePerson", "POST /v1/inclusions", "Spare a person no longer, so that any ban of theirs stays",
+              READERS, PersonDecided, body=PersonDecision, errors=(404, 409)),
     Operation("readAllowlist", "GET /v1/allowlist", "Read the allowlist",
               READERS, Allowlist),
     Operation("changeAllowlist", "PATCH /v1/allowlist", "Add names to the allowlist, or take them off",
@@ -156,11 +208,13 @@ OPERATIONS = [
               READERS, list[BenignRule]),
     Operation("addRule", "POST /v1/rules", "Add a benign rule, or renew the same one",
               READERS, AddedRule, body=NewRule, errors=(409,)),
+    Operation("tryRule", "POST /v1/rules/preview", "Read which groups a rule would have hidden, and save nothing",
+              READERS, RuleDryRun, body=DraftRule, errors=(409,)),
     Operation("readRule", "GET /v1/rules/{rule}", "Read a benign rule, with the groups that it has hidden",
               READERS, RuleRecord, errors=(404,)),
     Operation("removeRule", "DELETE /v1/rules/{rule}", "End a benign rule, and show its groups again",
               READERS, list[BenignRule], errors=(404,)),
-    Operation("listWatches", "GET /v1/watches", "List the watches on words, links and sites",
+    Operation("listWatches", "GET /v1/watches", "List the watches on words, links, sites, tags and accounts",
               INVESTIGATORS, WatchList),
     Operation("addWatch", "POST /v1/watches", "Add a watch, or renew the same one",
               INVESTIGATORS, TextWatch, body=NewWatch, errors=(409,)),
@@ -198,6 +252,8 @@ OPERATIONS = [
               ADMIN, Expiry, body=GiveUp),
     Operation("salvage", "GET /v1/salvage", "List what is left of a range's unsealed windows, as records to send",
               ADMIN, "application/jsonl", query=Range),
+    Operation("noteSalvaged", "POST /v1/salvaged", "Write off unsealed windows whose records you have salvaged",
+              ADMIN, Expiry, body=Salvaged),
     Operation("giveUpLostEntries", "DELETE /v1/lost-entries", "Delete the verdicts and other entries whose key is lost",
               ADMIN, GivenUp),
     Operation("readUpgrade", "GET /v1/upgrade", "Read each node's release, and the cluster's format level",
@@ -206,6 +262,8 @@ OPERATIONS = [
               ADMIN, Upgrade, errors=(409,)),
     Operation("erase", "POST /v1/erasures", "Erase a person's messages and names, and wait until that is done",
               ADMIN, ErasedPerson, body=WhomToErase, errors=(409,)),
+    Operation("maskTexts", "POST /v1/masked", "Take the names of people who have been erased out of some texts",
+              READERS, list[str], body=TextsToMask),
     Operation("readBackup", "GET /v1/backup", "Read the ledger but for its seals, with the objects that it points at",
               ADMIN, Snapshot, query=LedgerAsked),
     Operation("readBackupSeals", "GET /v1/backup/seals", "Read the same for one lane's retained windows",
@@ -215,9 +273,15 @@ OPERATIONS = [
     Operation("listTokens", "GET /v1/tokens", "List the tokens that work",
               ADMIN, list[ListedToken]),
     Operation("addToken", "PUT /v1/tokens/{token}", "Add a token, by the SHA-256 of a random secret",
-              ADMIN, list[ListedToken], body=NewToken),
+              ADMIN, list[ListedToken], body=NewToken, errors=(409,)),
     Operation("revokeToken", "DELETE /v1/tokens/{token}", "Revoke a token",
               ADMIN, list[ListedToken], errors=(400, 404)),
+    Operation("readSignOn", "GET /v1/sso", "Show the provider of single sign-on",
+              ADMIN, SignOnState),
+    Operation("setSignOn", "PUT /v1/sso", "Take the signed tokens of an OpenID Connect provider",
+              ADMIN, SignOnState, body=SignOn, errors=(409,)),
+    Operation("endSignOn", "DELETE /v1/sso", "Turn single sign-on off",
+              ADMIN, SignOnState),
     Operation("listRevocations", "GET /v1/revocations", "List the certificates that have been revoked",
               ADMIN, Revocation),
     Operation("revokeCertificates", "POST /v1/revocations", "Revoke hosts' certificates",

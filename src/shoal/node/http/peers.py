@@ -8,7 +8,7 @@ from aiohttp import web
 from shoal.access.gate import LASTING_LEASE_S
 from shoal.node.http.connections import Tunnelled
 from shoal.node.http.web import Refusal, bearer_of, hang_up
-from shoal.node.parts import parts_of
+from shoal.node.parts import READINESS, parts_of
 from shoal.node.rpc.channel import UPGRADE
 from shoal.node.rpc.dialler import PATH
 from shoal.node.tls import Shown
@@ -20,7 +20,8 @@ routes = web.RouteTableDef()
 
 @routes.get(PATH)
 async def serve_peer(request: web.Request) -> web.StreamResponse:
-    shown, parts, name = _credentials(request), parts_of(request), request.query.get("from", "")
+    shown, name = _credentials(request), request.query.get("from", "")
+    parts = request.app[READINESS].for_peers or parts_of(request)
     gate, calendar, serial = parts.access.gate, parts.keeper.calendar, shown.serial if shown else ""
     if request.query.get("to") != parts.keeper.name:
         raise Refusal(404, f"this is {parts.keeper.name}")
@@ -28,6 +29,10 @@ async def serve_peer(request: web.Request) -> web.StreamResponse:
     url = calendar.urls.get(name)
     if url is None or (shown and not shown.is_for(url)) or gate.has_revoked(serial):
         raise Refusal(403, "the roster does not list that node, or its certificate has been revoked")
+    guard, recovery = request.app[READINESS].guard, request.query.get("recovery", "0")
+    if recovery != str(guard.recovery or 0):
+        guard.hear_of(int(recovery) if recovery.isdecimal() else 0)
+        raise Refusal(403, "one of these two nodes has a ledger that has been replaced by a recovered one")
 
     def is_welcome() -> bool:
         return calendar.urls.get(name) == url and gate.holds(LASTING_LEASE_S) and not gate.has_revoked(serial)

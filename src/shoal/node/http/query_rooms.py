@@ -6,7 +6,6 @@ from aiohttp import web
 
 from shoal.node.parts import parts_of
 from shoal.refresh.result import Result
-from shoal.search.service import SEARCH_LEVEL
 from shoal.search.typed import Meanings
 
 
@@ -15,7 +14,7 @@ async def in_rooms_meant(
 ) -> Result:
     """Only a room that has no message as it was typed is read another way. The result's `rooms` say how."""
     parts, result = parts_of(request), await query(typed or None)
-    if not result.rooms or parts.keeper.calendar.page.level < SEARCH_LEVEL:
+    if not result.rooms:
         return result
     empty = [room for room in typed if not result.rooms.get(room)]
     meant = await Meanings(parts.search).rooms(empty, may_be_lists=False)

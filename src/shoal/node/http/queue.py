@@ -7,12 +7,14 @@ from typing import Annotated, Literal
 import msgspec
 from aiohttp import web
 
-from shoal.casework.queue.bulk import BulkVerdict, GroupId
+from shoal.casework.queue.bulk import BulkVerdict
 from shoal.casework.queue.exports import days_as_csv, rows_as_csv
 from shoal.casework.queue.rows import QueueFilter
+from shoal.casework.verdicts.answers import GroupId
 from shoal.node.http.auditing import BODY
-from shoal.node.http.casework import MOST_VERDICT_BYTES, ResultAsked, call_key, in_source, refusing
-from shoal.node.http.web import Refusal, allow, caller, json, read_json, read_parameters
+from shoal.node.http.casework import ResultAsked, call_key, in_source, refusing
+from shoal.node.http.verdicts import MOST_VERDICT_BYTES
+from shoal.node.http.web import Refusal, allow, attachment, caller, json, may_search, read_json, read_parameters
 from shoal.node.parts import parts_of
 
 MOST_GROUPS = 200
@@ -22,10 +24,11 @@ routes = web.RouteTableDef()
 
 
 class QueueAsked(QueueFilter, kw_only=True):
-    __doc__ = QueueFilter.__doc__
+    __doc__ = f"{QueueFilter.__doc__}With `samples`, each of the first 100 rows has one of its group's messages."
 
     format: Literal["json", "csv"] = "json"
     fingerprint: str | None = None
+    samples: bool = False
 
 
 class DaysAsked(msgspec.Struct, forbid_unknown_fields=True):
@@ -43,15 +46,18 @@ class ReachAsked(ResultAsked, kw_only=True):
 
 
 class NewClaims(msgspec.Struct, forbid_unknown_fields=True):
-    """If a colleague has claimed one of the groups, nothing is changed, unless you `take_over`."""
+    """If a colleague has claimed one of the groups, nothing is changed, unless you `take_over`.
+
+    `ruled_at` may have that field of the rows that you saw. Then nothing is changed if a colleague has ruled since.
+    """
 
     groups: GroupIds
     take_over: bool = False
+    ruled_at: dict[GroupId, int | None] = {}
 
 
 def _csv(body: bytes, name: str) -> web.Response:
-    headers = {"Content-Type": "text/csv; charset=utf-8", "Content-Disposition": f'attachment; filename="{name}"'}
-    return web.Response(body=body, headers=headers)
+    return attachment(body, "text/csv; charset=utf-8", name)
 
 
 @routes.get("/v1/queue")
@@ -64,6 +70,8 @@ async def read_queue(request: web.Request) -> web.Response:
         raise Refusal(412, "nothing was exported: the groups or their verdicts have changed since")
     if asked.format == "csv":
         return _csv(await asyncio.to_thread(rows_as_csv, page.groups), "shoal-queue.csv")
+    if asked.samples:
+        await parts_of(request).casework.samples.add_to(page.groups, may_search=may_search(request))
     return json(page)
 
 
@@ -80,6 +88,9 @@ async def read_days(request: web.Request) -> web.Response:
 @allow("analyst", "admin")
 async def claim_groups(request: web.Request) -> web.Response:
     queue, asked = parts_of(request).casework.queue, await read_json(request, NewClaims)
+    for each in await parts_of(request).casework.verdicts.verdicts_of(asked.ruled_at) if asked.ruled_at else ():
+        if (ruling := each.standing) and ruling.by != caller(request) and ruling.at != asked.ruled_at[each.group]:
+            raise Refusal(409, f"nothing was changed: {ruling.by} has ruled {each.group} {ruling.verdict} meanwhile")
     with refusing():
         return json(await queue.claim(asked.groups, caller(request), take_over=asked.take_over, call=call_key(request)))
 

@@ -34,11 +34,11 @@ from shoal.node.http.web import (
 )
 from shoal.node.parts import READINESS, Parts, parts_of
 from shoal.node.rejecting import sender_of
-from shoal.records.parse import LONGEST_LINE_BYTES, TRIMMED_LEVEL, Parsed, parse
+from shoal.records.parse import Parsed, parse
 from shoal.records.readers.files import GZIP_MARK
 from shoal.records.readers.jsontext import NotJson, elements_of
 from shoal.records.readers.layout import PADDING
-from shoal.records.receipt import Receipt
+from shoal.records.receipt import BACKLOG_HEADER, LONGEST_LINE_BYTES, Receipt
 from shoal.records.times import epoch_seconds
 from shoal.records.watermark import NEVER, Watermark, Watermarks, WatermarksTaken
 from shoal.refresh.delivery import Vouched, VouchingSource
@@ -46,7 +46,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import spawn
 from shoal.runtime.threads import PARSING, on_a_core
 from shoal.windows.save.backlog import is_backlog
-from shoal.windows.save.intake import UNTIMELY
+from shoal.windows.save.intake import ERASED, UNTIMELY
 from shoal.windows.save.waiting import READ_AHEAD_BYTES
 
 MOST_BODY_BYTES = 16 << 20
@@ -91,7 +91,8 @@ async def _save_records(request: web.Request) -> web.StreamResponse:
             body = await _read_in_turn(request, stack)
             if body.startswith(GZIP_MARK):
                 raise Refusal(400, "the body is gzipped; say so with the header Content-Encoding: gzip")
-            receipt = await _save_body(parts, await _as_lines(body), caller(request), hold_bad_lines)
+            may_collect = request.headers.get(BACKLOG_HEADER) == "1"
+            receipt = await _save_body(parts, await _as_lines(body), caller(request), hold_bad_lines, may_collect)
         parts.dispatcher.count("clients", len(body))
         parts.gauges.note_receipt(receipt, time.perf_counter() - started)
         request[WAS_PLAIN] = not (receipt.late or receipt.rejected)
@@ -201,18 +202,21 @@ async def _as_lines(body: bytes) -> bytes:
         return body
 
 
-async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Callable[[int], None]) -> Receipt:
+async def _save_body(
+    parts: Parts, body: bytes, token: str, hold_bad_lines: Callable[[int], None], may_collect: bool = False
+) -> Receipt:
     saving, rejected = list[asyncio.Task[Receipt]](), 0
     try:
         async with asyncio.timeout(GIVE_UP_AFTER_S):
             for first_line, count, lines in _slices(body):
                 await parts.parsing.take(max(len(lines) / SLICE_BYTES, count / SLICE_LINES))
-                trims = parts.keeper.calendar.page.level >= TRIMMED_LEVEL
-                parsed = await on_a_core(len(lines) // PARSING, partial(parse, lines, first_line, trims=trims))
+                ids = parts.keeper.calendar.page.id_form
+                parsed = await on_a_core(len(lines) // PARSING, partial(parse, lines, first_line, ids=ids))
                 if (rejected := rejected + len(parsed.rejected)) > MOST_REJECTED:
                     raise Refusal(400, f"over {MOST_REJECTED:,} lines are not records; send JSON Lines")
                 hold_bad_lines(min(len(parsed.rejected), max(rejected - FEW_REJECTED, 0)))
-                saving.append(spawn(_save(parts, parsed, token, sender_of(parsed, lines, first_line, token))))
+                sender = sender_of(parsed, lines, first_line, token)
+                saving.append(spawn(_save(parts, parsed, token, sender, may_collect)))
             receipts = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
     except TimeoutError:
         raise RetryLater("saving took too long; send the records again") from None
@@ -225,16 +229,19 @@ async def _save_body(parts: Parts, body: bytes, token: str, hold_bad_lines: Call
         [rejection for each in receipts for rejection in each.rejected],
         sum(each.untimely for each in receipts),
         sum(each.over_quota for each in receipts),
+        sum(each.without_facts for each in receipts),
     )
 
 
-async def _save(parts: Parts, parsed: Parsed, token: str, sender: str) -> Receipt:
+async def _save(parts: Parts, parsed: Parsed, token: str, sender: str, may_collect: bool) -> Receipt:
     parts.keeper.live_relays.note(parsed)
     if parts.keeper.calendar.settings.clock is None:
         parts.relays.note(parsed)
-    receipt = await parts.keeper.intake.take(parsed, token)
-    parts.casework.sightings.note(parsed, receipt.rejected)
+    receipt = await parts.keeper.intake.take(parsed, token, may_collect)
     parts.gauges.rejecting.note(sender, len(parsed.rejected), receipt)
+    if receipt.over_quota:
+        lines = [each.line for each in receipt.rejected if not each.reason.startswith((UNTIMELY, ERASED))]
+        await parts.refresher.watermarks.note_over_quota(parsed.only(np.isin(parsed.rows["line"], lines)))
     if receipt.untimely:
         untimely = [each.line for each in receipt.rejected if each.reason.startswith(UNTIMELY)]
         refused = np.isin(parsed.rows["line"], untimely)
@@ -313,5 +320,5 @@ async def move_clock(request: web.Request) -> web.Response:
     before = (await calendar.refresh()).clock or 0
     if now < before:
         raise Refusal(400, f"the clock is at {before:.3f}, and only moves forward")
-    page = await calendar.update(lambda page: page.closing_at(now))
+    page = await parts_of(request).casework.renewer.move_clock(now)
     return json({"now": page.clock})

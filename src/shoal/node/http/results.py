@@ -17,10 +17,9 @@ from shoal.node.http.web import Refusal, allow, hang_up, json, read_json, read_p
 from shoal.node.parts import parts_of
 from shoal.refresh import export
 from shoal.refresh.archive.entries import Published
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.listing_memory import ListingMemory
 from shoal.refresh.long.schedule import why_none
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, is_long
 from shoal.refresh.short_coverage import with_short_coverage
 from shoal.runtime.errors import described
 from shoal.runtime.terminal import moment
@@ -70,7 +69,10 @@ class VersionAsked(msgspec.Struct):
 
 
 class Export(Range):
+    """With `facts` it also lists joins and parts, and each line's facts. It counts tags, and never shows one."""
+
     allow_missing: bool = False
+    facts: bool = False
 
 
 async def published(request: web.Request, name: str) -> Published:
@@ -127,12 +129,15 @@ async def _list_messages(request: web.Request, asked: Export, memory: ListingMem
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     settings, objects = parts.keeper.calendar.settings, parts.keeper.objects
-    return await stream_lines(request, export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory))
+    lines = export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory, asked.facts)
+    return await stream_lines(request, lines)
 
 
-async def stream_lines(request: web.Request, pieces: AsyncIterator[bytes]) -> web.StreamResponse:
-    """Answers with JSON Lines, as they come."""
-    response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
+async def stream_lines(
+    request: web.Request, pieces: AsyncIterator[bytes], headers: dict[str, str] | None = None
+) -> web.StreamResponse:
+    """Answers with JSON Lines, or whatever the `headers` say, as they come."""
+    response = web.StreamResponse(headers=headers or {"Content-Type": "application/jsonl"})
     lines = await anext(pieces, None)  # what goes wrong up to here can still have a status of its own
     try:
         reset_if_closed(request, is_on=True)  # HTTP/1.0 has no other way to show that a body is broken

@@ -1,5 +1,7 @@
 """What a node's requests may hold at once. Past each bound, a request gets 503."""
 
+import asyncio
+
 from aiohttp import web
 
 from shoal.node.http.backlog_room import BacklogRoom
@@ -10,7 +12,8 @@ MOST_BYTES_IN_FLIGHT = 64 << 20
 MOST_BACKLOG_BYTES = 40 << 20  # of those, which leaves room for the largest body of live records
 MOST_FRONT_BYTES = 16 << 20  # besides those, of bodies that must be read far to find their first record
 MOST_REJECTED = 1 << 19  # in one request: as many as fit in a batch from `shoal send`
-MOST_LISTINGS, MOST_SEARCHES = 4, 16
+MOST_LISTINGS = 4
+SEARCHES_AT_ONCE, MOST_SEARCHES = 16, 256  # the others wait their turn
 
 
 class RequestRooms:
@@ -21,7 +24,8 @@ class RequestRooms:
         self.long_fronts = Room(MOST_FRONT_BYTES, f"this node is busy with very long first lines; {again}")
         self.bad_lines = Room(2 * MOST_REJECTED, f"this node is busy with lines that are not records; {again}")
         self.listings = Room(MOST_LISTINGS, f"this node is giving {MOST_LISTINGS} listings already; ask again shortly")
-        self.searches = Room(MOST_SEARCHES, f"this node is leading {MOST_SEARCHES} searches already; ask again shortly")
+        self.searches = Room(MOST_SEARCHES, f"this node has {MOST_SEARCHES} searches already; ask again shortly")
+        self.searching = asyncio.Semaphore(SEARCHES_AT_ONCE)
         self.listing_memory = Room(MOST_LISTING_BYTES, "this node is busy with other listings; ask again shortly")
 
 

@@ -2,11 +2,10 @@
 
 from aiohttp import web
 
-from shoal.casework.events.log import EVENTS_LEVEL
 from shoal.casework.watches.watch import NewWatch
 from shoal.node.http.auditing import note_speakers
 from shoal.node.http.casework import call_key, refusing
-from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
+from shoal.node.http.web import Refusal, allow, caller, json, read_json
 from shoal.node.parts import parts_of
 
 ONE = "/v1/watches/{watch:w-[0-9a-f]{1,32}}"
@@ -24,7 +23,6 @@ async def list_watches(request: web.Request) -> web.Response:
 @allow("investigator", "admin")
 async def add_watch(request: web.Request) -> web.Response:
     asked = await read_json(request, NewWatch)
-    await require_level(request, EVENTS_LEVEL, "a watch")
     with refusing():
         return json(await parts_of(request).casework.watches.add(asked, caller(request), call_key(request)))
 

@@ -13,24 +13,29 @@ import termios
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.http_exceptions import LineTooLong
 
-from shoal.access.gate import LASTING_LEASE_S
-from shoal.access.table import Role, Token, acts_as
+from shoal.access.gate import LASTING_LEASE_S, TOKEN_LEASE_S
+from shoal.access.sign_on import BadToken
+from shoal.access.table import Role, SignOn, acts_as, is_signed
 from shoal.ledger.interface import LedgerWentBack
 from shoal.node.http.auditing import BODY, CALLER, note_call
 from shoal.node.parts import parts_of
 from shoal.refresh.lead.failures import CannotAnalyse
+from shoal.refresh.progress import ASKER
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.errors import described
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING
+from shoal.runtime.terminal import moment
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -38,6 +43,8 @@ Hold = Callable[[int], Awaitable[None]]
 
 ROLE, _ERASURES_ENDED = web.RequestKey("role", str), web.RequestKey("erasures_ended", int)
 SEARCHING_ROLES: tuple[Role, ...] = "investigator", "admin"
+SHOWN_AS = "Shoal-Shown-As"  # whom a page says that it acts as, since a proxy may have signed somebody else on since
+CHALLENGE = {"WWW-Authenticate": "Bearer"}
 MOST_JSON_BYTES = 1 << 20
 STALL_S = 20.0
 LEAST_BYTES_A_SECOND = 4 << 10  # of a body, after its first minute
@@ -89,21 +96,31 @@ def _is_own_fault(record: logging.LogRecord) -> bool:
     return not (is_slip or isinstance(error, ConnectionError | HttpProcessingError | web.RequestPayloadError))
 
 
-def allow(*roles: Role) -> Callable[[Handler], Handler]:
-    """Demands a token of one of these roles, and has the call audited. Revoking the token ends the call."""
+class _Bearer(NamedTuple):
+    name: str
+    role: Role
+    is_honoured: Callable[[], bool]
+
+
+def allow(*roles: Role, lease_s: float = TOKEN_LEASE_S) -> Callable[[Handler], Handler]:
+    """Demands a token of one of these roles, and has the call audited. Revoking the token ends the call.
+
+    A call that shows no user may have a longer `lease_s`, for which it is served without the ledger.
+    """
+    lasting_s = max(lease_s, LASTING_LEASE_S)
 
     def guard(handler: Handler) -> Handler:
         async def guarded(request: web.Request) -> web.StreamResponse:
-            token, gate = await _token_of(request), parts_of(request).access.gate
-            parts_of(request).eraser.follower.require_caught_up()
+            token, gate = await _token_of(request, lease_s), parts_of(request).access.gate
+            if lease_s == TOKEN_LEASE_S or not gate.is_cut_off:
+                parts_of(request).eraser.follower.require_caught_up()
             request[CALLER], request[ROLE] = token.name, token.role
+            ASKER.set(token.name)
             request[_ERASURES_ENDED] = parts_of(request).casework.cases.erasures_ended
             if acts_as(token.role).isdisjoint(roles):
                 raise Refusal(403, f"this needs a token of the {' or '.join(roles)} role, not the {token.role}'s")
             try:
-                with gate.admitted(
-                    lambda: gate.honours(token) and gate.holds(LASTING_LEASE_S), lambda: hang_up(request)
-                ):
+                with gate.admitted(lambda: token.is_honoured() and gate.holds(lasting_s), lambda: hang_up(request)):
                     return await handler(request)
             except asyncio.CancelledError:
                 note_call(request, None)
@@ -114,22 +131,58 @@ def allow(*roles: Role) -> Callable[[Handler], Handler]:
     return guard
 
 
-async def _token_of(request: web.Request) -> Token:
-    if secret := bearer_of(request):
-        gate = parts_of(request).access.gate
-        if token := await gate.token_for(secret):
-            return token
+async def _token_of(request: web.Request, lease_s: float) -> _Bearer:
+    gate, secret = parts_of(request).access.gate, bearer_of(request)
+    if gate.sign_on and (not secret or is_signed(secret)):
+        await gate.require(TOKEN_LEASE_S)
+        if (provider := gate.sign_on) and (signed := _signed_token_of(request, provider)):
+            return await _signed_on(request, signed, provider)
+    if secret:
+        if token := await gate.token_for(secret, lease_s):
+            return _Bearer(token.name, token.role, partial(gate.honours, token))
+        if token := gate.expired(secret):
+            request[CALLER] = token.name
+            raise Refusal(401, f"this token expired at {moment(token.until or 0)}", CHALLENGE)
         if name := gate.former_name(secret):
             request[CALLER] = name
-            raise Refusal(401, "this token has been revoked", {"WWW-Authenticate": "Bearer"})
-    raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", {"WWW-Authenticate": "Bearer"})
+            raise Refusal(401, "this token has been revoked", CHALLENGE)
+    raise Refusal(401, "send a valid token as Authorization: Bearer TOKEN", CHALLENGE)
 
 
-async def require_level(request: web.Request, level: int, what: str) -> None:
-    """Refuses the call while the cluster can still go back to a release that would misread what it stores."""
-    calendar = parts_of(request).keeper.calendar
-    if calendar.page.level < level and (await calendar.refresh()).level < level:
-        raise Refusal(409, f"nothing was changed: a cluster takes {what} only after `shoal upgrade --finish`")
+def _signed_token_of(request: web.Request, provider: SignOn) -> str | None:
+    given = request.headers.get(provider.header, "").rpartition(" ")[2], bearer_of(request) or ""
+    return next((each for each in given if each.isascii() and is_signed(each)), None)
+
+
+async def _signed_on(request: web.Request, signed: str, provider: SignOn) -> _Bearer:
+    """A call may outlast the provider's token, which is often good for minutes, but not a change of provider."""
+    access = parts_of(request).access
+    try:
+        name, role = await access.verifier.bearer_of(signed, provider)
+    except BadToken as error:
+        raise Refusal(401, f"the sign-on is not valid: {error}", CHALLENGE) from None
+    request[CALLER] = name
+    if _is_from_another_site(request):
+        raise Refusal(403, "a page of another site may not make calls with your sign-on")
+    if unquote(request.headers.get(SHOWN_AS, "")) not in ("", name):
+        raise Refusal(401, "the sign-on is now somebody else's", CHALLENGE)
+    if role is None:
+        raise Refusal(403, "the sign-on gives you no role here; ask an admin which group you need")
+    return _Bearer(name, role, lambda: access.gate.sign_on == provider)
+
+
+def _is_from_another_site(request: web.Request) -> bool:
+    """A proxy adds the token to whatever a browser sends with its cookie. No page can set these two headers."""
+    if site := request.headers.get("Sec-Fetch-Site"):
+        return site not in ("same-origin", "none")
+    origin = request.headers.get("Origin")
+    return origin is not None and origin.partition("://")[2] != request.headers.get("X-Forwarded-Host", request.host)
+
+
+def attachment(body: bytes, content_type: str, name: str) -> web.Response:
+    """An answer that a browser saves as a file of that name."""
+    headers = {"Content-Type": content_type, "Content-Disposition": f'attachment; filename="{name}"'}
+    return web.Response(body=body, headers=headers)
 
 
 def caller(request: web.Request) -> str:
@@ -173,6 +226,15 @@ def unsent_bytes(transport: asyncio.Transport | None) -> int:
     with contextlib.suppress(OSError, ValueError):  # only Linux tells
         unsent += struct.unpack("i", fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)))[0]
     return unsent
+
+
+async def tell_erasures(request: web.Request, response: web.StreamResponse) -> None:
+    """How many had ended when the call began, so that a client knows when to drop what it was shown before.
+
+    A receipt for records shows nobody, and may come from a front, which knows of no erasure.
+    """
+    if (ended := request.get(_ERASURES_ENDED)) is not None and request.path != "/v1/records":
+        response.headers["Shoal-Erasures"] = str(ended)
 
 
 async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:

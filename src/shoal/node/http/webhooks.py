@@ -3,10 +3,10 @@
 from aiohttp import web
 from msgspec.structs import replace
 
-from shoal.casework.events.log import EVENTS_LEVEL
-from shoal.casework.events.webhooks import NewWebhook
+from shoal import compat
+from shoal.casework.events.webhook import NewWebhook
 from shoal.node.http.casework import call_key
-from shoal.node.http.web import Refusal, allow, caller, json, read_json, require_level
+from shoal.node.http.web import Refusal, allow, caller, json, read_json
 from shoal.node.parts import parts_of
 
 routes = web.RouteTableDef()
@@ -22,12 +22,11 @@ async def list_webhooks(request: web.Request) -> web.Response:
 @allow("admin")
 async def add_webhook(request: web.Request) -> web.Response:
     webhooks, asked = parts_of(request).casework.webhooks, await read_json(request, NewWebhook)
-    if not asked.is_plain:
-        await require_level(request, EVENTS_LEVEL, "a webhook's format, events, console or secret")
+    new = sorted(compat.NEW_EVENTS.intersection(asked.events or ()))
+    if new and (await parts_of(request).keeper.calendar.refresh()).is_upgrading:
+        raise Refusal(409, f"there is no event {new[0]} until the upgrade is finished; see `shoal upgrade`")
     try:
-        added = await webhooks.add(
-            asked, caller(request), await parts_of(request).casework.logs_events(), call_key(request)
-        )
+        added = await webhooks.add(asked, caller(request), call_key(request))
     except ValueError as error:
         raise Refusal(400, str(error)) from error
     return json([replace(it, secret=added.secret) if it.id == added.id else it for it in await webhooks.listed()])

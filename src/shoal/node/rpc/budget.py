@@ -9,7 +9,6 @@ from collections.abc import Container
 
 from shoal.windows.calendar import Calendar
 
-RELAY_LEVEL = 5  # a node of release 0.4.0 passes no call on
 RESERVED_LINKS = 8  # for the calls that must be direct, which go to mates
 LEAST_SPARE_LINKS = 6
 SPENT_FOR_S = 600.0  # after its dial, even if a link is dropped sooner, as one to a node that has yet to start is
@@ -27,7 +26,7 @@ class LinkBudget:
         """
         page, layout = self._calendar.page, self._calendar.placement()
         here, there = layout.seats.get(self._name), layout.seats.get(node)
-        if page.level < RELAY_LEVEL or here is None or there is None or there in (peers := layout.grid.peers(here)):
+        if here is None or there is None or there in (peers := layout.grid.peers(here)):
             return []
         now = asyncio.get_running_loop().time()
         spent = {name: at for name, at in self._dialled_at.items() if name in linked or now < at + SPENT_FOR_S}

@@ -26,6 +26,7 @@ class Dialler:
     token: Callable[[], str]
     tls: ssl.SSLContext | None
     gate: Gate
+    recovery: int = 0  # the number of the one that this node's ledger is from
     _redials: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MOST_REDIALS), init=False)
 
     @contextlib.asynccontextmanager
@@ -42,9 +43,8 @@ class Dialler:
             cookie_jar=aiohttp.DummyCookieJar(),
         ) as session:
             async with self._redials if has_failed else contextlib.nullcontext(), asyncio.timeout(CONNECT_TIMEOUT_S):
-                answer = await session.get(
-                    url + PATH, params={"from": self.name, "to": peer}, headers=UPGRADE, allow_redirects=False
-                )
+                params = {"from": self.name, "to": peer, "recovery": str(self.recovery)}
+                answer = await session.get(url + PATH, params=params, headers=UPGRADE, allow_redirects=False)
             with contextlib.closing(answer):
                 transport = upgraded(answer)
                 serial = Shown.of(certificate).serial if (certificate := transport.get_extra_info("peercert")) else ""

@@ -21,7 +21,7 @@ from shoal.node.rpc.segments import Segments, round_trip_s, segments_of
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Signal, or_none, spawn
 
-STRANGER = f"refuses {PATH} (404): it runs another release (upgrade all nodes at once), or has lost its address"
+STRANGER = f"refuses {PATH} (404): it runs another release that cannot work beside this one, or has lost its address"
 SILENT = "is silent"
 PING_AFTER_TICKS = 2
 PING_NOTES_AFTER_TICKS = 4  # a silent host is found sooner, by the call that brought it the plan

@@ -123,8 +123,8 @@ class Links:
                     if link.unused_ticks > limit or link.url != self._url_of(name):
                         self._links.pop(name).close()
         finally:
-            for link in self._links.values():
-                link.close()
+            while self._links:
+                self._links.popitem()[1].close()
 
     def _note_caller(self, node: str) -> None:
         if link := self._links.get(node):

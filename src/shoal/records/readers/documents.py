@@ -4,12 +4,12 @@ import re
 from collections.abc import Callable, Generator, Iterator
 from itertools import chain, count, islice
 
-from shoal.records.parse import LONGEST_LINE_BYTES
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages, Unreadable
 from shoal.records.readers.jsontext import UNDECODED, JsonText, NotJson, Streamed, decoded, runs_past_first_line
 from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.rows import Converter
 from shoal.records.readers.traversal import Traversal, holds_chat
+from shoal.records.receipt import LONGEST_LINE_BYTES
 
 ITEMS_AT_ONCE = 2000
 _FIRST_LINES = re.compile(rb"(?:\s*+[^\n]++\n){3}")  # a torn line can take in the next record as its value, but not two

@@ -12,7 +12,7 @@ from itertools import groupby
 from operator import itemgetter
 
 from shoal.native.lines import count_line_feeds
-from shoal.records.parse import LINE_TOO_LONG, LONGEST_LINE_BYTES
+from shoal.records.parse import LINE_TOO_LONG
 from shoal.records.readers import documents, spreadsheet
 from shoal.records.readers.chunk import BadFile, Chunk, Unreadable
 from shoal.records.readers.diagnosis import diagnosed
@@ -22,7 +22,7 @@ from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.overlaps import FileOverlaps
 from shoal.records.readers.remarks import OnNote, Remarks
 from shoal.records.readers.rows import Converter
-from shoal.records.receipt import RejectedLine
+from shoal.records.receipt import LONGEST_LINE_BYTES, RejectedLine
 from shoal.runtime.terminal import counted, note
 
 __all__ = ["GZIP_MARK", "BadFile", "Chunk", "Inputs", "OnUnread", "chunks"]

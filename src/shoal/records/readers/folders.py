@@ -51,7 +51,7 @@ def _said(path: str, layout: Layout) -> Iterator[object]:
     try:
         for chunk in chunks(path, LOOK_BYTES, layout, lambda _: None):
             for each in map(decode, parse(chunk.body).records):
-                yield hash((each.ts, each.user, each.text) if isinstance(each, Message) else repr(each))
+                yield hash((each.ts, each.sent_as, each.text) if isinstance(each, Message) else repr(each))
     except BadFile:
         yield path
 

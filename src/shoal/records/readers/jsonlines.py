@@ -6,16 +6,18 @@ from collections.abc import Iterator
 from dataclasses import replace
 from itertools import repeat
 
-from shoal.records.parse import LONGEST_LINE_BYTES, parse
+from shoal.records.parse import parse
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.jsontext import UNDECODED, decoded
 from shoal.records.readers.objects import ObjectReader, may_hold_replies
 from shoal.records.readers.rows import Converter, Row
 from shoal.records.readers.traversal import Traversal, holds_chat
+from shoal.records.receipt import LONGEST_LINE_BYTES
 
 SAMPLED_LINES = 4  # an exporter writes a whole column in one way
 SMALL_BYTES = 1 << 14  # a chunk up to this size is looked at whole
 _MAY_NEST = re.compile(rb"\[[ \t]*\{")
+_OTHER_TEXT = re.compile(rb'"(?:Text|TEXT|(?i:content|message|body|comment)[\w.]{0,8})"[ \t]*:')
 _CONTAINER_KEY = re.compile(rb'"([\w .-]{1,60}+)"[ \t]*:[ \t]*[\[{]')
 
 
@@ -29,14 +31,15 @@ class JsonLines:
         """`last` is as in `Converter.chunks`."""
         converter, sound = self._converter, set[int]()
         if not converter.layout.names and not converter.layout.names_room:
-            may_nest = _may_have_replies(chunk.body)
+            may_speak = b'"kind"' in chunk.body and _OTHER_TEXT.search(chunk.body)  # where the parser sees a join
+            may_nest = may_speak or _may_have_replies(chunk.body)
             parsed = parse(sample(chunk.body), refuses_padding=True) if self._samples and not may_nest else None
             if parsed is None or parsed.rejected or not len(parsed.rows):
                 parsed = parse(chunk.body, refuses_padding=True)
             if not parsed.rejected and not may_nest:
                 yield replace(chunk, is_sampled=self._samples)
                 return
-            sound = set(parsed.lines)
+            sound = set((parsed.only(parsed.is_message | parsed.is_alias) if may_speak else parsed).lines)
         lines = enumerate(chunk.body.removesuffix(b"\n").split(b"\n"), 1)
         rows = (row for at, line in lines if line for row in self._rows(chunk.file_line(at), line, at in sound))
         if chunk.rejected:

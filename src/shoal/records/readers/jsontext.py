@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from decimal import Decimal, InvalidOperation
 from typing import Any
 
-from shoal.records.parse import LONGEST_LINE_BYTES
+from shoal.records.receipt import LONGEST_LINE_BYTES
 
 UNDECODED = object()  # in place of what is not JSON
 DEEPEST = 12  # containers around a message

@@ -5,8 +5,10 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, get_args
 
-from shoal.records.readers.exporters import NO_EXPORTER, Exporter, exporter_of
+from shoal.records.readers.exporters.exporter import Exporter
+from shoal.records.readers.exporters.known import COLUMNS, NO_EXPORTER, OWN_RECORD, exporter_of
 from shoal.records.readers.jsontext import unwrapped
+from shoal.records.readers.values import leaves
 
 DayOrder = Literal["dmy", "mdy", "ymd"]
 RoomFrom = Literal["file", "folder", "id"]
@@ -28,7 +30,8 @@ _PLAIN_NAMES = {
     "relay": "relay",
     "same_as": "same_as",
 }
-FIELDS = (*_PLAIN_NAMES, "record")  # the last is for an envelope, which holds the whole row in one of its fields
+FACTS = ("kind", "tags", "created", "via")
+FIELDS = (*_PLAIN_NAMES, *FACTS, "record")  # the last is for an envelope, which holds the whole row in one field
 TIME_NAMES = _PLAIN_NAMES["ts"].split()
 NEEDED = ("ts", "user", "text")
 _SPARE_ROOM = "spare room"  # for a row that leaves the best place empty
@@ -42,7 +45,7 @@ class Shape:
     """How rows with certain names are read. Each field's `places` are the names whose values are joined to give it.
 
     `lacking` has the name under which each missing field was sought. The text's name is an `envelope` if it may hold
-    a whole record instead.
+    a whole record instead. The places of the `facts` are kept apart, since they never decide what a row is.
     """
 
     names: Collection[str]
@@ -50,6 +53,7 @@ class Shape:
     lacking: dict[str, str]
     exporter: Exporter
     envelope: str
+    facts: dict[str, tuple[str, ...]] = field(default_factory=dict)
 
     def advice(self, noun: str) -> str:
         present = ", ".join(name[:40] for name in list(self.names)[:20] if name) or "none"
@@ -105,7 +109,9 @@ class Layout:
     def shape(self, names: Collection[str], is_table: bool = False) -> Shape:
         """A field is where the user says, under its own name, where its exporter puts it, or under a plain one."""
         spelt = _xml_values(names) | {plain(name): name for name in names} | {name: name for name in names}
-        exporter, places = NO_EXPORTER if is_table else exporter_of(set(names)), dict[str, tuple[str, ...]]()
+        exporter = exporter_of(set(map(as_documented, names) if is_table else names))
+        places = dict[str, tuple[str, ...]]()
+        placing = NO_EXPORTER if is_table else exporter  # a table has all of its columns, whichever a row fills
         for each, wanted in self.names.items():
             parts = [wanted] if plain(wanted) in spelt else wanted.split("+")
             found = tuple(name for part in parts if (name := spelt.get(part, spelt.get(plain(part)))) is not None)
@@ -118,24 +124,32 @@ class Layout:
                 places[each] = found
         if is_table and (record := self.names.get("record")):
             return Shape(names, places, {} if "record" in places else {"record": record}, exporter, "")
-        declared = {} if "user" in self.names else exporter.names
+        facts = {each: places.pop(each) for each in FACTS if each in places}
+        declared = {} if "user" in self.names else placing.names
         times = [spelt[name] for name in _TIMES_OF_DAY if name in spelt]
         for each, usual in _PLAIN_NAMES.items():
             is_own_user = each == "nick" and plain(places.get("user", ("user",))[0]) == "user"
             others = [] if is_own_user else [*declared.get(each, "").split("|"), *usual.split()]
-            spares = exporter.spares.get(each, "").split("|")
+            spares = placing.spares.get(each, "").split("|")
             for name in [] if each in self.names else filter(None, [each, *others, *spares]):
                 if (place := spelt.get(name) or spelt.get(plain(name))) and (place,) not in places.values():
                     places[each] = (place, *times[:1]) if name == "date" else (place,)
                     break
+        if placing.may_lack_text and "text" not in self.names:
+            places.setdefault("text", (placing.names.get("text", "text"),))
         if "room" in places and "room" not in self.names:
             places |= _other_rooms(places, spelt)
-        needed = ["ts", "user", *["text"] * ("same_as" not in places), *filter(self.names.get, _PLAIN_NAMES)]
-        lacking = {each: self.names.get(each) or each for each in needed if each not in places}
+        for each in FACTS if exporter in (NO_EXPORTER, OWN_RECORD) else ():
+            if each in spelt and each not in self.names and not any(spelt[each] in some for some in places.values()):
+                facts[each] = (spelt[each],)
+        has_no_words = is_table and "kind" in facts and ("kind" in self.names or len(names) == len(places | facts))
+        needed = ["ts", "user", *["text"] * ("same_as" not in places and not has_no_words)]
+        needed += filter(self.names.get, (*_PLAIN_NAMES, *FACTS * is_table))
+        lacking = {each: self.names.get(each) or each for each in needed if each not in places | facts}
         text = places.get("text", ("text",))[0]
         is_own = all(plain(places.get(each, (each,))[0]) == each for each in NEEDED)
-        may_wrap = exporter is NO_EXPORTER and "text" not in self.names and not is_own
-        return Shape(names, places, lacking, exporter, text if may_wrap else "")
+        may_wrap = placing is NO_EXPORTER and "text" not in self.names and not is_own
+        return Shape(names, places, lacking, exporter, text if may_wrap else "", facts)
 
 
 OWN_LAYOUT = Layout()
@@ -166,31 +180,12 @@ def plain(name: str) -> str:
     return name if re.search(r"[./][_$@]+$|^[^_].*__$", name) else re.sub(r"[\W_]+", "", name).lower()
 
 
-def leaves(value: dict[str, Any]) -> list[str]:
-    """An object's names, as far down as author.id. Deeper fields are found only by --map."""
-    names = list[str]()
-    for key, inner in value.items():
-        if type(inner) is dict:
-            names += [f"{key}.{name}" for name, leaf in inner.items() if type(leaf) is not dict]
-        else:
-            names.append(key)
-    return names
+_DOCUMENTED = {plain(name): name for name in COLUMNS} | {name: name for name in COLUMNS}
 
 
-def at(value: Any, path: str) -> Any:
-    """What a path such as a.0.b leads to, through strings that hold JSON too. a.*.b gives every item's words."""
-    if type(value) is str:
-        value = unwrapped(value)
-    if type(value) is dict and path in value:
-        return value[path]
-    step, _, rest = path.partition(".")
-    if type(value) is not list:
-        return at(value.get(step), rest) if rest and type(value) is dict else None
-    if step == "*":
-        found = (at(each, rest) if rest else each for each in value)
-        return " ".join(each for each in found if each and type(each) is str) or None
-    inner = value[int(step)] if step.isdecimal() and int(step) < len(value) else None
-    return at(inner, rest) if rest else inner
+def as_documented(column: str) -> str:
+    """As its platform spells it."""
+    return _DOCUMENTED.get(column) or _DOCUMENTED.get(plain(column)) or column.lower()
 
 
 def holds_record(text: object) -> bool:

@@ -6,14 +6,17 @@ from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any
 
-from shoal.records.readers.exporters import MATRIX, OWN_RECORD
+from shoal.records.readers.exporters.known import NO_EXPORTER, OWN_RECORD, opened, why_no_message
+from shoal.records.readers.exporters.shown import Shown, new_to
+from shoal.records.readers.facts import facts_in, is_presence
 from shoal.records.readers.joining import joined
 from shoal.records.readers.jsontext import unwrapped
-from shoal.records.readers.layout import NEEDED, Fields, Outcome, Shape, at, holds_record, leaves, plain
-from shoal.records.readers.masked import with_targets
+from shoal.records.readers.layout import NEEDED, Fields, Outcome, Shape, holds_record, plain
 from shoal.records.readers.rows import MOST_SHAPES, NESTED, Converter
+from shoal.records.readers.values import Object, at, leaves, nested
 
 HELD_BY_KEY = "that an object holds by key, since only arrays of messages are read"
+_JOINS_AND_PARTS = "FILES: read COUNT as joins and parts, which are not messages"
 _DEEPEST_REPLY = 100
 _DEEPEST_NAMED = 6  # objects around what is not read, and yet is named
 _NOT_AN_OBJECT = 'the item is not a JSON object; in pandas, save with orient="records"'
@@ -26,8 +29,11 @@ _REPLIES = re.compile(
 )
 # As in replies.data
 _WRAPPERS = ("data", "items", "list", "nodes", "edges", "records", "results", "messages", "children")
-_OTHERS_WORDS = re.compile("quot|referenc|reply|parent", re.IGNORECASE)
+_OTHERS_WORDS = re.compile("referenc|reply_?to|parent", re.IGNORECASE)
 _WORDS = ("text", "content", "caption", "body", "message", "description")
+# Of masked links, in a text that is a list of pieces as Telegram and YouTube give it, or in Telegram's list beside it.
+_TARGETS_OF_PIECES = "pieces.href|url pieces.navigationEndpoint.urlEndpoint.url"
+_TARGETS_BESIDE = "entities|caption_entities|text_entities.href|url"
 
 
 class ObjectReader:
@@ -35,12 +41,12 @@ class ObjectReader:
 
     def __init__(self, converter: Converter) -> None:
         self._converter, self._paths = converter, converter.layout.paths
-        self._record = converter.layout.names.get("record")
+        self._mapped, self._record = converter.layout.names, converter.layout.names.get("record")
         self._shape_of = functools.lru_cache(MOST_SHAPES)(converter.layout.shape)
-        self._last: tuple[object, dict[str, Any], Shape] = None, {}, self._shape_of(())
+        self._last: tuple[object, Object, Shape] = None, {}, self._shape_of(())
         self.leave_out, self.has_read = converter.leave_out, converter.has_read
 
-    def shape(self, value: dict[str, Any]) -> Shape:
+    def shape(self, value: Object) -> Shape:
         return self._opened(value)[1]
 
     def is_chat(self, value: object) -> bool:
@@ -69,7 +75,7 @@ class ObjectReader:
         thread = own[0] if own and isinstance(own[0], dict) else {}
         return [*own, *self._replies(self._opened(value)[0], thread, _DEEPEST_REPLY)]
 
-    def replies_in(self, record: dict[str, Any]) -> list[Outcome]:
+    def replies_in(self, record: Object) -> list[Outcome]:
         """Of a line that is a whole record. A reply may have a line of its own too, which only its id can match."""
         known = {key: inner for key, inner in record.items() if key in NEEDED or may_hold_replies(key)}
         replies = list(self._replies(known, record, _DEEPEST_REPLY))
@@ -78,47 +84,104 @@ class ObjectReader:
             self.leave_out("inside other messages, for want of an id", len(replies) - len(read))
         return read
 
-    def _opened(self, value: dict[str, Any]) -> tuple[dict[str, Any], Shape]:
+    def _opened(self, value: Object) -> tuple[Object, Shape]:
         """The record in it if it is an envelope, or else itself."""
         if value is not self._last[0]:
             inner = value if not self._record or (inner := at(value, self._record)) is None else inner
             if type(inner := unwrapped(inner) if type(inner) is str else inner) is not dict:
                 inner = {}
+            if (message := opened(inner)) is not inner and all(at(inner, path) is None for path in self._paths):
+                inner = message
             names = *leaves(inner), *(path for path in self._paths if at(inner, path) is not None)
-            self._last = value, inner, self._shape_of(names)
+            if "text" in (shape := self._shape_of(names)).lacking and is_presence(
+                self._facts(inner, shape).get("kind")
+            ):
+                shape = self._shape_of((*names, shape.lacking["text"]))
+            self._last = value, inner, shape
         return self._last[1], self._last[2]
 
-    def _own(self, envelope: dict[str, Any]) -> list[Outcome]:
+    def _own(self, envelope: Object) -> list[Outcome]:
         value, shape = self._opened(envelope)
-        if kind := _no_message(value, shape):
-            self.leave_out(kind[1], noun=kind[0])
-            return []
-        if shape.lacking:
+        kind = _no_message(value, shape)
+        if shape.lacking and not kind:
             return [self.rejection(envelope)]
+        fields = {each: _field(each, value, names) for each, names in shape.places.items()} | self._facts(value, shape)
+        if kind:
+            return [*map(shape.outcome, self.of_notice(fields, _unflattened(value), shape, kind))]
         self._converter.tell(shape)
-        fields = {each: _field(each, value, names) for each, names in shape.places.items()}
         key, _, text_in_it = shape.envelope.partition(".")
         if text_in_it and not self._paths and self._user_of(value.get(key)) not in (None, fields["user"]):
             return [f'"{key}" has a user of its own; give --map record={key}, or --map text={shape.envelope}']
-        if type(text := fields.get("text")) is str and shape.exporter is not OWN_RECORD:
-            fields["text"] = with_targets(text or self._forwarded(value, shape), value, shape.places["text"])
+        self.complete(fields, _unflattened(value), shape)
         return [shape.outcome(fields)]
+
+    def _facts(self, value: Object, shape: Shape) -> Fields:
+        return facts_in(shape, functools.partial(at, value), self._mapped, is_table=False)
+
+    def of_notice(self, fields: Fields, row: Object, shape: Shape, kind: tuple[str, str]) -> list[Fields]:
+        """The joins and parts that it tells of. Without any, it is left out as a row of this `kind`."""
+        shape.exporter.describe(row, shown := Shown(""))
+        common = {name: value for name, value in fields.items() if name not in ("text", "nick")}
+        common |= self._shown_facts(shown)
+        found = [
+            common | {"kind": what} | ({"user": _scalar(who)} if who else {})
+            for what, who in shape.exporter.presences(row)
+            if fields.get("ts") and ("user" not in self._mapped if who else fields.get("user"))
+        ]
+        if found:
+            self._converter.remarks.count(self._converter.source, _JOINS_AND_PARTS, "notice")
+        else:
+            self.leave_out(kind[1], noun=kind[0])
+        return found
+
+    def _shown_facts(self, shown: Shown) -> Fields:
+        facts = {"tags": shown.tags, "created": _scalar(shown.created), "via": shown.via}
+        return {fact: value for fact, value in facts.items() if value and fact not in self._mapped}
 
     def _user_of(self, value: Any) -> object:
         is_whole = type(value) is dict and not (shape := self.shape(value)).lacking
         return _field("user", value, shape.places["user"]) if is_whole else None
 
-    def _forwarded(self, value: dict[str, Any], shape: Shape) -> str:
-        """The words of a row with no text of its own. Any that its exporter does not declare are only named."""
-        text = joined(each for path in shape.exporter.forwards.split() if type(each := at(value, path)) is str)
-        if not text and (path := next(_paths_to_words(value, _DEEPEST_NAMED), None)):
-            joining = "+".join([*shape.places["text"], path])
-            remark = f'warning: FILES: COUNT with no text had words in "{path}"; --map text={joining} reads them'
-            self._converter.remarks.count(self._converter.source, remark)
-        return text
+    def complete(self, fields: Fields, row: Object, shape: Shape) -> None:
+        """Gives the fields the row's true speaker, its facts, and the words and links that stood beside its text."""
+        if type(text := fields.get("text")) is not str or shape.exporter is OWN_RECORD:
+            return
+        shape.exporter.describe(row, shown := Shown(text))
+        for place in shape.places["text"]:
+            if type(pieces := at(row, place.partition(".*.text")[0])) is list:
+                shown.add({"pieces": pieces}, _TARGETS_OF_PIECES)
+        shown.add(row, _TARGETS_BESIDE)
+        fields["text"] = text = shown.whole_text()
+        fields |= self._shown_facts(shown)
+        if shown.speaker and "user" not in self._mapped:
+            user, nick = map(_scalar, shown.speaker)
+            fields |= {"user": user} | ({"nick": nick} if nick and "nick" not in self._mapped else {})
+        if (not text and not is_presence(fields.get("kind"))) or (
+            shape.exporter is NO_EXPORTER and "text" not in self._mapped
+        ):
+            shown.remarks += self._unread_words(text, row, shape)
+        for remark, noun in shown.remarks:
+            self._converter.remarks.count(self._converter.source, remark, noun)
+
+    def _unread_words(self, text: str, row: Object, shape: Shape) -> list[tuple[str, str]]:
+        """Nothing says whether people saw the words in a field that no known program declares, so it is only named."""
+        for path, words in self._words_in(row, _DEEPEST_NAMED):
+            if new_to(text, [words]):
+                joining, which = "+".join([*shape.places["text"], path]), "" if text else " with no text"
+                return [(f'warning: FILES: COUNT{which} had words in "{path}"; --map text={joining} reads them', "row")]
+        return []
+
+    def _words_in(self, value: object, depth: int) -> Iterator[tuple[str, str]]:
+        """Each with its path. The whole messages in an array are named as such."""
+        items = [("*", each) for each in value if not self.is_chat(each)] if type(value) is list else []
+        for key, inner in value.items() if type(value) is dict else items:
+            if key in _WORDS and type(inner) is str:
+                yield key, inner
+            elif depth and type(inner) in (list, dict) and _may_lead_to_words(key):
+                yield from ((f"{key}.{path}", words) for path, words in self._words_in(inner, depth - 1))
 
     def _replies(
-        self, value: dict[str, Any], thread: Fields, depth: int, outer_level: int = 0, wrapped: str = ""
+        self, value: Object, thread: Fields, depth: int, outer_level: int = 0, wrapped: str = ""
     ) -> Iterator[Outcome]:
         """Those in an array that is called replies. Any other messages inside it are named.
 
@@ -147,15 +210,12 @@ class ObjectReader:
                 self.leave_out(f'of "{name:.40}" inside other messages', count)
 
 
-def _no_message(value: dict[str, Any], shape: Shape) -> tuple[str, str] | None:
-    """What kind of row it is instead. Element writes its own error in place of a text that it could not decrypt."""
-    if shape.exporter is not MATRIX or type(value["type"]) is not str:
-        is_notice = any(value.get(key) in kinds for key, kinds in shape.exporter.notices.items())
-    elif value["type"] == "m.room.encrypted" or at(value, "content.msgtype") == "m.bad.encrypted":
-        return "item", "that the exporter could not decrypt"
-    else:
-        is_notice = value["type"] not in ("m.room.message", "m.sticker") or value.get("content") == {}
-    return ("notice", "of joins, leaves and pins") if is_notice else None
+def _no_message(value: Object, shape: Shape) -> tuple[str, str] | None:
+    return why_no_message(_unflattened(value), shape.exporter)
+
+
+def _unflattened(value: Object) -> Object:
+    return nested(value.items()) if "." in "".join(value) else value
 
 
 @functools.lru_cache(MOST_SHAPES)
@@ -173,18 +233,12 @@ def _may_hold_text(item: object) -> bool:
     return type(item) is dict and not item.keys() <= {"id", "user", "ts"}
 
 
-def _paths_to_words(value: object, depth: int) -> Iterator[str]:
-    members = value.items() if type(value) is dict else [("*", each) for each in value] if type(value) is list else ()
-    for key, inner in members:
-        if key in _WORDS and type(inner) is str and inner.strip():
-            yield key
-        elif (
-            depth and key.replace("*", "_").isidentifier() and not (may_hold_replies(key) or _OTHERS_WORDS.search(key))
-        ):
-            yield from (f"{key}.{path}" for path in _paths_to_words(inner, depth - 1))
+@functools.lru_cache(MOST_SHAPES)
+def _may_lead_to_words(key: str) -> bool:
+    return key.replace("*", "_").isidentifier() and not (may_hold_replies(key) or _OTHERS_WORDS.search(key))
 
 
-def _field(name: str, value: dict[str, Any], places: tuple[str, ...]) -> object:
+def _field(name: str, value: Object, places: tuple[str, ...]) -> object:
     if len(places) == 1:
         return _flat_text(at(value, places[0]), "") if name == "text" else _scalar(at(value, places[0]))
     parts = [_flat_text(at(value, place), " ") for place in places]

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 
 from shoal.records.folding import fold
-from shoal.records.readers.layout import FIELDS, Layout, Shape, plain
+from shoal.records.readers.layout import FACTS, FIELDS, Layout, Shape, plain
 from shoal.runtime.terminal import counted
 
 OnNote = Callable[[str], object]
@@ -24,7 +24,7 @@ class Remarks:
         self.on_note = on_note
         self._counts = defaultdict[tuple[str, str], Counter[str]](Counter)
         self._readings, self._rooms, self._rooms_named = set[str](), dict[str, str](), 0
-        self._is_found = dict[str, bool]()  # in any row, for each name that --map joins
+        self._is_found = dict[str, bool]()  # in any row, for each name that --map joins or gives a fact
         self._user_ids, self._spellings = set[str](), dict[str, str]()
 
     def count(self, source: str, remark: str, noun: str = "row", count: int = 1) -> None:
@@ -33,8 +33,9 @@ class Remarks:
 
     def reading(self, source: str, shape: Shape, layout: Layout) -> None:
         """Says which columns were taken for which fields, where the user did not."""
-        taken = {each: "+".join(names) for each, names in shape.places.items() if each in FIELDS}
-        for path in (path for path in layout.paths if path not in layout.names.values()):
+        taken = {each: "+".join(names) for each, names in (shape.places | shape.facts).items() if each in FIELDS}
+        required = [name for each, name in layout.names.items() if each not in FACTS]
+        for path in (path for path in layout.paths if path not in required):
             self._is_found[path] = self._is_found.get(path) or plain(path) in plain("".join(taken.values()))
         others = (each for each, name in taken.items() if each not in layout.names and plain(name) != plain(each))
         columns = ", ".join(f"{each} from {taken[each]}" for each in others)
@@ -50,7 +51,7 @@ class Remarks:
         if user not in self._user_ids and len(self._user_ids) < MOST_USERS_COMPARED:
             self._user_ids.add(user)
             if self._spellings.setdefault(fold(user), user) != user:
-                remark = "warning: FILES: read COUNT as the same person as an id that differs only in case"
+                remark = "warning: FILES: without --exact-ids, Shoal takes COUNT for an id that differs only in case"
                 self.count(source, remark, "user id")
 
     def sum_up(self) -> None:
@@ -67,5 +68,5 @@ class Remarks:
             )
         self._counts.clear()
         if unfound := [path for path, is_found in self._is_found.items() if not is_found]:
-            self.on_note(f"warning: no row so far has {' or '.join(unfound)}, which --map joins")
+            self.on_note(f"warning: no row so far has {' or '.join(unfound)}, which --map names")
             self._is_found.update(dict.fromkeys(unfound, True))

@@ -7,9 +7,10 @@ from decimal import Decimal
 import msgspec
 import xxhash
 
-from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, LONGEST_LINE_BYTES, NOT_UTF8
+from shoal.records.parse import HALF_A_PAIR, LINE_TOO_LONG, NOT_UTF8
 from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.dates import Dates, Undecided, refuse_rounded
+from shoal.records.readers.facts import is_presence
 from shoal.records.readers.joining import joined_time
 from shoal.records.readers.layout import PADDING, Fields, Layout, Outcome, Shape, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
@@ -17,7 +18,7 @@ from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
 from shoal.records.readers.repeats import Repeats
 from shoal.records.readers.waiting import HeldBack
-from shoal.records.receipt import RejectedLine
+from shoal.records.receipt import LONGEST_LINE_BYTES, RejectedLine
 from shoal.records.times import epoch_seconds
 
 Row = tuple[int, Outcome | bytes]  # its number in the file; bytes are a line that needs no change
@@ -31,6 +32,9 @@ _NAMES = ("id", "user", "same_as", "room", "relay", "nick")
 _WHOLE = re.compile(r"[0-9]+\.0+")
 _AT_MIDNIGHT = (
     "warning: FILES: read a date with no time of day as midnight (COUNT); --map ts=DATE+TIME joins two columns"
+)
+_NOT_CREATED = (
+    'FILES: ignored "created" in COUNT, since it is no time or has two readings; ISO 8601 or --day-order settles it'
 )
 _encode = msgspec.json.Encoder(decimal_format="number").encode
 
@@ -58,6 +62,7 @@ class Converter:
         self._room_name = None if layout.names_room else room_name_in(source)
         self._overlaps, self._repeats = overlaps, repeats or Repeats()
         self._dates, self._undecided = Dates(layout.day_order), HeldBack[Row]()
+        self._dates_created = Dates(layout.day_order)
         self._whole_dates = 0  # the sum of the joined times' evidence
         self._shapes, self._has_user_ids, self._has_whole_dates = set[Shape](), False, False
 
@@ -116,6 +121,8 @@ class Converter:
         if "ts" in fields:
             fields["ts"] = self._time(fields, last)
             fields.pop(_WAITED, None)
+        if "created" in fields:
+            fields["created"] = self._created(str(fields["created"]))
         for name in _NAMES:
             if type(value := fields.get(name)) is str:
                 fields[name] = value.strip(PADDING)
@@ -124,7 +131,9 @@ class Converter:
         if self._has_user_ids and type(user := fields.get("user")) is str:
             self.remarks.user_id(self.source, user)
         is_nested = fields.pop(NESTED, False)
-        if not fields.get("same_as") and "text" in fields:
+        if is_join_or_part := not fields.get("text") and is_presence(fields.get("kind")):
+            fields.pop("text", None)
+        if not fields.get("same_as") and ("text" in fields or is_join_or_part):
             if fields.get("room") is None or (fields["room"] == "" and self.layout.names_room):
                 fields["room"] = self.room
                 if self._room_name:
@@ -147,15 +156,22 @@ class Converter:
             self.remarks.count(self.source, _AT_MIDNIGHT)
         return time
 
+    def _created(self, written: str) -> float | None:
+        try:
+            return epoch_seconds(self._dates_created.time_in(written, is_at_end=True))
+        except ValueError:
+            self.remarks.count(self.source, _NOT_CREATED)
+            return None
+
     def _with_made_id(self, number: int, fields: Fields, is_nested: bool) -> bytes:
         """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
-        ts = epoch_seconds(str(fields.get("ts")))
-        digest = xxhash.xxh3_64_intdigest(_encode([ts, *(str(fields.get(name)) for name in ("room", "user", "text"))]))
+        ts, text = epoch_seconds(str(fields.get("ts"))), str(fields.get("text", fields.get("kind")))
+        digest = xxhash.xxh3_64_intdigest(_encode([ts, str(fields.get("room")), str(fields.get("user")), text]))
         witness = f"nested {fields.get('relay')}" if is_nested else str(fields.get("relay"))
         fields["id"] = made_id(digest, self._repeats.count(digest, witness, ts))
         line = _encode(fields) + b"\n"
-        if self._overlaps and not fields.get("room") and not fields.get("relay"):
-            self._overlaps.note(self.source, number, digest, ts, str(fields["text"]), line)
+        if self._overlaps and "text" in fields and not fields.get("room") and not fields.get("relay"):
+            self._overlaps.note(self.source, number, digest, ts, text, line)
         return line
 
 

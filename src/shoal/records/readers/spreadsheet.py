@@ -16,11 +16,14 @@ from itertools import islice
 from shoal.records.parse import LONGEST_TEXT
 from shoal.records.readers.chunk import BadFile, Chunk, NoMessages
 from shoal.records.readers.dates import is_time
+from shoal.records.readers.exporters.known import NO_EXPORTER, NOTICE_MARKS, OWN_RECORD, why_no_message
+from shoal.records.readers.facts import facts_in
 from shoal.records.readers.joining import joined, joined_time
-from shoal.records.readers.layout import PADDING, TIME_NAMES, Fields, Layout, Outcome, plain
+from shoal.records.readers.layout import PADDING, TIME_NAMES, Fields, Layout, Outcome, as_documented, plain
 from shoal.records.readers.objects import ObjectReader
 from shoal.records.readers.quoting import Quoting
 from shoal.records.readers.rows import Converter, Row, name_cell
+from shoal.records.readers.values import nested
 
 LONGEST_ROW = 16 << 20  # characters; a quote that is not closed by then is a stray one
 _DELIMITERS = ",;\t|"
@@ -56,6 +59,9 @@ class _Header:
         inner = [path for path in layout.paths if path not in self.names and path.split(".")[0] in self.names]
         self.shape = layout.shape(names := self.names + inner, is_table=True)
         self.holds_json = bool(inner or "record" in self.shape.places)  # in a cell that --map reaches into
+        self.is_known = self.shape.exporter not in (NO_EXPORTER, OWN_RECORD)
+        self.documented = list(map(as_documented, self.names))
+        self.has_marks = self.is_known or any(name in self.documented for name in NOTICE_MARKS)
         self.columns = {field: list(map(names.index, places)) for field, places in self.shape.places.items()}
         self._names_a_time = _time_name(layout.names.get("ts", "")).search
 
@@ -328,19 +334,26 @@ class TableReader:
             return [f"the row has {len(cells)} cells and the header {width}; quote any cell with a delimiter in it"]
         if header.holds_json and any(map(str.strip, cells)):
             return self._objects.outcomes(dict(zip(header.names, cells, strict=False)))
+        row = nested(zip(header.documented, cells, strict=False)) if header.has_marks else {}
+        kind = why_no_message(row, header.shape.exporter) if row else None
         fields: Fields = {}
         for field, columns in header.columns.items():
             if columns[0] < len(cells):
                 cell = cells[columns[0]] if len(columns) == 1 else header.cell(cells, field)
                 fields[field] = cell if field == "text" else cell.strip(PADDING)
-        if not any(map(str.strip, fields.values())):
+        if not kind and not any(map(str.strip, fields.values())):
             if any(map(str.strip, cells)):
                 self._converter.leave_out("with nothing in the columns that are read", noun="row")
             return []
         if len(times := header.columns["ts"]) > 1 and "ts" in fields:
             fields["ts"] = tuple(cells[column] for column in times if column < len(cells))
-        outcome = header.shape.outcome(fields)
-        return [outcome if isinstance(outcome, str) else _typed(outcome)]
+        if header.shape.facts:
+            by_name = dict(zip(header.names, cells, strict=False))
+            fields |= facts_in(header.shape, by_name.get, self._layout.names, is_table=True)
+        if header.is_known and not kind:
+            self._objects.complete(fields, row, header.shape)
+        found = self._objects.of_notice(fields, row, header.shape, kind) if kind else [fields]
+        return [each if isinstance(each, str) else _typed(each) for each in map(header.shape.outcome, found)]
 
 
 def _typed(fields: Fields) -> Outcome:
@@ -354,6 +367,6 @@ def _typed(fields: Fields) -> Outcome:
             return f'"same_as" {word} may be a name or no value; send this row as JSON'
         del fields["same_as"]
     for field in ("id", "user", "same_as", "room", "relay"):
-        if fields.get(field, "")[:1].isdigit():
-            fields[field] = name_cell(field, fields[field])
+        if str(fields.get(field, ""))[:1].isdigit():
+            fields[field] = name_cell(field, str(fields[field]))
     return fields

@@ -11,9 +11,10 @@ from itertools import repeat
 from typing import Any
 
 from shoal.records.readers.jsontext import DEEPEST, NotJson, Streamed, kept
-from shoal.records.readers.layout import PADDING, at, plain
+from shoal.records.readers.layout import PADDING, plain
 from shoal.records.readers.objects import HELD_BY_KEY, ObjectReader
 from shoal.records.readers.rows import Converter, Row
+from shoal.records.readers.values import at
 from shoal.records.readers.waiting import HeldBack
 
 _ANSWERS = ("data", "items", "records", "rows", "results")  # of an API; no thread keeps its replies so

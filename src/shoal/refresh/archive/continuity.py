@@ -2,11 +2,11 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from shoal.detector.findings import Group
-from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
+from shoal.identity.names import SAME_EVENT_S, SHOWN_S, former_holder, founding_name, held_until
 from shoal.refresh.result import Result
 
 MOST_NAMES_NOTED = 3
@@ -39,41 +39,59 @@ class Continuity:
 
     def __init__(self, groups: Iterable[Group], held_since: Mapping[str, float], end: int) -> None:
         self._since, self._holders = held_since, defaultdict[str, list[str]](list)
-        self._members, self._end = {name for group in groups for name in group.members}, end
-        for member in sorted({*filter(_may_be_former, self._members), *self._since}):
+        self._members, self._end = set[str]().union(*(group.members for group in groups)), end
+        for member in sorted({*maybe_former(self._members), *self._since}):
             self._holders[founding_name(member)].append(member)
 
     @classmethod
     def of(cls, result: Result) -> "Continuity":
         return cls(result.groups, result.held_since, result.end)
 
-    def doubtful(self, names: Iterable[str]) -> list[str]:
+    def doubtful(self, names: Mapping[str, int]) -> set[str]:
         """Those of an earlier range's names that the result may not use for the same people."""
-        return [name for name in names if name in self._holders or _may_be_former(name)]
+        return {*names.keys() & self._holders.keys(), *maybe_former(names)}
+
+    def is_plain(self, name: str) -> bool:
+        """Whether it has had one holder, as far as the result and the name itself show."""
+        return name not in self._holders and not name.endswith(")")
 
     def turns(self, name: str, note: NameNote) -> list[float]:
         """The times that `name_now` compares a range's end with. Ranges that end between the same two get one name."""
-        holders = self._holders.get(founding_name(name), ())
-        taken = (self._since[each] for each in (*holders, *note.names) if each in self._since)
+        holders = [each for own in (founding_name(name), *note.names) for each in self._holders.get(own, ())]
+        taken = (self._since[each] for each in holders if each in self._since)
         return [note.since, *taken, *(until + SHOWN_S for each in holders if (until := held_until(each)))]
 
-    def name_now(self, name: str, end: int, note: NameNote) -> str:
-        """What the result calls the person who was shown under this name in the range that ended then."""
-        founding, until = founding_name(name), held_until(name)
-        if until and name in self._members:
+    def name_now(self, name: str, end: int, note: NameNote, taken: Mapping[str, float] | None = None) -> str:
+        """What the result calls the person who was shown under this name in the range that ended then.
+
+        `taken` has the last freeing of each other name before it became theirs, if those are known. Whoever has had
+        such a name since a later freeing is then a stranger.
+        """
+        if held_until(name) and name in self._members:
             return name
         if self._end <= note.since < end:
             return f"{name} (later)"  # nobody in this range had the name yet, and no result shows this one
+        if member := self._holder(name, end):
+            return member
+        for other in note.names:  # the alias that tied it to the shown name has expired
+            freed = math.inf if taken is None else taken.get(other, 0.0) + SAME_EVENT_S
+            if (member := self._holder(other, end)) and self._since.get(member, 0.0) <= freed:
+                return member
+        if name not in self._since:
+            return name
+        absent = former_holder(name, self._since[name])
+        return f"{name} (earlier)" if absent in self._members else absent  # a holder in between has that label
+
+    def _holder(self, name: str, end: int) -> str | None:
+        founding, until = founding_name(name), held_until(name)
         for member in dict.fromkeys((*self._holders.get(founding, ()), *{founding} & self._members)):
             has_it_again = not until or member != founding or self._end <= until + SHOWN_S or member in self._since
             since, last = self._since.get(member, -math.inf), (held_until(member) or math.inf) + SHOWN_S
             if has_it_again and since < (until or end) <= last:
                 return member
-        for other in note.names:  # the alias that tied it to the shown name has expired
-            if other in self._members and self._since.get(other, -math.inf) < end:
-                return other
-        return former_holder(name, self._since[name]) if name in self._since else name
+        return None
 
 
-def _may_be_former(name: str) -> bool:
-    return name.endswith(")")
+def maybe_former(names: Collection[str]) -> list[str]:
+    """Most groups have none, which one search shows sooner than a look at each of a great raid's names."""
+    return [name for name in names if name.endswith(")")] if ")" in "".join(names) else []

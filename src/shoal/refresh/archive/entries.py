@@ -4,7 +4,8 @@ from typing import Literal
 
 import msgspec
 
-from shoal.refresh.archive.head import FIRST_LONG, ClockFindings, VersionNumbers, is_long
+from shoal.refresh.archive.head import ClockFindings, VersionNumbers
+from shoal.refresh.result import FIRST_LONG, is_long
 from shoal.windows.seal.seals import Stored
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy

@@ -89,10 +89,12 @@ def result_without(
     return replace(
         result,
         groups=[group for group in groups if group.members],
+        surges=[rest for each in result.surges if (rest := each.only(stays)).members],
         other_names={name: others for name, others in result.other_names.items() if stays(name)},
         nicks={name: nicks for name, nicks in result.nicks.items() if stays(name)},
         names_among_nicks={name: both for name, both in (result.names_among_nicks or {}).items() if stays(name)}
         or msgspec.UNSET,
+        sent_as=result.sent_as and {name: ids for name, ids in result.sent_as.items() if stays(name)},
         held_since={name: since for name, since in result.held_since.items() if stays(name)},
         tracking={
             id: replace(track, joined=list(filter(stays, track.joined)), left=left(track))

@@ -1,7 +1,7 @@
 """When the names that results, cases and the allowlist have were freed. Aliases expire long before those do.
 
-The lead reads the first entry for each result. From format level 5, names that do not fit there move to one of many
-shards, by their hashes, and only the shards of the names in question are read.
+The lead reads the first entry for each result. Names that do not fit there move to one of many shards, by their
+hashes, and only the shards of the names in question are read.
 """
 
 from collections.abc import Iterable, Mapping, Sequence, Set
@@ -20,7 +20,7 @@ from shoal.runtime.tasks import together
 FREED = "freed"
 MOST_BYTES = 500_000  # of one entry
 MOST_TIMES, MOST_TIMES_IN_A_SHARD = 64, 8_192  # for one name, the newest
-SHARDS, SHARDS_LEVEL = 1024, 5
+SHARDS = 1024
 SHARDS_AT_ONCE = 64
 
 Freeings = dict[int, list[float]]

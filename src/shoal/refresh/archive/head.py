@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER, Clocks, blaming, is_named
 from shoal.identity.twins import TwinLink, TwinLinks
+from shoal.runtime.network import RetryLater
 from shoal.windows.settings import Window
 
 # With these, the head fits in one write to the ledger, whatever has failed.
@@ -20,13 +21,6 @@ MOST_FAILED = 128
 MOST_UNREAD = 256
 
 DEEP_EVERY_S = 900  # a deep search for twins reads the keys of all that is retained, however few slots it is for
-
-FIRST_LONG = 100_000_000_001
-"""Long results are numbered from here, far above any period's version. So a number alone says which result it is."""
-
-
-def is_long(version: int) -> bool:
-    return version >= FIRST_LONG
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -51,6 +45,7 @@ class VersionNumbers(msgspec.Struct, frozen=True, kw_only=True):
     """Which versions there are. `done` is the newest published range, and `latest` its newest version.
 
     `skipped` has the first and last of each run of numbers that a restore has passed over.
+    A recovery may have lost later versions than those up to `outdated`, so none of those is shown as the latest.
     """
 
     version: int = 0
@@ -58,6 +53,16 @@ class VersionNumbers(msgspec.Struct, frozen=True, kw_only=True):
     latest: int = 0
     done: int = 0
     skipped: tuple[tuple[int, int], ...] = ()
+    outdated: int = 0
+
+    @property
+    def is_latest_in_doubt(self) -> bool:
+        return 0 < self.latest <= self.outdated
+
+    def require_latest(self) -> int:
+        if self.is_latest_in_doubt:
+            raise RetryLater("the cluster has been recovered, and has yet to publish a result since; ask for a version")
+        return self.latest
 
     def number_after(self, version: int) -> int:
         return next((last for first, last in self.skipped if first <= version + 1 <= last), version) + 1
@@ -142,7 +147,7 @@ class ReviewProgress(ReissueQueue, frozen=True, kw_only=True):
     Of those that do not fit in that list, `unsealed_slots` has the first and the last slot. `held_since` is when the
     floor began to wait for something that could not be read or analysed.
 
-    Release 0.1.0 passed over some late records, so the windows from `rechecked` up to `reviewed` are looked at again.
+    The windows from `rechecked` up to `reviewed` are looked at again, since a head without it may have missed some.
     """
 
     reviewed: int = 0
@@ -156,13 +161,13 @@ class ReviewProgress(ReissueQueue, frozen=True, kw_only=True):
 class ClockFindings(ReviewProgress, frozen=True, kw_only=True):
     """`clocks` is the table of wrong clocks that every range and query goes by.
 
-    Releases up to 0.3.0 keep none, so unless the head `has_clocks`, the retained ranges are made again to measure them.
+    Unless the head `has_clocks`, the retained ranges are made again to measure them.
     `remeasured` names a range each time that it has changed the table since the last review.
 
     `links` say where the copies are that lie over a horizon apart. From `unsearched` on, some lane has yet to look.
     Searches have lacked the `unread` windows, which may have twins of any message from `doubted_from` on.
     A deep search is `owed` for the windows between those times. The others' twins are linked if they are
-    `searched_apart_s` apart, which release 0.5.0 leaves at 0.
+    `searched_apart_s` apart, which is 0 until a search has noted it.
     """
 
     clocks: Clocks = ()

@@ -6,10 +6,9 @@ from msgspec.structs import replace
 
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import LONG_HEAD, LongHead, pointer_key
-from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.series import Replaced, Series
+from shoal.refresh.result import FIRST_LONG
 from shoal.windows.calendar import Calendar
-from shoal.windows.settings import LONG_LEVEL
 
 
 class LongSeries(Series[LongHead]):
@@ -25,7 +24,7 @@ class LongSeries(Series[LongHead]):
 
     async def fence(self) -> None:
         """No long result that was begun before this can be published after it."""
-        while self._calendar.page.level >= LONG_LEVEL:
+        while True:
             with contextlib.suppress(Replaced):
                 await self.advance(head := await self.fresh_head(), replace(head, term=head.term + 1))
                 return

@@ -1,4 +1,4 @@
-"""Reads what versions pass on to each other. Until an upgrade from release 0.4.0 is finished, that has the groups."""
+"""Reads what versions pass on to each other. Until there are group records, that has the groups."""
 
 import asyncio
 import logging

@@ -16,7 +16,7 @@ IDS_AN_ENTRY = 2_048
 class Restored(msgspec.Struct):
     """The id that took the place of each stop-gap id, as found by those who built on one version.
 
-    Unless it `is_checked`, some may be of groups that release 0.5.0 took for one because a long result pooled them.
+    Unless it `is_checked`, some may be of groups that were taken for one because a long result pooled them.
     An entry that parts those leads each to itself. It says which records are still `to_refile`, and up to which
     version each id was that of its own people.
     """

@@ -1,6 +1,6 @@
 """The members of groups that have had a verdict, so that such a group is known after any absence.
 
-They are in the ledger. From format level 5 they stay there only until they have been filed in the group's record.
+They stay in the ledger only until they have been filed in the group's record.
 """
 
 import asyncio
@@ -18,14 +18,12 @@ from shoal.refresh.archive.continuity import NameNote, notes_on
 from shoal.refresh.archive.erasing import known_without
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.tracking import Appearance, Known
-from shoal.refresh.groups.files import RECORDS_LEVEL
-from shoal.refresh.groups.markers import STAMP
 from shoal.refresh.result import Result
 from shoal.runtime.tasks import keep_trying
-from shoal.windows.calendar import Calendar
 from shoal.windows.erasures import Erased
 
 RULED = "ruled/"
+STAMP = "ruled"  # it changes with these entries and with every decision, which wakes the node that files them
 MOST_MEMBER_BYTES = 100_000  # of a larger group, an even sample is enough to know it by
 
 
@@ -43,8 +41,8 @@ def _last_of(known: Known) -> Known:
 class RuledGroups:
     """Every change also writes the stamp, so a reader needs one call to know that its copy is current."""
 
-    def __init__(self, ledger: Ledger, calendar: Calendar, restored: RestoredIds) -> None:
-        self._ledger, self._calendar, self._restored = ledger, calendar, restored
+    def __init__(self, ledger: Ledger, restored: RestoredIds) -> None:
+        self._ledger, self._restored = ledger, restored
         self._revision, self._known = 0, dict[str, Known]()
 
     async def read(self) -> list[Known]:
@@ -92,9 +90,8 @@ class RuledGroups:
             await self._write(new, is_ruling=False)
 
     async def _write(self, new: Known, *, is_ruling: bool) -> None:
-        key = RULED + new.id
-        if self._calendar.page.level >= RECORDS_LEVEL:  # so that dropping one that is filed never loses a later one
-            key += "/" + xxhash.xxh32_hexdigest(msgspec.json.encode(new))
+        digest = xxhash.xxh32_hexdigest(msgspec.json.encode(new))
+        key = f"{RULED}{new.id}/{digest}"  # so that dropping one that is filed never loses a later one
         while (entry := await self._ledger.get(key)) or is_ruling:
             old = entry and msgspec.json.decode(entry.value, type=Known)
             new = replace(new, first_seen=min(old.first_seen, new.first_seen)) if old else new

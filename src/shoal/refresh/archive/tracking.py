@@ -16,8 +16,7 @@ from msgspec.structs import replace
 from shoal.detector.findings import Group
 from shoal.records.keywords import keyword_hash
 from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote
-from shoal.refresh.archive.head import is_long
-from shoal.refresh.result import Track
+from shoal.refresh.result import Track, is_long
 
 MOST_APPEARANCES = 32
 MOST_NAMES, MOST_DORMANT = 50_000, 2_000  # in what a version passes on, while there are no group records
@@ -36,9 +35,10 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Bit i of a member's number says that they were in `appearances[i]`. Those are in no order.
 
     Several are kept because an old range may be reissued after newer ones, and is compared with the range before it.
-    One that `is_part` was ruled on inside some rooms. Release 0.3.0 did not say, and left such a one no keywords.
+    One that `is_part` was ruled on inside some rooms. An old entry shows that only by having no keywords.
     One that was ruled on in a query got its id from the versions up to `ids_from`. `ruled_at` is the end of the
-    newest range in which it was ruled on.
+    newest range in which it was ruled on. `keywords` are its latest. `former_keywords` are those of its earlier
+    ranges, each by the end of the first range that had about those words.
     """
 
     id: str
@@ -50,6 +50,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     notes: dict[str, NameNote] = {}
     ids_from: int | None = None
     ruled_at: int = 0
+    former_keywords: dict[int, list[str]] = {}
 
     @property
     def needs_same_members(self) -> bool:
@@ -74,6 +75,9 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def roster(self, appearance: Appearance) -> set[str]:
         bit = 1 << self.appearances.index(appearance)
         return {name for name, bits in self.members.items() if bits & bit}
+
+    def keywords_in(self, end: int) -> list[str]:
+        return self._by_range().get(end, self.keywords)
 
     def has_had_just(self, members: Sequence[str]) -> bool:
         shared = reduce(and_, (self.members.get(name, 0) for name in members))
@@ -104,7 +108,8 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return sorted((each, 1 << place) for place, each in enumerate(self.appearances))
 
     def as_group(self, appearance: Appearance) -> Group:
-        return Group(id=self.id, members=sorted(self.roster(appearance)), keywords=self.keywords, rooms=[], score=0)
+        members, keywords = sorted(self.roster(appearance)), self.keywords_in(appearance.end)
+        return Group(id=self.id, members=members, keywords=keywords, rooms=[], score=0)
 
     def last_of(self) -> "Known":
         """With only its last members, less any guests, which is how a ruled group outlasts its versions."""
@@ -159,7 +164,23 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         members = {name: moved[bits] for name, bits in self.members.items() if moved[bits]}
         notes = {name: note for name, note in self.notes.items() if name in members}
         first_seen = min([self.first_seen, *(each.end for each in kept)])
-        return Known(self.id, first_seen, self.keywords, kept, members, notes=notes, ruled_at=self.ruled_at)
+        known = Known(self.id, first_seen, self.keywords, kept, members, notes=notes, ruled_at=self.ruled_at)
+        said = self._by_range()
+        return known._saying({each.end: said[each.end] for each in kept})
+
+    def _by_range(self) -> dict[int, list[str]]:
+        by_end, words = dict[int, list[str]](), self.keywords
+        for end in sorted(self.ends):
+            by_end[end] = words = self.former_keywords.get(end, words)
+        return by_end | dict.fromkeys(list(by_end)[-1:], self.keywords)
+
+    def _saying(self, by_end: Mapping[int, list[str]]) -> "Known":
+        """With these keywords in its ranges. Words vary a little from range to range, which is not worth keeping."""
+        in_order, former, last = sorted(by_end.items()), dict[int, list[str]](), None
+        for end, words in in_order[:-1]:
+            if last is None or 4 * len(last.intersection(words)) < 3 * max(len(words), len(last)):
+                former[end], last = words, set(words)
+        return replace(self, keywords=in_order[-1][1] if in_order else self.keywords, former_keywords=former)
 
     def recalling(self, then: "Known", end: int) -> "Known":
         """With the appearances at and before this range that an earlier version knew, if they have been dropped."""
@@ -185,15 +206,16 @@ class Known(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         members |= {name: members.get(name, 0) | bit for name in group.members}
         new = {name: notes[name] for name in notes.keys() & group.members}
         noted = self.notes | new if now.end >= max(ends, default=0) else new | self.notes
+        said = {end: words for end, words in self._by_range().items() if [end] != ends[place : place + 1]}
         return Known(
             self.id,
             min(self.first_seen, now.end),
-            group.keywords if now.end >= max(ends, default=0) else self.keywords,
+            self.keywords,
             [*self.appearances[:place], now, *self.appearances[place + 1 :]],
             members,
             notes={name: noted[name] for name in sorted(noted) if name in members},
             ruled_at=self.ruled_at,
-        )
+        )._saying(said | {now.end: group.said})
 
 
 def _count(alike: Mapping[int, int], one: int, other: int = -1) -> int:
@@ -251,7 +273,7 @@ def matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> list[I
 def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Iterator[IdMatch]:
     """Keywords alone never match: a verdict follows the id, and must not pass to strangers who use the same words.
 
-    Nor does a group match by its `guests` alone.
+    Nor does a group match by its `guests` alone. A reissue is also compared with the words of its own time.
     """
     places: dict[str, tuple[int, ...]] = {}
     for place, group in enumerate(groups):
@@ -261,13 +283,15 @@ def _matches(known: Sequence[Known], groups: Sequence[Group], end: int) -> Itera
         shared = Counter(chain.from_iterable(filter(None, map(places.get, old.members))))
         if not shared:
             continue
-        roster, said = old.roster(nearest := old.nearest(end)), set(map(keyword_hash, old.keywords))
+        roster = old.roster(nearest := old.nearest(end))
+        wordings = [set(map(keyword_hash, each)) for each in (old.keywords_in(nearest.end), old.keywords)]
         guests = cache(partial(old.guests, end))
         for place, ever in shared.items():
             group = groups[place]
             likeness = 2 * len(roster.intersection(group.members)) / (len(roster) + len(group.members))
-            words = len(said.intersection(map(keyword_hash, group.keywords)))
-            same_words = 2 * words >= max(min(len(old.keywords), len(group.keywords)), 1)
+            now = set(map(keyword_hash, group.said))
+            words = max(len(said & now) for said in wordings)
+            same_words = any(2 * len(said & now) >= max(min(len(said), len(now)), 1) for said in wordings)
             is_alike = likeness >= 0.5 or (same_words and 2 * ever >= min(len(roster), len(group.members)))
             if likeness < 1 and is_alike and (old.members.keys() & group.members) <= guests():
                 continue
@@ -341,6 +365,8 @@ def published_meanwhile(ruled: Sequence[Known], known: Sequence[Known], since_ve
     for orphan in orphans:
         born = (each for each in known if orphan.last_seen <= each.first_seen == min(each.appearances).end)
         newcomers = [each for each in born if min(each.appearances).version > max(since_version, orphan.ids_from or 0)]
+        own = orphan.members.keys()  # a query's pool has an id of its own, which no part of it takes over
+        newcomers = [each for each in newcomers if 3 * len(own & each.members.keys()) >= 2 * len(own)]
         found = as_first_seen(newcomers, [orphan], orphan.last_seen)
         pairs += [(orphan.id, id) for id in found if found[id] == orphan.id]
     return dict(pairs)

@@ -10,14 +10,14 @@ import zstandard
 from shoal.ledger.interface import Ledger
 from shoal.refresh.archive.entries import HEAD, Head, Pointer, Published, pointer_key, range_key
 from shoal.refresh.archive.freed import Freeings, freeings_of
-from shoal.refresh.archive.head import VersionNumbers, is_long
+from shoal.refresh.archive.head import VersionNumbers
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.archive.restored import RestoredIds
 from shoal.refresh.archive.ruled import RuledGroups
 from shoal.refresh.archive.series import Series
 from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.groups.store import GroupStore
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, is_long
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import Once, or_none, together
 from shoal.windows.calendar import Calendar, Outage
@@ -52,7 +52,7 @@ class Archive(Series[Head]):
         self._name, self._calendar = name, calendar
         self._network, self._objects = network, objects
         self.long, self.restored = LongSeries(calendar, ledger), RestoredIds(ledger)
-        self.ruled = RuledGroups(self._ledger, calendar, self.restored)
+        self.ruled = RuledGroups(self._ledger, self.restored)
         self.groups = GroupStore(network, GroupStorage(name, calendar, ledger, network, objects), self.long)
         self._cache = OrderedDict[tuple[int, int], Published]()  # by version, and the erasure's step
         self._interim = set[int]()  # of those versions
@@ -153,7 +153,7 @@ class Archive(Series[Head]):
 
     async def latest(self, *, long: bool = False) -> Published | None:
         """Read from the ledger every time, so it never goes back. None only if nothing has been published."""
-        version = (await (self.long if long else self).fresh_head()).latest
+        version = (await (self.long if long else self).fresh_head()).require_latest()
         if (published := await self.read(version)) is None and version:
             raise RetryLater(f"version {version} expired while it was being read")
         return published

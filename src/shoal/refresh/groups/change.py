@@ -7,13 +7,13 @@ from collections.abc import Callable, Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.groups.files import BlockFile, GroupFiles, VolumeFile
 from shoal.refresh.groups.hashes import ShortHashes, hashes_of
 from shoal.refresh.groups.index import BLOCK_VERSIONS, IndexBlock, bit_of
 from shoal.refresh.groups.record import GroupRecord
 from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.groups.volume import Volume, bodies_in, rewritten, unpacked
+from shoal.refresh.result import is_long
 from shoal.windows.seal.contents import digest_of
 
 
@@ -22,7 +22,7 @@ class RecordsChange:
 
     def __init__(self, storage: GroupStorage, files: GroupFiles, volumes: list[Volume]) -> None:
         self.files, self.volumes, self.generation = files, volumes, files.generation + 1
-        self._storage, self._made = storage, dict[str, bytes]()
+        self._storage, self._made, self._made_at = storage, dict[str, bytes](), storage.erasure_step
         self._changed, self._purged = dict[str, GroupRecord](), set[str]()
 
     @property
@@ -67,7 +67,8 @@ class RecordsChange:
     async def commit(self) -> bool:
         """False if another change has come first."""
         volumes = await asyncio.to_thread(self._volume_files) if self.changes_records else self.files.volumes
-        return await self._storage.commit(replace(self.files, generation=self.generation, volumes=volumes), self._made)
+        new = replace(self.files, generation=self.generation, volumes=volumes)
+        return await self._storage.commit(new, self._made, self._made_at)
 
     def _volume_files(self) -> tuple[VolumeFile, ...]:
         stored = {id(volume): file for volume, file in zip(self.volumes, self.files.volumes, strict=True)}

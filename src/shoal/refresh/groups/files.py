@@ -5,14 +5,14 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from shoal.refresh.archive.head import VersionNumbers, is_long
+from shoal.refresh.archive.head import VersionNumbers
 from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of
+from shoal.refresh.result import is_long
 from shoal.windows.seal.seals import Stored
 from shoal.windows.store.interface import Copy
 
 GROUPS = "groups"
 VOLUME, INDEX = "groups", "index"
-RECORDS_LEVEL = 5  # a lead of release 0.4.0 would find no groups in the last version's memory
 
 
 class VolumeFile(NamedTuple):
@@ -46,6 +46,9 @@ class Filed(NamedTuple):
     def lacks(self, version: int) -> bool:
         return not self.has_reached(version) or version in self.unread
 
+    def has_all_of(self, other: "Filed") -> bool:
+        return self.through >= other.through and self.long >= other.long and set(self.unread) <= set(other.unread)
+
     def lacking(self, head: VersionNumbers) -> list[int]:
         """Of that head's series."""
         unread = (each for each in self.unread if each >= head.oldest and is_long(each) == is_long(head.oldest))
@@ -55,8 +58,10 @@ class Filed(NamedTuple):
 class GroupFiles(Stored, frozen=True, kw_only=True):
     """Each change has the next `generation`, and `erased_in` is that of the last erasure. Volumes are oldest first.
 
-    Until it `has_verdicts`, any record may lack its verdict. After that, only those with a marker do.
+    Until it `has_verdicts`, the record of a group that has a verdict may be lacking.
     `verdicts_in` is the last generation that changed any. No interim version up to `thinned` is left to be dropped.
+    The records have what the benign rules decided in the versions that are `judged`. The previous release drops that
+    field whenever it writes, as it does those decisions, so they are then filed again.
     """
 
     format: Literal[1] = 1
@@ -64,6 +69,7 @@ class GroupFiles(Stored, frozen=True, kw_only=True):
     erased_in: int = 0
     verdicts_in: int = 0
     filed: Filed = Filed()
+    judged: Filed = Filed()
     thinned: int = 0
     has_verdicts: bool = False
     volumes: tuple[VolumeFile, ...] = ()

@@ -19,11 +19,12 @@ from shoal.refresh.archive.tracking import Known
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.campaigns import BothSeries
 from shoal.refresh.groups.change import RecordsChange
-from shoal.refresh.groups.files import RECORDS_LEVEL, Filed, GroupFiles
+from shoal.refresh.groups.files import Filed, GroupFiles
 from shoal.refresh.groups.folding import Unfiled, sought_by
 from shoal.refresh.groups.hashes import ShortHashes, shortened
 from shoal.refresh.groups.index import place_of_case, terms_in
 from shoal.refresh.groups.record import GroupRecord, RulingSummary
+from shoal.refresh.groups.standing import RuleStanding
 from shoal.refresh.groups.volume import due_in
 from shoal.refresh.result import Result
 from shoal.runtime.network import RetryLater
@@ -52,8 +53,7 @@ class Filing:
 
     @property
     def is_ours(self) -> bool:
-        has_records = bool(self._storage.files) or self._calendar.page.level >= RECORDS_LEVEL
-        return has_records and self._storage.keepers[0] == self._name
+        return self._storage.keepers[0] == self._name
 
     async def run(self) -> None:
         pause_s = FIRST_PAUSE_S
@@ -83,7 +83,7 @@ class Filing:
             await first_done(*(each.after(each.count) for each in signals))
 
     async def has_begun(self) -> bool:
-        """Whether there are records. It makes the first ones, if the upgrade has been finished just now."""
+        """Whether there are records. It makes the first ones, if there are none yet."""
         return bool(self._storage.files or await self._storage.fresh() or await self._begin())
 
     async def catch_up(self) -> None:
@@ -100,6 +100,17 @@ class Filing:
             if rulings or not before.has_verdicts:
                 change.files = replace(change.files, has_verdicts=True, verdicts_in=change.generation)
             change.update(rulings, lambda record: record.with_ruling(rulings[record.id]))
+
+        await self._change(lambda change: asyncio.to_thread(file, change))
+
+    async def file_standings(self, news: Mapping[str, RuleStanding | None], judged: Filed, before: GroupFiles) -> None:
+        """Adds what the rules have decided since the entry `before`, unless the records have lost some since."""
+
+        def file(change: RecordsChange) -> None:
+            files = change.files
+            if files.judged == before.judged and files.filed.has_all_of(judged):
+                change.update(news, lambda record: record.with_standing(news[record.id]))
+                change.files = replace(files, judged=judged)
 
         await self._change(lambda change: asyncio.to_thread(file, change))
 
@@ -129,6 +140,7 @@ class Filing:
             await asyncio.to_thread(folding.add, versions, ruled, head.oldest, head.version)
             change.replace(await asyncio.to_thread(change.find, (), records := folding.records), {})
             change.replace({}, records)
+            change.files = replace(change.files, judged=Filed())
 
         await self._change(refile)
 
@@ -206,9 +218,7 @@ class Filing:
         return False
 
     async def _begin(self) -> GroupFiles | None:
-        """Once the upgrade is finished, makes a record of each group that the versions have been passing on."""
-        if (await self._calendar.refresh()).level < RECORDS_LEVEL:
-            return None
+        """Makes a record of each group that the versions have been passing on for want of records."""
         memory = await self._passing.memory(head := await self._archive.fresh_head())
 
         def record_of(known: Known) -> GroupRecord:
@@ -234,7 +244,13 @@ class Filing:
         if volumes == files.volumes:
             return replace(files, blocks=blocks)
         return replace(
-            files, blocks=blocks, volumes=volumes, filed=Filed(), has_verdicts=False, verdicts_in=files.generation + 1
+            files,
+            blocks=blocks,
+            volumes=volumes,
+            filed=Filed(),
+            judged=Filed(),
+            has_verdicts=False,
+            verdicts_in=files.generation + 1,
         )
 
     async def _file_some(self, change: RecordsChange) -> list[str]:

@@ -5,6 +5,7 @@ Whoever files them and whoever reads ahead of that run this same code, so they c
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +19,7 @@ from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.archive.tracking import FEW_VERSIONS, Appearance, Known, as_first_seen, published_meanwhile
 from shoal.refresh.groups.keys import is_reworded
 from shoal.refresh.groups.record import GroupRecord, GroupSaying, GroupSummary, names_in, with_founding_names
-from shoal.refresh.result import Result
+from shoal.refresh.result import Result, Track
 from shoal.windows.erasures import Erased
 
 
@@ -37,7 +38,8 @@ class Unfiled(NamedTuple):
 def sought_by(results: Iterable[Result], others: Iterable[Known], same: SameGroups) -> tuple[set[str], set[str]]:
     """The names and ids that lead to every record which these may change."""
     groups, others = [group for result in results for group in result.groups], list(others)
-    names = with_founding_names(name for group in groups for name in group.members).union(*map(names_in, others))
+    names = with_founding_names(chain.from_iterable(group.members for group in groups))
+    names.update(*map(names_in, others))
     ids = {*(group.id for group in groups), *(known.id for known in others)}
     return names, {other for id in ids for other in same.ids_of(id)}
 
@@ -93,13 +95,15 @@ class Folding:
         known, summary = old.known.seen(group, now, notes), old.summary
         if end >= summary.last_seen:
             summary = _with_changes(summary, summary.showing(group, result), end)
+            old = old.with_ids(group, result)
         if track:
             known = replace(known, first_seen=min(known.first_seen, track.first_seen))
             if track.status == "returning":
                 summary = replace(summary, returned_at=max(summary.returned_at, end))
             if not old.known.members.keys() >= set(track.joined):
                 summary = replace(summary, grown_at=max(summary.grown_at, end))
-        record, said = replace(old, summary=summary), GroupSaying(*now, tuple(group.keywords), len(group.members))
+        summary = summary.noticing((it, result.read_through) for it in _news(old, summary, group, end, track))
+        record, said = replace(old, summary=summary), GroupSaying(*now, tuple(group.said), len(group.members))
         record = record.having_said_meanwhile(said) if result.interim else record.having_said([said])
         self.records[id] = record.knowing(known)
 
@@ -114,6 +118,7 @@ class Folding:
         is_newer = ruled.last_seen > known.last_seen or not (record.summary.newest_version or adds_nothing)
         if record.summary.newest_version < oldest and is_newer and ruled.outdoes(known):
             known = replace(ruled, first_seen=min(known.first_seen, ruled.first_seen))
+            record = replace(record, sent_as=None)
         self.records[ruled.id] = record.knowing(replace(known, ruled_at=max(record.known.ruled_at, ruled.ruled_at)))
 
     def _reunite(self) -> None:
@@ -145,6 +150,22 @@ class Folding:
     def _rename(self, id: str, current: str) -> None:
         record, own = self.records.pop(id), self.records.get(current)
         self.records[current] = own.joined_by(record) if own else record.knowing(replace(record.known, id=current))
+
+
+def _news(old: GroupRecord, new: GroupSummary, group: Group, end: int, track: Track | None) -> list[str]:
+    """The kinds of change that an appearance has made to a record. A reissue may have members that its range lacked."""
+    before, known = old.summary, old.known
+    if not known.appearances:
+        return ["new"] if not track or track.first_seen >= end else ["returned"] * bool(new.returned_at)
+    sizes = [len(known.roster(each)) for each in known.appearances if each.end == end]
+    has_more = any(size < len(group.members) for size in sizes) and not known.members.keys() >= set(group.members)
+    facts = {
+        "returned": new.returned_at != before.returned_at,
+        "grown": new.grown_at != before.grown_at or has_more,
+        "new_link": not set(new.links) <= set(before.links),
+        "new_script": is_reworded(new.script, before.script),
+    }
+    return [change for change, is_so in facts.items() if is_so]
 
 
 def _with_changes(old: GroupSummary, new: GroupSummary, end: int) -> GroupSummary:

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.arrays.runs import distinct
 from shoal.records.record import stable_hashes
 
 ShortHashes = NDArray[np.uint32]
@@ -16,7 +17,7 @@ def shortened(hashes: Iterable[int]) -> ShortHashes:
 
 def hashes_of(names: Iterable[str]) -> ShortHashes:
     """Sorted, and each once."""
-    return np.unique(stable_hashes(names).astype(np.uint32))
+    return distinct(stable_hashes(names).astype(np.uint32))
 
 
 def are_among(wanted: ShortHashes, among: ShortHashes) -> NDArray[np.bool_]:

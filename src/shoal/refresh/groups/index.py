@@ -7,14 +7,17 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from shoal.arrays.runs import union
 from shoal.records.keywords import keyword_hash
-from shoal.records.record import fold
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.groups.hashes import ShortHashes, hashes_of, places_of, shortened
+from shoal.refresh.groups.keys import terms_finding
 from shoal.refresh.groups.record import names_in, with_founding_names
 from shoal.refresh.result import Result
 
 BLOCK_VERSIONS = 64
+HAS_SITES = keyword_hash("has sites")
+"""A term of each version whose links were also indexed by their sites. Earlier releases indexed only whole links."""
 
 
 def bit_of(version: int) -> int:
@@ -28,20 +31,21 @@ def place_of_case(number: int) -> int:
 
 def names_in_result(result: Result) -> Iterable[str]:
     return chain(
-        *(group.members for group in result.groups),
+        result.members,
         *(track.left for track in result.tracking.values()),
         (each.user for each in result.capped.loudest),
         *(result.held_since, result.other_names, result.nicks),
         *result.other_names.values(),
-        *(map(fold, nicks) for nicks in result.nicks.values()),
+        *(map(result.name_key, nicks) for nicks in result.nicks.values()),
     )
 
 
 def terms_in(result: Result, memory: Memory) -> ShortHashes:
     """The hashes of every name that a version's object has anywhere, of its groups' ids and of their keywords."""
     names = chain(names_in_result(result), (group.id for group in result.groups), *map(names_in, memory.groups))
-    words = shortened(keyword_hash(word) for group in result.groups for word in group.keywords)
-    return np.union1d(hashes_of(with_founding_names(names)), words)
+    said = {word for group in result.groups for word in group.keywords}
+    words = shortened([HAS_SITES, *(keyword_hash(term) for word in said for term in terms_finding(word))])
+    return union(hashes_of(with_founding_names(names)), words)
 
 
 class IndexBlock(msgspec.Struct, array_like=True):

@@ -4,8 +4,9 @@ import re
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from shoal.records.hosts import host_in
+from shoal.records.hosts import enclosing, host_in
 from shoal.records.keywords import keyword_hash
+from shoal.records.link_readings import other_links
 
 LEAST_SCRIPT_WORDS = 3
 # Browsers open an address that is one number. Its keyword is that of any other number, so it is never taken for a site.
@@ -31,6 +32,12 @@ def is_one_script(shared: int, words: int, other_words: int) -> bool:
 
 def is_reworded(script: Collection[int], earlier: Iterable[int]) -> bool:
     return bool(script) and 2 * len(set(script).difference(earlier)) >= len(script)
+
+
+def terms_finding(keyword: str) -> set[str]:
+    """What a look-up finds it by. A link is also found by its site, the links above it and any address in it."""
+    links = {keyword, *other_links(f"http://{keyword}")} if host_in(keyword) else ()
+    return {keyword}.union(links, *map(enclosing, links))
 
 
 def keys_of(keywords: Iterable[str]) -> GroupKeys:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from shoal.refresh.archive.continuity import notes_on
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.archive.head import FIRST_LONG
 from shoal.refresh.archive.memory import Memory
 from shoal.refresh.archive.passing import Passing, as_of_now
 from shoal.refresh.archive.restored import SameGroups
@@ -23,7 +22,7 @@ from shoal.refresh.groups.campaigns import BothSeries
 from shoal.refresh.groups.files import Filed
 from shoal.refresh.groups.folding import Unfiled, sought_by
 from shoal.refresh.groups.record import GroupRecord, GroupSummary
-from shoal.refresh.result import Result
+from shoal.refresh.result import FIRST_LONG, Result
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none, spawn, together
 from shoal.windows.calendar import Calendar

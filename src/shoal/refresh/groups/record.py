@@ -4,16 +4,17 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from shoal.detector.findings import Group
 from shoal.identity.names import founding_name
-from shoal.refresh.archive.continuity import notes_on
+from shoal.refresh.archive.continuity import maybe_former, notes_on
 from shoal.refresh.archive.erasing import known_without
-from shoal.refresh.archive.head import is_long
 from shoal.refresh.archive.tracking import MOST_APPEARANCES, Appearance, Known
 from shoal.refresh.groups.keys import is_reworded, keys_of
-from shoal.refresh.result import Coverage, Result
+from shoal.refresh.groups.standing import RuleStanding, merged
+from shoal.refresh.result import Coverage, Result, is_long
 from shoal.windows.erasures import Erased
 
 NEVER = 1 << 62  # a version
@@ -26,7 +27,7 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     `end` is that of the range that was ruled on, and `inputs` a hash of all else that the comparison went by.
     The `lasting` changes are those of any range since the verdict, each with the end of the last that had it.
-    That number is negative for a long result.
+    That number is negative for a long result. It `is_capped` once it has taken in as many newcomers as it may.
     """
 
     verdict: str
@@ -41,6 +42,7 @@ class RulingSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_new_script: bool = False
     lasting: tuple[tuple[str, int], ...] = ()
     needs_review: bool = False
+    is_capped: bool = False
 
     @property
     def has_changes(self) -> bool:
@@ -70,6 +72,9 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     `newest_version` is always a period's. For a long result it is the one that it expires with, which is `as_of`.
     Only a pool has `parts`, and members `outside_parts`. If it shows a period, `long_version` is any long result
     that has members, links or words under this id which its periods lack.
+
+    Late records bring news of old ranges. So `noticed` has, for each kind of change, the time up to which records had
+    been read by the last result that showed one. `standing` is what the benign rules have decided about the group.
     """
 
     id: str
@@ -97,6 +102,17 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outside_parts: int = 0
     is_in_both_series: bool = False
     long_version: int = 0
+    noticed: tuple[tuple[str, int], ...] = ()
+    standing: RuleStanding | None = None
+    probability: float | None = None
+
+    @property
+    def added_links(self) -> list[str]:
+        return self.standing.added_links if self.standing else []
+
+    @property
+    def said(self) -> tuple[str, ...]:
+        return *self.keywords, *self.links, *self.added_links
 
     @property
     def verdict(self) -> str | None:
@@ -110,11 +126,18 @@ class GroupSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def showing(self, group: Group, result: Result) -> "GroupSummary":
         shown = replace(self, start=result.start, score=group.score, pattern=group.pattern, rooms=tuple(group.rooms))
+        shown = replace(shown, probability=group.probability)
         if result.long:
             track = result.tracking.get(group.id)
             parts, outside = (track.parts, track.outside_parts or 0) if track and track.parts else ([], 0)
             shown = replace(shown, as_of=result.long.as_of, parts=tuple(parts), outside_parts=outside)
         return shown.with_keywords(group.keywords).with_links(sorted(_rare_links(group, result)))
+
+    def noticing(self, changes: Iterable[tuple[str, int]]) -> "GroupSummary":
+        return replace(self, noticed=tuple(dict(sorted((*self.noticed, *changes))).items()))
+
+    def with_standing(self, more: RuleStanding | None) -> "GroupSummary":
+        return replace(self, standing=merged(self.standing, more)) if more else self
 
     def with_keywords(self, keywords: Iterable[str]) -> "GroupSummary":
         return replace(self, keywords=(said := tuple(keywords)), script=tuple(sorted(keys_of(said).script)))
@@ -141,7 +164,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
 
     A group that both periods and long results have shown has a past in each. The `other` is the one that the queue
     does not show. `sayings` are those of its last ranges but the interim ones, oldest first. Those come so often
-    that `interim_sayings` has only the newest with each set of keywords.
+    that `interim_sayings` has only the newest with each set of keywords. `sent_as` is as in the result
+    of its last range, or None if that had none.
     """
 
     known: Known
@@ -150,6 +174,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
     other: "GroupRecord | None" = None
     sayings: tuple[GroupSaying, ...] = ()
     interim_sayings: tuple[GroupSaying, ...] = ()
+    sent_as: dict[str, list[str]] | None = None
 
     @classmethod
     def of(cls, known: Known) -> "GroupRecord":
@@ -166,12 +191,12 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def sides(self) -> list["GroupRecord"]:
-        """A record for each series that has shown it. A verdict is on both."""
+        """A record for each series that has shown it. A verdict is on both, and so is what the rules have decided."""
         if not self.other:
             return [self]
         other = replace(self.other, known=replace(self.other.known, ruled_at=self.known.ruled_at))
         own = replace(self, other=None, summary=replace(self.summary, long_version=0))
-        return [own.knowing(self.known), other.with_ruling(self.summary.ruling)]
+        return [own.knowing(self.known), other.with_ruling(self.summary.ruling).with_standing(self.summary.standing)]
 
     def beside(self, periods: "GroupRecord") -> "GroupRecord":
         """A campaign's record with that of the periods. This chooses the appearance that an id alone means.
@@ -189,6 +214,8 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
             shown = replace(shown, summary=replace(shown.summary, long_version=self.summary.version))
         if is_shown and has_more and not self.summary.grown_at:
             shown = replace(shown, summary=replace(shown.summary, grown_at=self.summary.last_seen))
+        was_new = (it for it in other.summary.noticed if it[0] == "new" and "new" not in dict(shown.summary.noticed))
+        shown = replace(shown, summary=shown.summary.noticing(was_new).with_standing(other.summary.standing))
         rulings = filter(None, (self.summary.ruling, periods.summary.ruling))
         known = replace(shown.known, ruled_at=max(self.known.ruled_at, periods.known.ruled_at))
         return replace(shown, known=known, other=other).with_ruling(max(rulings, key=lambda it: it.at, default=None))
@@ -215,25 +242,35 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         )
         return replace(self, known=known, summary=summary)
 
-    def as_result(self) -> Result:
+    def as_result(self, exact_ids: bool) -> Result:
         """All that is left of its last range, once the version has expired."""
         known, shown = self.known, self.summary
         group = replace(
             known.as_group(max(known.appearances)), score=shown.score, pattern=shown.pattern, rooms=list(shown.rooms)
         )
+        group.probability = shown.probability
         notes = {name: known.notes[name] for name in group.members if name in known.notes}
         return Result(
             version=None,
             start=shown.start,
             end=shown.last_seen,
             read_through=shown.last_seen,
+            exact_ids=exact_ids,
             messages=0,
             users=0,
             fit=0,
             groups=[group],
             other_names={name: list(note.names) for name, note in notes.items() if note.names},
+            sent_as=UNSET if self.sent_as is None else self.sent_as,
             held_since={name: note.since for name, note in notes.items() if note.since},
             coverage=Coverage([], []),
+        )
+
+    def with_ids(self, group: Group, result: Result) -> "GroupRecord":
+        """With those of this group's members, which a verdict needs once the result has expired."""
+        ids = result.sent_as
+        return replace(
+            self, sent_as=None if ids is UNSET else {name: ids[name] for name in group.members if name in ids}
         )
 
     def having_said(self, sayings: Iterable[GroupSaying]) -> "GroupRecord":
@@ -246,6 +283,9 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
 
     def with_ruling(self, ruling: RulingSummary | None) -> "GroupRecord":
         return replace(self, summary=replace(self.summary, ruling=ruling)).knowing(self.known)
+
+    def with_standing(self, more: RuleStanding | None) -> "GroupRecord":
+        return replace(self, summary=self.summary.with_standing(more))
 
     def never_ruled_on(self) -> "GroupRecord":
         return replace(self, known=replace(self.known, ruled_at=0)).with_ruling(None)
@@ -265,8 +305,11 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         older, newer = sorted((self.summary, other.summary), key=lambda each: (bool(each.version), each.last_seen))
         ruling = max(filter(None, (older.ruling, newer.ruling)), key=lambda each: each.at, default=None)
         summary = replace(newer, links=older.links, ruling=ruling).with_links(newer.links)
+        summary = summary.with_standing(older.standing)
+        summary = replace(summary, noticed=older.noticed).noticing(each for each in newer.noticed if each[0] != "new")
         ruled_at = max(self.known.ruled_at, other.known.ruled_at)
-        record = replace(self, summary=summary).having_said(other.sayings)
+        sent_as = (self if newer is self.summary else other).sent_as
+        record = replace(self, summary=summary, sent_as=sent_as).having_said(other.sayings)
         return record.knowing(replace(joined.known, ruled_at=ruled_at))
 
     def falling_back(self, found: tuple[Result, Group] | None) -> "GroupRecord | None":
@@ -282,7 +325,7 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         result, group = found
         known = self.known.only(each for each in self.known.appearances if each.end < result.end)
         known = known.seen(group, Appearance(result.end, result.version or 0), notes_on(result))
-        return replace(self, summary=self.summary.showing(group, result)).knowing(known)
+        return replace(self, summary=self.summary.showing(group, result)).with_ids(group, result).knowing(known)
 
     def after_expiry(self) -> "GroupRecord | None":
         """If its last members are all guests, it is known by its earliest."""
@@ -295,7 +338,9 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
 
     def _last_only(self) -> "GroupRecord":
         last = self.known.last_of()
-        return self.knowing(last if last.members else self.known.only([min(self.known.appearances)]))
+        last = last if last.members else self.known.only([min(self.known.appearances)])
+        ids = self.sent_as and {name: ids for name, ids in self.sent_as.items() if name in last.members}
+        return replace(self, sent_as=ids).knowing(last)
 
     def without(self, erased: Erased) -> "GroupRecord | None":
         """None if it has nobody left."""
@@ -305,7 +350,10 @@ class GroupRecord(msgspec.Struct, frozen=True, array_like=True):
         if not erased or (known := known_without(self.known, erased)) == self.known:
             return self
         attended = [each for each in known.appearances if known.roster(each)]
-        return self.knowing(known if attended == known.appearances else known.only(attended)) if attended else None
+        end = self.known.last_seen
+        ids = self.sent_as and {name: ids for name, ids in self.sent_as.items() if not erased.is_member(name, end)}
+        known = known if attended == known.appearances else known.only(attended)
+        return replace(self, sent_as=ids).knowing(known) if attended else None
 
 
 def names_in(known: Known) -> set[str]:
@@ -314,4 +362,5 @@ def names_in(known: Known) -> set[str]:
 
 def with_founding_names(members: Iterable[str]) -> set[str]:
     names = set(members)
-    return names | {founding_name(name) for name in names if name.endswith(")")}
+    names.update(map(founding_name, maybe_former(names)))
+    return names

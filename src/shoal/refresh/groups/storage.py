@@ -95,9 +95,13 @@ class GroupStorage:
         answers = await together(or_none(self._network.call(name, Holds(lacked))) for name in self.keepers)
         return set() if None in answers else set(lacked).difference(*filter(None, answers))
 
-    async def commit(self, new: GroupFiles, made: Mapping[str, bytes]) -> bool:
+    @property
+    def erasure_step(self) -> int:
+        return self._calendar.page.erasure_step
+
+    async def commit(self, new: GroupFiles, made: Mapping[str, bytes], made_at: int) -> bool:
         """Stores the objects that were `made`, and then the entry. False if another node has made this generation."""
-        holders = await self._store(new, made) if made else None
+        holders = await self._store(new, made, made_at) if made else None
         while True:
             entry = await self._ledger.get(GROUPS)
             old = msgspec.json.decode(entry.value, type=GroupFiles) if entry else replace(new, generation=0)
@@ -108,7 +112,7 @@ class GroupStorage:
                 self.learn(new)
                 return True
 
-    async def _store(self, new: GroupFiles, made: Mapping[str, bytes]) -> tuple[str, ...]:
+    async def _store(self, new: GroupFiles, made: Mapping[str, bytes], made_at: int) -> tuple[str, ...]:
         """A holder has every object. If too few of the usual ones are up, those that stand in are sent them all."""
         nodes = writable_layout(self._calendar).crews[new.lane]
 
@@ -116,7 +120,7 @@ class GroupStorage:
             for copy in copies:
                 blob = made.get(copy.digest) or await self._objects.fetch(copy.digest, new.holders, new.lane)
                 having = [each.digest for each in new.copies] if copy == copies[-1] else []
-                holders = await self._objects.store([(copy, blob)], nodes, having=having)
+                holders = await self._objects.store([(copy, blob)], nodes, having=having, made_at=made_at)
             return holders
 
         try:

@@ -12,7 +12,7 @@ from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.long import LongSeries
 from shoal.refresh.groups.files import Filed, GroupFiles
 from shoal.refresh.groups.hashes import ShortHashes, are_among, hashes_of, shortened
-from shoal.refresh.groups.index import BLOCK_VERSIONS, bit_of, place_of_case
+from shoal.refresh.groups.index import BLOCK_VERSIONS, HAS_SITES, bit_of, place_of_case
 from shoal.refresh.groups.record import NEVER, GroupRecord, GroupSummary
 from shoal.refresh.groups.storage import GroupStorage
 from shoal.refresh.groups.volume import bodies_in, summaries_in, unpacked
@@ -106,13 +106,16 @@ class GroupStore:
         numbers = {place_of_case(number): number for number in range(1, last_number + 1)}
         return {numbers[place] for place in await self.versions_with(list(numbers), hashes)}
 
-    async def versions_with(self, versions: Sequence[int], hashes: Iterable[int]) -> list[int]:
+    async def versions_with(
+        self, versions: Sequence[int], hashes: Iterable[int], *, is_link: bool = False
+    ) -> list[int]:
         """Those of the versions that may hold any of these terms. Without the index, they all may."""
         blocks = sorted({version // BLOCK_VERSIONS for version in versions})
-        call = RuleOutVersions(shortened(hashes).tobytes(), blocks)
-        if not (blocks and await self.is_in_use() and (answer := await or_none(self._ask(call)))):
+        calls = [RuleOutVersions(shortened(each).tobytes(), blocks) for each in (hashes, *[[HAS_SITES]] * is_link)]
+        if not (blocks and await self.is_in_use() and (answers := await or_none(together(map(self._ask, calls))))):
             return list(versions)
-        ruled_out = dict(zip(blocks, answer, strict=True))
+        lacking_sites = answers[1] if is_link else [0] * len(blocks)
+        ruled_out = {block: bits & ~old for block, bits, old in zip(blocks, answers[0], lacking_sites, strict=True)}
         return [version for version in versions if not ruled_out[version // BLOCK_VERSIONS] & bit_of(version)]
 
     async def are_held(self, hashes: Iterable[int], before: int | None = None) -> NDArray[np.bool_]:

@@ -1,55 +1,19 @@
 """Shows an admin the uncounted messages that are kept past their time, and gives them up when asked."""
 
+from collections.abc import Iterable
 from itertools import pairwise
 
-import msgspec
 from msgspec.structs import replace
 
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
+from shoal.refresh.expiry_answer import ExpiredTime, Expiry, UncountedRange, UnsealedWindow
 from shoal.refresh.lead import retention
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Window
 
 HAS_GAPS = "it has missing windows"
-
-
-class UncountedRange(msgspec.Struct):
-    """A range, named by its end, whose messages are not all in a published version."""
-
-    end: int
-    reason: str
-
-
-class UnsealedWindow(msgspec.Struct):
-    """A closed window that has no seal. The members of its crew that are `away` may have more of its records."""
-
-    lane: int
-    start: int
-    end: int
-    away: list[str]
-
-
-class ExpiredTime(msgspec.Struct):
-    """Its messages have gone, although earlier ones stay for a range that has yet to count them."""
-
-    start: int
-    end: int
-
-
-class Expiry(msgspec.Struct):
-    """Messages are on the disks from `kept_from` on. That is `held_s` earlier than the retention needs.
-
-    Expiry `waits_for` these ranges, but for none that ends by `given_up`. Later times have `expired` meanwhile.
-    """
-
-    kept_from: int
-    held_s: int
-    given_up: int | None
-    waits_for: list[UncountedRange]
-    unsealed: list[UnsealedWindow]
-    expired: list[ExpiredTime] = []
 
 
 def uncounted_ranges(head: Head, page: Page) -> list[UncountedRange]:
@@ -80,7 +44,8 @@ async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expir
 
     def shown(window: Window) -> UnsealedWindow:
         away = [name for name in calendar.placement(window.slot).crews[window.lane] if name in page.away]
-        return UnsealedWindow(window.lane, window.slot * window_s, (window.slot + 1) * window_s, away)
+        start = window.slot * window_s
+        return UnsealedWindow(window.lane, start, start + window_s, away, page.is_written_off(window.slot))
 
     return Expiry(
         kept_from=page.kept.oldest * window_s,
@@ -90,6 +55,14 @@ async def described(calendar: Calendar, archive: Archive, seals: Seals) -> Expir
         unsealed=list(map(shown, await unsealed_windows(head, page, seals))),
         expired=[ExpiredTime(one.stop * window_s, other.start * window_s) for one, other in pairwise(page.kept.runs)],
     )
+
+
+async def note_salvaged(calendar: Calendar, archive: Archive, seals: Seals, starts: Iterable[float]) -> None:
+    """Writes off the windows that start at these times, if they are still unsealed."""
+    head, wanted = await archive.fresh_head(), set(map(calendar.settings.slot, starts))
+    unsealed = await unsealed_windows(head, await calendar.refresh(), seals)
+    if slots := wanted.intersection(each.slot for each in unsealed):
+        await calendar.update(lambda page: page.with_salvaged(slots))
 
 
 async def give_up(calendar: Calendar, archive: Archive, through: float) -> None:

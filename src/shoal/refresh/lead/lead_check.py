@@ -6,10 +6,8 @@ A lead that has died is silent to all of them at once, so it is replaced no late
 
 import asyncio
 
-from shoal.refresh.setbacks import Setbacks
 from shoal.runtime.network import Call, Handlers, Messenger
-from shoal.runtime.tasks import or_none, together
-from shoal.windows.calendar import Calendar
+from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.liveness import Liveness
 
 ASK_MATES_AFTER_S = 0.25
@@ -21,41 +19,37 @@ class IsLeading(Call[bool]):
 
 
 class AskLead(Call[bool]):
-    """Whether the lead tells this node that it is at work. Release 0.4.0 refuses it, which counts as no."""
+    """Whether the lead tells this node that it is at work."""
 
     lead: str
     term: int
 
 
-class TakeLead(Call[bool]):
-    """The lead asks a node that is less likely to be killed to take over. True once it has. Release 0.5.0 refuses."""
-
-
 class LeadCheck:
-    def __init__(self, calendar: Calendar, network: Messenger, liveness: Liveness, setbacks: Setbacks) -> None:
-        self._calendar, self._network, self._liveness, self._setbacks = calendar, network, liveness, setbacks
+    def __init__(self, network: Messenger, liveness: Liveness) -> None:
+        self._network, self._liveness = network, liveness
         self.handlers: Handlers = {AskLead: self._ask_for_a_mate}
 
     async def is_at_work(self, lead: str, term: int) -> bool:
-        """A lead that is away has stood back, or will once it hears of that."""
-        if lead in self._calendar.page.away:
-            return False
-        asking = asyncio.ensure_future(self._ask(lead, term))
-        hearsay = asyncio.ensure_future(self._ask_through_mates(lead, term, asking))
+        """By the lead's own answer, or the first mate's that has heard it say so."""
+        asking = [own := spawn(self._ask(lead, term))]
         try:
-            if (answer := await asking) is None and not (answer := await hearsay):
-                self._setbacks.note_lost(lead, asyncio.get_running_loop().time())
-            return bool(answer)
+            await asyncio.wait(asking, timeout=ASK_MATES_AFTER_S)
+            if not own.done() or own.result() is None:
+                mates = (name for name in self._liveness.company if name != lead)
+                asking += (spawn(or_none(self._network.call(name, AskLead(lead, term)))) for name in mates)
+            for answer in asyncio.as_completed(asking):
+                if await answer:
+                    return True
+                if own.done() and own.result() is not None:
+                    return bool(own.result())
+            return False
         finally:
-            hearsay.cancel()
+            for task in asking:
+                task.cancel()
 
     async def _ask(self, lead: str, term: int) -> bool | None:
         return await or_none(self._network.call(lead, IsLeading(term)))
-
-    async def _ask_through_mates(self, lead: str, term: int, asking: asyncio.Future[bool | None]) -> bool:
-        await asyncio.wait([asking], timeout=ASK_MATES_AFTER_S)
-        mates = (name for name in self._liveness.company if name != lead)
-        return any(await together(or_none(self._network.call(name, AskLead(lead, term))) for name in mates))
 
     async def _ask_for_a_mate(self, call: AskLead) -> bool:
         return bool(await self._ask(call.lead, call.term))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -27,9 +28,9 @@ from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
 
 RunJob = Callable[[Job], Awaitable[Result | None]]
-Meanwhile = Callable[[Head, asyncio.Future[Result | None]], Awaitable[Head]]
+TurnToWrite = Callable[[], Awaitable[Head]]
+"""Waits until the job may write, and gives the head as it is then."""
 
-AWAITS_LEVEL = 6  # a lead of release 0.5.0 would not make such a range again
 MOST_MEASURES = 4  # that change the table, by one range between two reviews
 
 log = logging.getLogger(__name__)
@@ -45,12 +46,7 @@ def job_for(head: Head, page: Page, end: int, read_through: int, kind: JobKind, 
 def awaits_until(job: Job, page: Page) -> int:
     """Only if the next slot has records. Its refresh then has the range made again, with what no other relay saw."""
     end, settings = job.question.end, page.settings
-    if (
-        page.level < AWAITS_LEVEL
-        or settings.single_use
-        or job.read_through > end
-        or not page.was_opened(settings.slot(end))
-    ):
+    if settings.single_use or job.read_through > end or not page.was_opened(settings.slot(end)):
         return 0
     slow_s = min(reach_of_clocks(end, job.clocks)[0], settings.at(end).horizon_s)
     return slow_s and end + slow_s
@@ -90,38 +86,32 @@ class Ranges:
                 job = job_for(head, page, end, end, "refresh", unsettled_from(head, page, end))
                 result, *_ = await together([self._examine(job), remembering])
                 assert isinstance(result, Result)
-                after = await self._with_clocks(after, result, job)
-                head = await self._publisher.publish(head, result, remembering.result(), after)
+                measured = partial(self._with_clocks, after, result, job)
+                head = await self._publisher.publish(head, result, remembering.result(), measured)
             log.info("Published version %d, for the range that ends at %s.", head.version, moment(end))
             return head
         except CannotAnalyse as error:
             return await self._fail(head, after, end, None, error)
 
-    async def reissue(
-        self, head: Head, end: int, meanwhile: Meanwhile | None = None, basis: Head | None = None
-    ) -> Head:
-        """`meanwhile` may publish newer ranges until the analysis is done, but must review nothing.
+    async def reissue(self, basis: Head, end: int, turn_to_write: TurnToWrite) -> Head:
+        """Newer ranges may be published before its turn comes, but nothing is reviewed.
 
-        Records that came after the analysis began are then found by the next review, which queues the range again.
-        With an earlier head as its `basis`, the analysis is the one that would have begun then.
+        So records that came after the analysis began are found by the next review, which queues the range again.
         """
         if self._calendar.page.is_interim(end):
-            return await self._archive.advance(head, head.without(end))
-        basis = basis or head
-        last, measures_from = await asyncio.gather(self._review.to_reissue(end), self._measures_from(head, end))
+            return await self._archive.advance(before := await turn_to_write(), before.without(end))
+        last, measures_from = await asyncio.gather(self._review.to_reissue(end), self._measures_from(basis, end))
         job = job_for(basis, self._calendar.page, end, basis.done, "reissue", measures_from)
         job = replace(job, unless=last.signature if last else None)
-        examining = asyncio.ensure_future(self._examine(job))
+        head: Head | None = None
         try:
-            head = await meanwhile(head, examining) if meanwhile else head
             async with self._errors.judged(end):
-                result = await examining
+                result, head = await self._examine(job), await turn_to_write()
                 after = head.with_deferred(end) if self._is_outdated(job, head) else head
                 return await self._publish_if_better(head, after, job, last, result)
         except CannotAnalyse as error:
+            head = head or await turn_to_write()
             return await self._fail(head, head, end, last, error)
-        finally:
-            examining.cancel()
 
     def _is_outdated(self, job: Job, head: Head) -> bool:
         """Whether the refreshes that overtook a reissue have read more copies, or found more of clocks."""
@@ -178,8 +168,8 @@ class Ranges:
         missing = set(result.coverage.unread_windows(settings))
         if last and not last.failure and missing and not await self._review.remains.may_follow(last, job, missing):
             return await self._pass_over(head, after.with_deferred(end), end)
-        after, past = await asyncio.gather(self._with_clocks(after, result, job), self._publisher.prepare(head))
-        head = await self._publisher.publish(head, result, past, after)
+        past = await self._publisher.prepare(head)
+        head = await self._publisher.publish(head, result, past, partial(self._with_clocks, after, result, job))
         log.info("Published version %d, for the earlier range that ends at %s.", head.version, moment(end))
         return head
 
@@ -199,4 +189,8 @@ class Ranges:
         result = uncounted(end, settings)
         result.failure = str(error)
         result.coverage.outages = self._calendar.page.outages_in(result.start, end)
-        return await self._publisher.publish(head, result, await self._publisher.prepare(head), after)
+        past = await self._publisher.prepare(head)
+        unmeasured = partial(
+            self._publisher.with_clocks, after, result, ()
+        )  # the ranges that awaited it can now read on
+        return await self._publisher.publish(head, result, past, unmeasured)

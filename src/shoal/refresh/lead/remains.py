@@ -8,11 +8,10 @@ from shoal.refresh.work.plan import Job
 from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar
-from shoal.windows.save.crew import Fence, Testimony
 from shoal.windows.seal.seals import Seals
-from shoal.windows.seal.testimonies import hear_crew
+from shoal.windows.seal.testimonies import Unproven, sound_crew
 from shoal.windows.settings import Window
-from shoal.windows.store.interface import Bookmark, Copy
+from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Holds
 
 
@@ -103,19 +102,8 @@ class Remains:
         return None in answers or {digest for held in answers for digest in held or ()} == set(digests)
 
     async def _may_be_sealed(self, window: Window) -> bool:
-        crew = self._calendar.crew(window)
-        unheard = set(crew).intersection(self._calendar.urls)
-
-        async def ask(name: str, after: Bookmark) -> Testimony:
-            if (testimony := await self._network.call(name, Fence(window, after=after))).more is None:
-                unheard.discard(name)
-            return testimony
-
-        async def pass_over(_batches: list[bytes]) -> None:
-            pass
-
         try:
-            await hear_crew(crew, ask, pass_over)
-        except RetryLater:
-            return bool(unheard)
+            await sound_crew(self._network, self._calendar.crew(window), window)
+        except Unproven as doubt:
+            return not doubt.unheard.isdisjoint(self._calendar.urls)
         return True

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from shoal.identity.twins import far_spans
 from shoal.refresh.archive.entries import Head
 from shoal.windows.calendar import Page
-from shoal.windows.calendar.kept import HELD_LEVEL, KeptSlots
+from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.stretches import Stretch
 
 LONGEST_WAIT_S = 3_600
@@ -130,8 +130,6 @@ def to_keep(head: Head, page: Page) -> KeptSlots:
     bear on a whole retention of later ranges. For the same reasons, a held stretch goes only once nothing in it waits.
     """
     kept = KeptSlots(floor(head, page))
-    if page.level < HELD_LEVEL:
-        return kept
     settings, wanted = page.settings, still_wanted(head, page)
     near = 2 * settings.slot(settings.longest_horizon_s)
     waiting = [(a - near, b + near) for a, b in (*_for_reissues(head, page), *_for_uncounted(head, page))]

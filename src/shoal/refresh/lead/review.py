@@ -17,7 +17,7 @@ from shoal.refresh.lead.remains import Remains
 from shoal.refresh.lead.twin_review import TwinReview
 from shoal.refresh.long.schedule import newest_end
 from shoal.refresh.twin_search import TwinSearch
-from shoal.refresh.work.scope import look_back, unsettled_for
+from shoal.refresh.work.scope import corrected_slots, look_back, unsettled_for
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.liveness import Liveness
@@ -27,6 +27,7 @@ from shoal.windows.store.objects import Objects
 
 WINDOWS_A_STEP = 20_000  # a few seconds' reading from a distant ledger
 GAPS_AT_ONCE = 8
+REISSUES_A_HORIZON = 2  # of one range, while its late records keep coming
 
 
 class Review:
@@ -81,7 +82,14 @@ class Review:
         touched = [*await self._touched_by(seals, head, page), *linked]
         if not head.has_clocks:
             touched += reversed(await self._archive.newest_of_tiles(page.floor * settings.window_s, head.done))
-        queue = await self._queue(head, page, touched)
+        awaiting = _soon_due(head, page).intersection([*head.stale, *head.deferred, *touched])
+        resting = awaiting | await self._still_filling(head, page, touched)
+        head = replace(
+            head,
+            stale=tuple(end for end in head.stale if end not in awaiting),
+            deferred=tuple(end for end in head.deferred if end not in resting),
+        )
+        queue = await self._queue(head, page, [end for end in touched if end not in resting])
         long_end = newest_end(replace(head, reviewed=reviewed), self._archive.long.head, page)
         is_holding = retention.wanted_floor(head, page) < settings.floor_at(head.done)
         held_since = int(self._liveness.now()) if head.held_since is None or page.away else head.held_since
@@ -92,7 +100,7 @@ class Review:
             late_for_long=max([head.late_for_long, *_late_for(long_end, seals, settings)]),
             stale=tuple(queue[:MOST_QUEUED]),
             overflow=(min(rest), max(rest)) if (rest := queue[MOST_QUEUED:]) else None,
-            deferred=(),
+            deferred=tuple(sorted(resting.difference(queue))),
             has_clocks=True,
             held_since=held_since if is_holding else None,
         )
@@ -107,6 +115,17 @@ class Review:
         touched = await self._touched_by(seals, head, page, unless_read=True)
         queue = list(dict.fromkeys([*head.stale, *filter(page.retains, touched)]))
         return replace(head, rechecked=rechecked, stale=tuple(queue[:MOST_QUEUED])).with_overflow(queue[MOST_QUEUED:])
+
+    async def _still_filling(self, head: Head, page: Page, touched: Sequence[int]) -> set[int]:
+        """Those that have just been reissued, and have late records again. One reissue takes several periods' worth.
+
+        They join the queue at the first review that finds none.
+        """
+        if not ((rest_s := _rest_s(page)) and touched):
+            return set()
+        newest = await self._archive.newest_of(touched)
+        pointers = await self._archive.pointers_of([newest[end] for end in touched if end in newest])
+        return {each.end for each in pointers if max(each.end, head.done - rest_s) < each.read_through}
 
     async def _queue(self, head: Head, page: Page, touched: Iterable[int]) -> list[int]:
         """A failure or a gap matters more than late records. The rest are served as they came, so none is starved.
@@ -134,6 +153,9 @@ class Review:
             runs[seal.slot].update(seal.late_runs)
         for slot in sorted(runs):
             saved_in |= {own: slot for run in runs[slot] for own in run}
+        for own, other in list(corrected_slots(saved_in, head.clocks, settings)):
+            if other < settings.slot(head.done):
+                saved_in[other] = max(saved_in[own], saved_in.get(other, 0))
         late = sorted(saved_in)
         aliases = {(seal.late_alias, seal.slot) for seal in seals if seal.late_alias is not None}
         if not (late or aliases):
@@ -203,6 +225,17 @@ class Review:
             return False
         kept, locate = seal.retained(self._calendar.page), self._objects.locate
         return all([await or_none(locate(copy.digest, seal.holders, seal.lane)) for copy in kept])
+
+
+def _rest_s(page: Page) -> int:
+    """How long a reissue may wait, while later ranges have its records. A replay may stop at any time, so it cannot."""
+    rest_s = page.timing.horizon_s // REISSUES_A_HORIZON
+    return rest_s if page.clock is None and rest_s > 2 * page.timing.every_s else 0
+
+
+def _soon_due(head: Head, page: Page) -> set[int]:
+    """The ranges that will be made again anyway, once the copies of a slow clock's lines have been read."""
+    return {end for end, until in head.awaiting if head.done < until <= end + _rest_s(page)}
 
 
 def _step(page: Page, start: int, end: int) -> tuple[list[int], int]:

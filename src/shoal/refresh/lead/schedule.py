@@ -5,7 +5,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from shoal.identity.clocks import Clocks
 from shoal.records.record import stable_hash
+from shoal.refresh.work.scope import corrected_slots
 from shoal.windows.calendar import Page
 
 CATCH_UP_AFTER_S = 60
@@ -47,6 +49,14 @@ def passed_over(done: int, end: int, page: Page) -> list[int]:
     while (following := due(ends[-1], page)) and following < end:
         ends.append(following)
     return [each for each in ends[:0:-1] if not page.is_interim(each)]
+
+
+def given_corrected(first: int, end: int, clocks: Clocks, page: Page) -> set[int]:
+    """The tiles that may count a message which was stamped between these times, once its clock's error is off."""
+    settings = page.settings
+    opened = page.opened_in(max(settings.slot(first), page.floor), settings.slot(end))
+    starts = {slot * settings.window_s for _, slot in corrected_slots(opened, clocks, settings)}
+    return set(filter(page.retains, (settings.tile_end(settings.end_after(start)) for start in starts)))
 
 
 def _last_end(page: Page) -> int:

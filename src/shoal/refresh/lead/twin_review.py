@@ -39,10 +39,7 @@ class TwinReview:
         runs = {run for seal in seals for run in (*seal.late_runs, range(seal.slot, seal.slot + 1))}
         news = [(run.start * window_s, run.stop * window_s) for run in runs]
         spans = {span for link in after.links for each in news for span in link.across(*each)}
-        return after, await self._touched(head, after, spans)
-
-    def has_work(self, head: Head) -> bool:
-        return bool(head.unread or head.unsearched is not None or _by_present_rules(head, self._calendar.page).owed_now)
+        return after, await self.touched(head, after, spans)
 
     async def caught_up(self, head: Head) -> Head:
         """The head after one step of that work. It is the same if none can be done just now."""
@@ -51,7 +48,7 @@ class TwinReview:
         after = await self._with_returned(after, page)
         if after == head:
             after = await self._with_owed(head, page)
-        return after.with_stale([*head.stale, *filter(page.retains, await self._touched(head, after, ()))])
+        return after.with_stale([*head.stale, *filter(page.retains, await self.touched(head, after))])
 
     async def _search(self, slots: Iterable[int], page: Page, is_deep: bool) -> FoundLinks:
         give_up_at = (now := asyncio.get_running_loop().time)() + WAIT_SHARE * page.timing.every_s
@@ -98,7 +95,7 @@ class TwinReview:
             replace(head, owed=owed, links=tuple(uncapped_in(head.links, since, until))), found, since, page
         )
 
-    async def _touched(self, before: Head, after: Head, more: Iterable[Span]) -> list[int]:
+    async def touched(self, before: Head, after: Head, more: Iterable[Span] = ()) -> list[int]:
         """The oldest is first, since only the range that holds a slow clock's copies can measure it."""
         new = gained(before.links, after.links)
         spans = {span for each in new for span in ((each.since, each.until), *each.across(each.since, each.until))}
@@ -107,6 +104,10 @@ class TwinReview:
         ends = await self._archive.newest_of_tiles(min(spans)[0], after.done) if spans else {}
         starts = {end: self._calendar.settings.start_of(end) for end in ends}
         return [end for end, start in starts.items() if any(a < end and start < b for a, b in spans)]
+
+
+def has_twin_work(head: Head, page: Page) -> bool:
+    return bool(head.unread or head.unsearched is not None or _by_present_rules(head, page).owed_now)
 
 
 def _span_of(slots: Collection[int], page: Page) -> Span:

@@ -54,8 +54,8 @@ def long_result(
 
 
 def _names_of(person: str, people: RangePeople) -> MemberNames:
-    own = people.totals[person]
-    return person, sorted({*own.spoke_as} - {person}), own.latest_nicks, people.held_since.get(person)
+    own, since = people.totals[person], people.held_since.get(person)
+    return MemberNames(person, sorted({*own.spoke_as} - {person}), own.latest_nicks, sorted(own.sent_as), since)
 
 
 def _relays(hours: Mapping[Scope, CountedHour], scope: Scope, settings: Settings) -> Relays:

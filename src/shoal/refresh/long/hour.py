@@ -35,7 +35,7 @@ class HourPeople(msgspec.Struct, array_like=True):
     """Those who spoke in an hour, by the `names` that they had when it was counted.
 
     Of one message of each, this has the name that they `spoke_as`, the time that they `spoke_at`, and its nick.
-    `counts` are those of `loud.counts_in`.
+    `sent_as` has all their messages' ids, unless those are only their name. `counts` are those of `loud.counts_in`.
     """
 
     names: list[str]
@@ -43,6 +43,7 @@ class HourPeople(msgspec.Struct, array_like=True):
     spoke_at: list[float]
     nicks: dict[str, str]
     other_names: dict[str, list[str]]
+    sent_as: dict[str, list[str]]
     counts: bytes
 
     @classmethod
@@ -54,7 +55,8 @@ class HourPeople(msgspec.Struct, array_like=True):
         nicks = {name: each.nick for name, each in zip(table.names, messages, strict=True) if each.nick}
         counts = loud.counts_in(table).astype(np.int64).tobytes()
         others = {name: sorted(other_names[name]) for name in other_names.keys() & table.names}
-        return cls(table.names, [each.user for each in messages], table.ts[rows].tolist(), nicks, others, counts)
+        ids = {name: sorted(some) for name, some in table.sent_as().items()}
+        return cls(table.names, [each.user for each in messages], table.ts[rows].tolist(), nicks, others, ids, counts)
 
 
 class CountedHour(NamedTuple):
@@ -85,9 +87,8 @@ class CountedHour(NamedTuple):
             nearby = holdings.nearby._replace(stamps=holdings.stamps)
             hearing = RelayHearing(holdings.heard, slot_starts(hour, settings), team)
             readings, life = ClockReadings(measuring(hour, None, settings)), settings.alias_life
-            people = counted(
-                holdings.tables, holdings.aliases, hour, life, team, nearby, readings, hearing.agree, with_spells=True
-            )
+            saved = holdings.tables, holdings.aliases
+            people = counted(*saved, hour, life, team, nearby, readings, hearing.exchange, with_spells=True)
             spells.add(people.spells)
             whole = WholeRange.of(hour, nearby)
             named_for.append((whole.since, whole.end))

@@ -9,7 +9,8 @@ import numpy as np
 
 from shoal.collectives.team import Team
 from shoal.detector.long.summary import HourSummary
-from shoal.identity.names import MOST_NICKS, founding_name
+from shoal.identity.names import founding_name
+from shoal.identity.spellings import MOST_NICKS
 from shoal.records.record import stable_hashes
 from shoal.refresh.long.hour import CountedHour, HourPeople
 from shoal.refresh.long.naming import RangeNaming
@@ -21,10 +22,12 @@ class PersonTotals(NamedTuple):
     counts: list[int]
     spoke_as: list[str]
     nicks: dict[str, float]
+    sent_as: list[str]
 
     def plus(self, other: "PersonTotals") -> "PersonTotals":
         nicks = {nick: max(ts, other.nicks.get(nick, ts)) for nick, ts in (other.nicks | self.nicks).items()}
-        return PersonTotals(np.add(self.counts, other.counts).tolist(), [*{*self.spoke_as, *other.spoke_as}], nicks)
+        spoke_as, sent_as = [*{*self.spoke_as, *other.spoke_as}], [*{*self.sent_as, *other.sent_as}]
+        return PersonTotals(np.add(self.counts, other.counts).tolist(), spoke_as, nicks, sent_as)
 
     @property
     def latest_nicks(self) -> list[str]:
@@ -77,13 +80,15 @@ def _totals(hours: Sequence[HourPeople], renamings: Sequence[dict[str, str]]) ->
     counts = np.zeros((len(numbers), 3), np.int64)
     np.add.at(counts, rows, np.frombuffer(b"".join(hour.counts for hour in hours), np.int64).reshape(-1, 3))
     spoke_as, nicks = defaultdict[str, set[str]](set), defaultdict[str, dict[str, float]](dict)
+    sent_as = defaultdict[str, set[str]](set)
     for hour, now in zip(hours, renamings, strict=True):
         for (then, person), name, ts in zip(now.items(), hour.spoke_as, hour.spoke_at, strict=True):
             if name != person or then in hour.other_names:
                 spoke_as[person].update((name, *hour.other_names.get(then, ())))
+            sent_as[person].update(hour.sent_as.get(then, (then,)))
             if then in hour.nicks:
                 nicks[person][hour.nicks[then]] = ts
     return {
-        person: PersonTotals(own, list(spoke_as.get(person, ())), nicks.get(person, {}))
+        person: PersonTotals(own, list(spoke_as.get(person, ())), nicks.get(person, {}), list(sent_as[person]))
         for person, own in zip(numbers, counts.tolist(), strict=True)
     }

@@ -5,7 +5,6 @@ from shoal.refresh.archive.entries import Head, LongHead
 from shoal.refresh.long.hour import hours_of
 from shoal.refresh.work.scope import look_back
 from shoal.windows.calendar import Page
-from shoal.windows.settings import LONG_LEVEL
 
 LARGE_HOUR_RECORDS = 2_000_000  # in one lane; counting these takes about 10 s
 
@@ -34,7 +33,7 @@ def next_end(long: LongHead, page: Page) -> int | None:
 
 
 def _every_s(page: Page) -> int:
-    return page.settings.long_every_s if page.level >= LONG_LEVEL and not page.settings.single_use else 0
+    return 0 if page.settings.single_use else page.settings.long_every_s
 
 
 def range_to(end: int, page: Page) -> Question | None:
@@ -59,10 +58,18 @@ def is_retained(question: Question, page: Page) -> bool:
     return page.settings.slot(look_back(question.start, question.end, page.settings)) >= page.floor
 
 
+def can_finish(question: Question, began: Page, page: Page) -> bool:
+    """Whether a pass that `began` then has lost no window to expiry. A young cluster has none at its range's start.
+
+    A replay's clock may have jumped meanwhile, so its pass begins again.
+    """
+    first = page.settings.slot(look_back(question.start, question.end, page.settings))
+    is_empty = page.clock is None and next(began.opened_in(first, page.floor), None) is None
+    return is_empty or is_retained(question, page)
+
+
 def why_none(long: LongHead, page: Page) -> str:
     """Why there is no long result to show."""
-    if page.level < LONG_LEVEL:
-        return "there are no long results until the upgrade is finished; see `shoal upgrade`"
     if not page.settings.long_every_s:
         return "long results are turned off; see `shoal settings --long-every`"
     return "no long result has been published yet" + (f", because {long.failure}" if long.failure else "")

@@ -32,6 +32,7 @@ from shoal.refresh.long.reading import (
     AskToPassOver,
     LongAsk,
 )
+from shoal.refresh.long.samples import at_true_times
 from shoal.refresh.long.summaries import HOUR, MAKER
 from shoal.refresh.long.survey import SealSurvey
 from shoal.refresh.result import AliasGap, CoveredWindow, LongRun, Result
@@ -60,7 +61,7 @@ def sit_in_long_pass(
     plan: Plan, member: int, page: Page, erased: Erased, memory: int, notes: Notes
 ) -> Result | TooLarge | None:
     """None everywhere if the job's range has nothing new. The process may grow by `memory` bytes."""
-    post = SeatPost(notes, plan.attempt, member)
+    post = SeatPost(notes, member)
     seat = LongSeat(post.ask_node, Handover(post, member, plan, page.settings), plan, page, erased, memory)
     while True:
         try:
@@ -147,7 +148,7 @@ class LongSeat:
     def _search(self, people: RangePeople, scope: Scope, survey: SealSurvey) -> LongFound:
         last, file = self._ask(AskSums())
         read, kept = partial(self._said, people=people, survey=survey), last and KeptSums.decode(last.read([0])[0])
-        found = long_pass(people.summaries, scope.start, scope.end, self._team, read, kept)
+        found = long_pass(people.summaries, scope.start, scope.end, self._team, at_true_times(read, scope.clocks), kept)
         sums = file.add(np.frombuffer(found.kept.encode(), np.uint8))
         self._ask(AskToKeepSums(self._settings.slots(scope.start, scope.end), sums))
         return found
@@ -184,8 +185,8 @@ class LongSeat:
         hours = [stretch_of(job.scope, each.start, each.end, job.links, settings) for each in spans]
         with self._team.phase("seal and read", "counts"):
             sums = self._team.sum(np.array(list(map(survey.of_hour, hours)), np.int64))
-        for hour, (records, _, marks) in zip(hours, sums.tolist(), strict=True):
-            if records:
+        for hour, (records, mistimed, _, marks) in zip(hours, sums.tolist(), strict=True):
+            if records or mistimed:
                 slots = settings.slots(hour.start, hour.end)
                 names[hour] = DerivedName(HOUR, self._team.seat, slots[0], slots[-1], self._key(hour, marks))
         return names, int(sums[:, 0].sum())

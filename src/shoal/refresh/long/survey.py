@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Set
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.identity.clocks import FOREVER
 from shoal.records.record import stable_hash
@@ -31,9 +32,13 @@ class _HourInput(NamedTuple):
 
 
 class HourLoad(NamedTuple):
-    """An hour's `own` stored records, all that it has to `read`, and a sum that changes with any of those."""
+    """An hour's `own` stored records, all that it has to `read`, and a sum that changes with any of those.
+
+    The `mistimed` ones may lie in it once a clock's error is taken off.
+    """
 
     own: int
+    mistimed: int
     read: int
     marks: int
 
@@ -61,14 +66,18 @@ class SealSurvey:
             )
 
     def of_hour(self, hour: Scope) -> HourLoad:
-        settings, is_read = self._page.settings, np.zeros(len(self._marks), np.bool_)
-        for slots in hour.stretches(settings):
-            is_read |= (self._first < slots.stop) & (slots.start <= self._last)
-        own = settings.slots(hour.start, hour.end)
-        is_own = (self._first < own.stop) & (own.start <= self._last)
-        return HourLoad(
-            *(int(each.sum()) for each in (self._records[is_own], self._records[is_read], self._marks[is_read]))
-        )
+        settings, records = self._page.settings, self._records
+        stamps = (each.stamps_for(hour.start, hour.end) for each in hour.clocks if each.is_taken_off)
+        is_mistimed = self._bear_on(settings.slots(since, until) for since, until in stamps if since < until)
+        is_own, is_read = self._bear_on([settings.slots(hour.start, hour.end)]), self._bear_on(hour.stretches(settings))
+        parts = records[is_own], records[is_mistimed & is_read], records[is_read], self._marks[is_read]
+        return HourLoad(*(int(each.sum()) for each in parts))
+
+    def _bear_on(self, stretches: Iterable[range]) -> NDArray[np.bool_]:
+        found = np.zeros(len(self._marks), np.bool_)
+        for slots in stretches:
+            found |= (self._first < slots.stop) & (slots.start <= self._last)
+        return found
 
     def sources(self, window: Window) -> list[Source]:
         """Those that may have the lane's messages of that slot."""

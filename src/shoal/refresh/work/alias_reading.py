@@ -9,7 +9,7 @@ from shoal.identity.events import Hashes
 from shoal.identity.name_table import NameTable
 from shoal.records.record import Alias
 from shoal.refresh.result import AliasGap
-from shoal.refresh.work.checkpoints import CHECKPOINTS_LEVEL, LONG_RUN, SHORT_RUN, Checkpoints, runs_over
+from shoal.refresh.work.checkpoints import LONG_RUN, SHORT_RUN, Checkpoints, runs_over
 from shoal.refresh.work.patience import GAP_AFTER_S, MISSING_AFTER_S, Patience
 from shoal.runtime.tasks import together
 from shoal.windows.calendar import Calendar
@@ -128,7 +128,7 @@ class AliasReader:
         """The newest and the oldest are in no checkpoint."""
         page = self._calendar.page
         newest = page.closed - 2 * (SHORT_RUN + page.timing.horizon_s // page.settings.window_s)
-        is_checkpointed = page.level >= CHECKPOINTS_LEVEL and page.alias_floor + SHORT_RUN <= slot < newest
+        is_checkpointed = page.alias_floor + SHORT_RUN <= slot < newest
         return slot >= page.alias_floor and not is_checkpointed
 
     def forget_all_but(self, digests: Set[str]) -> None:

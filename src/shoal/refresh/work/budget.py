@@ -28,6 +28,7 @@ class Rank(IntEnum):
     NEXT_REFRESH = auto()  # an early pass, and what it leaves
     FURTHER_QUERY = auto()
     LONG_PASS = auto()
+    ROW_INDEX = auto()  # making one of its blocks
     MATES_TABLE = auto()
     SPARE = auto()  # kept work on an older range, or on a mate's seat
     IDLE = auto()  # children that only keep their pages warm

@@ -1,12 +1,14 @@
 """What seats tell the root of their reading and counting. Only the result needs it, so it travels last."""
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 import xxhash
 
 from shoal.collectives.team import Team
+from shoal.detector.findings import Capped
 from shoal.detector.index import loud
 from shoal.identity.clock_table import is_capped
 from shoal.identity.clocks import errors_in
@@ -21,6 +23,8 @@ from shoal.refresh.result import AliasGap, Coverage, CoveredWindow
 from shoal.refresh.short_coverage import WindowSums
 from shoal.refresh.work.hearing import Relays
 from shoal.windows.settings import Settings
+
+T = TypeVar("T")
 
 MOST_SPELT_SLOTS = 1024  # of a range whose signature goes by each slot's list of relays, as every release's has
 
@@ -43,7 +47,7 @@ class Census(msgspec.Struct, array_like=True):
     windows: list[CoveredWindow]
     alias_gaps: list[AliasGap]
     relays: Relays
-    capped: loud.Capped
+    capped: Capped
     taken_over: int
     doubts: Doubts
     sums: WindowSums | None
@@ -93,10 +97,15 @@ class Census(msgspec.Struct, array_like=True):
             united(part.twinned for part in parts),
         )
 
-    def collected(self, team: Team) -> "Census | None":
-        """The whole team's, on the root."""
-        whole = team.collect(_encode(self), lambda parts: _encode(Census.merged(list(map(_decode, parts)))))
-        return None if whole is None else _decode(whole)
+    def collected(self, team: Team, *along: T) -> "tuple[Census, list[T]] | None":
+        """The whole team's, on the root, with all that the seats sent along."""
+
+        def merge(parts: list[tuple[bytes, list[T]]]) -> tuple[bytes, list[T]]:
+            whole = Census.merged([_decode(census) for census, _ in parts])
+            return _encode(whole), [each for _, some in parts for each in some]
+
+        whole = team.collect((_encode(self), list(along)), merge)
+        return whole and (_decode(whole[0]), whole[1])
 
     def coverage(self, question: Question, settings: Settings, nearby: Nearby, people: Counted) -> Coverage:
         """Any seat's `people` have what the team knows of clocks."""
@@ -121,11 +130,23 @@ class Census(msgspec.Struct, array_like=True):
             short=self.sums.short(self.relays.slots, slots, settings) if self.sums else msgspec.UNSET,
         )
 
-    def signature(self, coverage: Coverage, starts: Sequence[int]) -> str:
+    def signed_part(self) -> "Census":
+        """Only what the signature needs. Replicas may differ in the rest, such as who holds each window."""
+        missing = [CoveredWindow(lane, start, "missing", None, [], 0, None) for lane, start in self._missing()]
+        gaps = sorted(set(self.alias_gaps))
+        return Census(
+            0, 0, 0, self.fingerprint, [], missing, gaps, self.relays, Capped(), 0, Doubts(), None, self.twinned
+        )
+
+    def _missing(self) -> list[tuple[int, int]]:
+        in_order = sorted((each.start, each.lane) for each in self.windows if each.state == "missing")
+        return [(lane, start) for start, lane in in_order]
+
+    def signature(self, starts: Sequence[int]) -> str:
         """The same for either form of coverage."""
         is_long = len(starts) > MOST_SPELT_SLOTS
         heard = sorted(self.relays.slots.items()) if is_long else [slot.heard for slot in self.relays.covered(starts)]
-        parts = self.fingerprint, heard, coverage.missing, coverage.alias_gaps, *filter(None, [self.twinned])
+        parts = self.fingerprint, heard, self._missing(), sorted(set(self.alias_gaps)), *filter(None, [self.twinned])
         return xxhash.xxh3_64_hexdigest(msgspec.json.encode(parts))
 
 

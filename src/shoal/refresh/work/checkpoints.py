@@ -27,7 +27,6 @@ from shoal.windows.store.lost import LOST
 from shoal.windows.store.objects import Objects
 
 KIND = "names1"
-CHECKPOINTS_LEVEL = 5  # a node that went back to 0.4.0 would neither erase the files nor let them expire
 LONG_RUN, SHORT_RUN = 576, 24  # slots: a day and an hour by default, as in manifests
 LEAST_FOR_A_CHILD = 64 << 10  # bytes of alias objects
 MOST_OF_A_LONG_RUN = memory_limit() // 8  # alias bytes, as the quota counts them. With more, its short runs stay
@@ -71,7 +70,7 @@ class Checkpoints:
     async def name_of(self, lane: int, run: range) -> DerivedName | None:
         """None unless all the run's windows are sealed and retained, and for a long run that has too many aliases."""
         page = self._calendar.page
-        if page.level < CHECKPOINTS_LEVEL or run.start < page.alias_floor or run[-1] > page.closed:
+        if run.start < page.alias_floor or run[-1] > page.closed:
             return None
         manifests, seals, unsealed = await self._seals.history(lane, run)
         if len(seals) > SHORT_RUN:  # weeks may be waiting to be folded, as after an upgrade

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import chain
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -11,26 +12,36 @@ from shoal import __version__
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.detect import prepare
-from shoal.detector.findings import Findings
-from shoal.detector.judge.model import judge
+from shoal.detector.findings import LONE_ROOMS, Findings
 from shoal.detector.long_range import detect_in_range
+from shoal.detector.skipped import skipped_from
+from shoal.identity.counted_facts import CountedFacts
 from shoal.identity.measuring import ClockReadings, Measuring
 from shoal.identity.memo import CountingMemo
 from shoal.identity.name_table import Saved
-from shoal.identity.names import LatestNicks
 from shoal.identity.nearby import Nearby
 from shoal.identity.people import Counted, counted
+from shoal.identity.spellings import Spellings
 from shoal.records.question import Question
-from shoal.records.record import Heard, Stamp, fold
+from shoal.records.record import Heard, Stamp
 from shoal.records.table import Table
 from shoal.refresh.result import AliasGap, Cost, CoveredWindow, Result
 from shoal.refresh.work.census import Census, slot_starts
 from shoal.refresh.work.hearing import RelayHearing
+from shoal.refresh.work.warming import FURTHER_BYTES_A_RECORD, warm_up
 from shoal.windows.settings import Settings
 
-Detector = Callable[[Table, Question, Team, set[str]], Findings | None]
-MemberNames = tuple[str, list[str], list[str], float | None]
-"""A person with their other names, folded, their nicks as spelt, and `held_since`."""
+Detector = Callable[[Table, Question, Team, set[str], CountedFacts | None, int], Findings | None]
+
+
+class MemberNames(NamedTuple):
+    """What a result says of one person, in its fields of the same names."""
+
+    person: str
+    other_names: list[str]
+    nicks: list[str]
+    sent_as: list[str]
+    held_since: float | None
 
 
 @dataclass(frozen=True)
@@ -52,24 +63,34 @@ class Holdings:
     runs_until: int = 0
     unnamed_aliases: int | None = None  # of the range, if those are in checkpoints
     memo: CountingMemo | None = None
+    presences: Sequence[bytes] = ()
+    once_sealed: Callable[[], Sequence[CoveredWindow]] | None = None
+    """For a seat that read drafts. It waits for their seals, and lists the windows again. Later entries prevail."""
 
 
 def measuring(question: Question, since: int | None, settings: Settings) -> Measuring:
     start, end = max(question.start, since or 0), question.end
-    return Measuring(start, end, settings.window_s, settings.at(end).horizon_s, adopts=since is not None)
+    return Measuring(
+        start, end, settings.window_s, settings.at(end).horizon_s, since is not None, not settings.is_upgrading
+    )
 
 
-def _counted(holdings: Holdings, question: Question, settings: Settings, team: Team) -> tuple[Counted, RelayHearing]:
+def _counted(
+    holdings: Holdings, question: Question, settings: Settings, team: Team, with_facts: bool
+) -> tuple[Counted, RelayHearing]:
     hearing = RelayHearing(holdings.heard, slot_starts(question, settings), team)
     readings = ClockReadings(measuring(question, holdings.measures_from, settings), (e.relay for e in holdings.heard))
     saved, nearby = (holdings.tables, holdings.aliases), holdings.nearby._replace(stamps=holdings.stamps)
-    return counted(*saved, question, settings.alias_life, team, nearby, readings, hearing.agree, holdings.memo), hearing
+    count = partial(counted, memo=holdings.memo, presences=holdings.presences if with_facts else None)
+    return count(*saved, question, settings.alias_life, team, nearby, readings, hearing.exchange), hearing
 
 
-def examine_early(holdings: Holdings, question: Question, settings: Settings, team: Team, ahead: Ahead) -> None:
+def examine_early(holdings: Holdings, question: Question, settings: Settings, team: Team, ahead: Ahead | None) -> None:
     """Of the records that a range has so far. The work is kept in their memo and in `ahead`."""
-    prepare(_counted(holdings, question, settings, team)[0].table, question, team, ahead)
-    judge()
+    prepare(_counted(holdings, question, settings, team, with_facts=False)[0].table, question, ahead or Ahead())
+    for table in holdings.tables:
+        table.facts()
+    warm_up(sum(map(len, holdings.tables)) * FURTHER_BYTES_A_RECORD if ahead else 0)
     team.collect(True, all)  # the root's end stops every seat
 
 
@@ -86,7 +107,7 @@ def examine(
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
     """
     starts, nearby = slot_starts(question, settings), holdings.nearby
-    people, hearing = _counted(holdings, question, settings, team)
+    people, hearing = _counted(holdings, question, settings, team, with_facts=True)
     with team.phase("coverage", "counts"):
         own = Census.of(
             people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or (), holdings.runs_until
@@ -94,15 +115,22 @@ def examine(
         if holdings.unnamed_aliases is not None:
             own.doubts = msgspec.structs.replace(own.doubts, aliases_without_relay=holdings.unnamed_aliases)
         if unless is not None and people.clocks == nearby.clocks:  # only a result can take a new table to the lead
-            census = own.collected(team)
-            signature = census and census.signature(census.coverage(question, settings, nearby, people), starts)
-            if team.broadcast(signature == unless):
+            census, _ = own.signed_part().collected(team) or (None, ())
+            if team.broadcast(census is not None and census.signature(starts) == unless):
+                if holdings.once_sealed:
+                    team.collect(len(holdings.once_sealed()), sum)
                 return None
     members = set[str]()
-    findings = detect(people.table, question, team, members)
+    findings = detect(people.table, question, team, members, people.facts, settings.lone_rooms)
     with team.phase("names", "evidence"):
-        (nicks := LatestNicks()).add(people.table.take(people.table.is_of(members)))
-    return concluded(findings, own, people, names_of(members, people, nicks), question, nearby, settings, team)
+        (spellings := Spellings()).add(people.table.take(people.table.is_of(members)))
+        if people.facts:
+            spellings.add_silent(people.facts.presences, members)
+        names = names_of(members, people, spellings)
+    if holdings.once_sealed:
+        sealed = {(each.lane, each.start): each for each in holdings.once_sealed()}
+        own.windows = [sealed[each.lane, each.start] for each in own.windows]
+    return concluded(findings, own, people, names, question, nearby, settings, team)
 
 
 def concluded(
@@ -116,55 +144,66 @@ def concluded(
     team: Team,
 ) -> Result | None:
     """Brings each seat's counts and names to the root, which has the findings, and makes the result there."""
-    with team.phase("coverage", "counts"):  # these climb the tree right behind the groups, so they add no hop
-        census = own.collected(team)
-        endings = team.collect([(other_names, team.received)], lambda parts: list(chain.from_iterable(parts)))
-    if findings is None or census is None or endings is None:
+    with team.phase("coverage", "counts"):  # this climbs the tree right behind the groups, so it adds no hop
+        whole = own.collected(team, (other_names, team.received))
+    if findings is None or whole is None:
         return None
+    census, endings = whole
     for group in findings.groups:
         group.id = "g-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode([group.members, group.keywords]))[:10]
-    reported = {name for group in findings.groups for name in group.members}
-    named = sorted(each for some, _ in endings for each in some if each[0] in reported)
-    coverage = census.coverage(question, settings, nearby, people)
-    both = {person: some for person, names, nicks, _ in named if (some := sorted({*names} & {*map(fold, nicks)}))}
+    surges = [] if settings.is_upgrading else findings.surges  # an earlier release would erase nobody from them
+    for place, surge in enumerate(surges):  # two lone accounts may post in the same rooms at the same times
+        marks = place, surge.rooms, surge.start, surge.score
+        surge.id = "s-" + xxhash.xxh3_64_hexdigest(msgspec.json.encode(marks))[:10]
+    reported = set[str]().union(*(each.members for each in findings.groups), *(each.members for each in surges))
+    named = sorted(MemberNames(*each) for some, _ in endings for each in some if each[0] in reported)
+    coverage, key = census.coverage(question, settings, nearby, people), settings.name_key
+    both = {person: some for person, names, nicks, *_ in named if (some := sorted({*names} & {*map(key, nicks)}))}
     return Result(
         version=None,
         release=__version__,
         start=question.start,
         end=question.end,
         read_through=question.end,
+        exact_ids=settings.exact_ids,
         messages=census.messages,
         users=census.users,
         rooms=msgspec.UNSET if question.rooms is None else dict(zip(question.rooms, census.in_rooms, strict=True)),
         fit=findings.fit,
         groups=findings.groups,
         rejected=findings.rejected,
+        surges=surges,
+        lone_rooms=msgspec.UNSET if findings.lone_rooms == LONE_ROOMS else findings.lone_rooms,
         other_names={
             person: others
-            for person, names, nicks, _ in named
-            if (others := sorted({*names, *map(fold, nicks)} - {person}))
+            for person, names, nicks, *_ in named
+            if (others := sorted({*names, *map(key, nicks)} - {person}))
         },
         names_among_nicks=both or msgspec.UNSET,
-        nicks={person: nicks for person, _, nicks, _ in named if nicks},
+        nicks={each.person: each.nicks for each in named if each.nicks},
+        sent_as={each.person: each.sent_as for each in named if each.sent_as != [each.person]},
         held_since={person: since for person, *_, since in named if since is not None},
         coverage=coverage,
         capped=census.capped,
-        signature=census.signature(coverage, slot_starts(question, settings)),
+        skipped=skipped_from(team.skipped),
+        signature=census.signature(slot_starts(question, settings)),
         cost=_cost(team, [received for _, received in endings]),
     )
 
 
-def names_of(members: set[str], people: Counted, latest: LatestNicks) -> list[MemberNames]:
-    """Of those of this seat's members who have any."""
-    nicks = latest.by_person()
+def names_of(members: set[str], people: Counted, spellings: Spellings) -> list[MemberNames]:
+    """Of those of this seat's members who have any beside their own."""
+    nicks = spellings.nicks()
+    ids = {person: sorted(some) for person, some in spellings.sent_as.items() if some != {person}}
     return [
-        (
+        MemberNames(
             person,
             sorted({*people.other_names.get(person, ())} - {person}),
             nicks.get(person, []),
+            ids.get(person, [person]),
             people.held_since.get(person),
         )
-        for person in ((people.other_names.keys() | people.held_since.keys()) & members) | nicks.keys()
+        for person in sorted({*nicks, *ids, *members.intersection([*people.other_names, *people.held_since])})
     ]
 
 

@@ -1,11 +1,10 @@
 """Brings records to their users' seats, when that is not the seat which reads their window.
 
-That is so for a lane that the plan splits, and for a window that was saved under another number of lanes. Each window
-is still read, and listed as covered or missing, by one seat. It deals the records out in one direct hop.
+That is so for a window that was saved under another number of lanes. Each window is still read, and listed as covered
+or missing, by one seat. It deals the records out in one direct hop.
 """
 
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -58,25 +57,14 @@ class Seating:
     def __init__(self, plan: Plan, settings: Settings) -> None:
         scope = plan.job.scope
         self.lanes = settings.lanes_in(settings.slots(scope.start, scope.end)[-1])
-        self.by_lane = [plan.split.get(lane) or [plan.lanes[lane]] for lane in self.lanes.all]
-        self._split, self._settings = set(plan.split), settings
-        self._cores, self._readers = plan.cores, np.array(plan.lanes, np.int64)
-        self._seats = np.array([seat for seats in self.by_lane for seat in seats], np.int64)
-        self._widths = np.array(list(map(len, self.by_lane)), np.int64)
-        self._firsts = np.cumsum(self._widths) - self._widths
+        self._settings, self._cores, self._seats = settings, plan.cores, np.array(plan.lanes, np.int64)
 
     def is_dealt(self, source: Source) -> bool:
         """Whether some of its users are other seats' than its reader's."""
-        return source.lane in self._split or self._settings.lanes_in(source.slot) != self.lanes
+        return self._settings.lanes_in(source.slot) != self.lanes
 
     def members_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
-        lanes, (draws, processes) = self.lanes.of(name_hashes), np.divmod(draws_of(name_hashes), self._cores)
-        members: NDArray[np.int64] = self._seats[self._firsts[lanes] + draws % self._widths[lanes]] * self._cores
-        return members + processes
-
-    def keepers_of(self, name_hashes: NDArray[np.uint64]) -> NDArray[np.int64]:
-        """A name's aliases meet its lane's history, on the seat that has read that."""
-        return self._readers[self.lanes.of(name_hashes)] * self._cores + draws_of(name_hashes) % self._cores
+        return self._seats[self.lanes.of(name_hashes)] * self._cores + draws_of(name_hashes) % self._cores
 
 
 def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Contents]:
@@ -84,6 +72,10 @@ def _dealt(contents: Contents, seating: Seating, reader: int) -> dict[int, Conte
     shares = shares_of(contents, seating.members_of)
     shares[reader] = shares.get(reader, Contents(b"", [], [], []))._replace(heard=contents.heard)
     return shares
+
+
+def _copied(share: Contents) -> Contents:
+    return share._replace(blob=share.blob[:], aliases=[], presences=share.presences[:])
 
 
 async def deal(pool: Pool, stored: bytes, seating: Seating, reader: int, niceness: int) -> Dealt:
@@ -104,20 +96,18 @@ class Handover(Team):
     def __init__(self, post: Post, member: int, plan: Plan, settings: Settings) -> None:
         cores, scope = plan.cores, plan.job.scope
         readers = [seat * cores for seat in plan.lanes]
-        super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.grid.width, cores)
+        super().__init__(post, member, readers, len(plan.hosts) * cores, plan.root * cores, plan.star, cores)
         last = max([settings.slot(scope.read_through - 1), *scope.open.slots])
         cuts = settings.lanes_between(settings.first_alias_slot(scope.since), last)
         if cuts[-1].number > len(plan.lanes):
             raise RetryLater("the cluster has grown since the plan was made")
         self._cores, self._process, self._seating = cores, member % cores, Seating(plan, settings)
         routes = {
-            (plan.lanes[lane] * cores + self._process, target * cores + self._process)
+            (plan.lanes[lane] * cores + self._process, plan.lanes[overlapping] * cores + self._process)
             for cut in cuts
-            for lane in (plan.split.keys() & cut.all if cut == self._seating.lanes else cut.all)
+            for lane in (() if cut == self._seating.lanes else cut.all)
             for overlapping in cut.overlapping(lane, self._seating.lanes)
-            for target in (*self._seating.by_lane[overlapping], plan.lanes[overlapping])
         }
-        self._keepers_of = self._seating.keepers_of if plan.split else None
         self.is_needed = bool(routes) or cores > 1
         self._targets = sorted(target for source, target in routes if source == member != target)
         self._sources = sorted(source for source, target in routes if target == member != source)
@@ -129,7 +119,7 @@ class Handover(Team):
         """This member's users' records, and the windows that it lists. A collective operation, if it `is_needed`."""
         listed = () if self._process else readings
         whole = Reading[Loaded, Stubs](
-            history=replace(NameTable.joined([each.history for each in readings]), keepers_of=self._keepers_of),
+            history=NameTable.joined([each.history for each in readings]),
             windows=[window for reading in listed for window in reading.windows],
             alias_gaps=[gap for reading in listed for gap in reading.alias_gaps],
         )
@@ -163,7 +153,7 @@ class Handover(Team):
             parts += [each.shares.read() for each in reading.parts if isinstance(each, Dealt)]
             parts += [cut(late._replace(aliases=[])) for late in reading.late]
             nearby += [each.shares.read() for each in reading.nearby if isinstance(each, Dealt)]
-            nearby.append(shares_of(Contents(b"", reading.aliases, [], []), self._seating.keepers_of))
+            nearby.append(shares_of(Contents(b"", reading.aliases, [], []), self._seating.members_of))
         members = {member for shares in (*parts, *nearby) for member in shares if member % self._cores == self._process}
         if strays := members - {self.seat, *self._targets}:
             raise ValueError(f"Seat {self.seat} read records of other lanes, which belong to seats {sorted(strays)}.")
@@ -171,12 +161,11 @@ class Handover(Team):
         def delivery(member: int) -> _Delivery:
             """Only now are its shares copied out of their mapped files."""
             sides = [[shares[member] for shares in side if member in shares] for side in (parts, nearby)]
-            inside, around = ([share._replace(blob=share.blob[:], aliases=[]) for share in side] for side in sides)
+            inside, around = ([_copied(share) for share in side] for side in sides)
             return _Delivery(inside, around, [reported(alias) for share in sides[1] for alias in share.aliases])
 
         self._wire.next_step()
         for target in self._targets:
             self._wire.send(target, msgspec.msgpack.encode(delivery(target)))
-        self._wire.flush()
-        theirs = (msgspec.msgpack.decode(self._wire.receive(source), type=_Delivery) for source in self._sources)
+        theirs = (msgspec.msgpack.decode(each, type=_Delivery) for each in self._wire.receive(self._sources))
         return [delivery(self.seat), *theirs]

@@ -1,7 +1,7 @@
 """Which relays the team has heard in each slot."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any, TypeVar
 
@@ -42,7 +42,7 @@ class Relays(msgspec.Struct, array_like=True):
 class RelayHearing:
     """Each seat passes what its own lanes hold, and `starts` are the range's slots.
 
-    Once the seats `agree` on something, each relay is in one seat's `relays`, with all its slots.
+    Once the seats `agree` on something or `exchange` it, each relay is in one seat's `relays`, with all its slots.
     """
 
     def __init__(self, heard: Iterable[Heard], starts: Sequence[int], team: Team) -> None:
@@ -51,21 +51,30 @@ class RelayHearing:
         self.add(heard)
 
     def add(self, heard: Iterable[Heard]) -> None:
+        self._is_sent = False
         for each in heard:
             if each.ts in self._places:
                 self._own[each.relay] |= 1 << self._places[each.ts]
 
     def agree(self, part: T, merge: Callable[[list[T]], T]) -> T:
         """As `Team.agree`, and in the same hops."""
-        team, homes = self._team, defaultdict[int, list[Any]](list)
-        for relay, seat in zip(self._own, team.seats_of(stable_hashes(self._own)).tolist(), strict=True):
+        return self.exchange({}, part, merge)[1]
+
+    def exchange(self, items: Mapping[int, list[Any]], part: T, merge: Callable[[list[T]], T]) -> tuple[list[Any], T]:
+        """As `Team.exchange_and_agree`. The first takes the relays along."""
+        team, homes, relays = self._team, defaultdict[int, list[Any]](list), sorted(self._own)
+        if self._is_sent:
+            return team.exchange_and_agree(items, part, merge)
+        for relay, seat in zip(relays, team.seats_of(stable_hashes(relays)).tolist(), strict=True):
             homes[seat] += relay, self._own[relay].to_bytes(self._size, "little")
-        arrived, everyones = team.exchange_and_agree(homes, part, merge)
-        whole = defaultdict[str, int](int)
-        for relay, slots in zip(arrived[::2], arrived[1::2], strict=True):
+        both = {seat: [homes[seat], items.get(seat, [])] for seat in sorted({*homes, *items})}
+        arrived, everyones = team.exchange_and_agree(both, part, merge)
+        whole, heard = defaultdict[str, int](int), list(chain.from_iterable(arrived[::2]))
+        for relay, slots in zip(heard[::2], heard[1::2], strict=True):
             whole[relay] |= _bits(slots)
         self.relays = Relays.merged([Relays({r: bits.to_bytes(self._size, "little") for r, bits in whole.items()})])
-        return everyones
+        self._is_sent = True
+        return list(chain.from_iterable(arrived[1::2])), everyones
 
 
 def _bits(slots: bytes) -> int:

@@ -18,9 +18,9 @@ from shoal.refresh.work.tables import Provisional, Tables
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.processes.pool import Pool
-from shoal.runtime.tasks import first_done, first_value, or_none, spawn
+from shoal.runtime.tasks import first_done, or_none, spawn
 from shoal.windows.keeper import Keeper
-from shoal.windows.seal.previews import PREVIEW_LEVEL, AsStored, Preview, PreviewPart
+from shoal.windows.seal.previews import AsStored, Preview, PreviewPart
 from shoal.windows.seal.sealer import AHEAD_EVERY_S, LAST_STRETCH_S, Drafted
 from shoal.windows.seal.seals import Seal
 from shoal.windows.seal.sources import Source, StoredObject
@@ -28,7 +28,7 @@ from shoal.windows.settings import Window
 
 LEAST_BYTES = 64 << 10  # of batches. A smaller window is stored and read in less time than its instalments would take
 LEAST_EARLY_BYTES = 2 << 20  # while the close is not known to be near
-LONGEST_KEPT_S = 60.0  # after the close, for a refresh's further attempts
+LONGEST_KEPT_S = 60.0  # after the close, for a mate that is called in late
 
 
 class _Previewed:
@@ -58,7 +58,7 @@ class LastWindows:
         followed, seal = self._followed.get(window), self._keeper.seals.known.get(window)
         if not (followed and followed.may_be_sealed_as(seal)):
             return await self._sealer.drafted(window)
-        return await first_value(self._provisional(followed), self._sealer.drafted(window))
+        return await self._sealer.drafted(window, self._provisional(followed))
 
     def so_far(self, window: Window, cores: int) -> list[Prepared]:
         """The table of those instalments of an open window that are ready, if there are any."""
@@ -71,14 +71,14 @@ class LastWindows:
 
         async def confirm() -> Seal:
             seal = await self._sealer.settled(draft.window)
-            is_same = await self._has_main_of(followed, seal)
+            is_same = await self._has_main_of(followed, draft, seal)
             return await self._sealer.confirm(replace(draft, digest=seal.digest) if is_same else draft)
 
         return Drafted(draft, confirm)
 
-    async def _has_main_of(self, followed: _Previewed, seal: Seal) -> bool:
-        """If the owner has failed since its last instalment, a mate has usually sealed just the same records."""
-        if stored := await asyncio.shield(followed.stored):
+    async def _has_main_of(self, followed: _Previewed, draft: Seal, seal: Seal) -> bool:
+        """If the owner has stopped since its last instalment, a mate has usually sealed just the same records."""
+        if (followed.stored.done() or seal.owner == draft.owner) and (stored := await asyncio.shield(followed.stored)):
             return stored.digest == seal.digest
         if not seal.own_records or not (prepared := await self._prepared(followed)):
             return False
@@ -91,7 +91,7 @@ class LastWindows:
         while not calendar.settings.single_use:
             await asyncio.sleep(AHEAD_EVERY_S)
             page, slot = calendar.page, calendar.page.closed + 1
-            if page.level < PREVIEW_LEVEL or not page.settings.ends_period(slot) or keeper.load.is_shedding:
+            if not page.settings.ends_period(slot) or keeper.load.is_shedding:
                 continue
             is_near = (slot + 1) * page.settings.window_s - keeper.liveness.now() < LAST_STRETCH_S
             least_bytes = LEAST_BYTES if is_near and page.clock is None else LEAST_EARLY_BYTES
@@ -128,7 +128,7 @@ class LastWindows:
             )
 
     async def _until_refreshed(self) -> None:
-        """At two looks in a row, since there is a moment between two attempts."""
+        """At two looks in a row, since a refresh may be planned a moment after the close."""
         looks = 0
         while looks < 2:
             await asyncio.sleep(AHEAD_EVERY_S / 2)

@@ -17,14 +17,16 @@ import numpy as np
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
 from shoal.detector.long_range import MOST_WHOLE, detect_as_read
+from shoal.identity.counted_facts import FactQueue
 from shoal.identity.measuring import ClockReadings, FirstWord
-from shoal.identity.names import LatestNicks
 from shoal.identity.nearby import Nearby, WholeRange
 from shoal.identity.people import Counted, counted, names_hash
 from shoal.identity.seat_rows import SeatRows
+from shoal.identity.spellings import Spellings
 from shoal.identity.timeline import Spoken
 from shoal.records.marks import mark_for
 from shoal.records.question import Question
+from shoal.records.record import Presence
 from shoal.records.table import Table
 from shoal.refresh.progress import QueryProgress, QueryStep
 from shoal.refresh.result import AliasGap, CoveredWindow, Result
@@ -34,6 +36,7 @@ from shoal.refresh.work.hearing import RelayHearing, Relays
 from shoal.refresh.work.plan import Job
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretch_loader import QueryMemory, StretchLoader
+from shoal.refresh.work.stretches import stretch_of
 from shoal.runtime.network import RetryLater
 from shoal.windows.seal.contents import ALL, Only
 from shoal.windows.settings import Settings
@@ -55,27 +58,40 @@ class LongQuery:
         self._whole = WholeRange.of(job.question, self._around)
         self._sums = _RangeSums(job.question, settings, team, runs_until)
         self._unread = list[set[tuple[int, int]]]()  # by each stretch, when it was first read
-        self._messages = 0
+        self._messages, self.facts = 0, FactQueue()
         self._measure_clocks()
+        if (clocks := self._around.clocks) != scope.clocks:  # a corrected message must be read where it now counts
+            measured = msgspec.structs.replace(scope, clocks=clocks)
+            self._stretches = [
+                msgspec.structs.replace(
+                    stretch_of(measured, each.start, each.end, job.links, settings), clocks=each.clocks
+                )
+                for each in stretches
+            ]
         self._hear_contested_names()
 
     def result(self) -> Result | None:
-        nicks, members = LatestNicks(), set[str]()
+        spellings, members, joined_as = Spellings(), set[str](), defaultdict[str, set[str]](set)
 
         def note(theirs: Table) -> None:
             members.update(theirs.names)
-            nicks.add(theirs)
+            spellings.add(theirs)
+
+        def note_join(each: Presence) -> None:
+            members.add(each.user)
+            joined_as[each.user].add(each.sent_as)
 
         # The search for moments takes as long in one room as in all, so it would be nine tenths of such a query.
         is_drill_down = self._only != ALL and sum(self._loader.survey.records.values()) > MOST_WHOLE
         seeks_moments = not is_drill_down or self._question.end - self._question.start <= LONGEST_FOR_MOMENTS_S
-        findings = detect_as_read(self, self._question, self._team, note, seeks_moments)
+        findings = detect_as_read(self, self._question, self._team, note, note_join, seeks_moments)
+        spellings.sent_as = joined_as | spellings.sent_as
         people, census = self._sums.total()
         result = concluded(
             findings,
             census,
             people,
-            names_of(members, people, nicks),
+            names_of(members, people, spellings),
             self._question,
             self._around,
             self._settings,
@@ -98,9 +114,11 @@ class LongQuery:
         holdings = self._loader.load(self._stretches[number], self._only, self._progress(step, number))
         question, is_first = self._question_of(number), number == len(self._unread)
         readings = ClockReadings(measuring(question, None, self._settings)) if is_first else None
-        people = self._counted(holdings, question, number, readings)
+        people = self._counted(holdings, question, number, readings, with_facts=is_first)
         missing = (each for each in holdings.windows if each.state == "missing")
         unread = {(each.lane, each.start) for each in missing} | {(gap.lane, gap.start) for gap in holdings.alias_gaps}
+        if people.facts:
+            self.facts.add(people.table, people.facts)
         if is_first:
             self._unread.append(unread)
             self._sums.add(people, holdings, question.end)
@@ -110,9 +128,17 @@ class LongQuery:
             raise RetryLater("a window was lost or came back while the range was being read")
         return people.table
 
-    def _counted(self, holdings: Holdings, question: Question, number: int, readings: ClockReadings | None) -> Counted:
+    def _counted(
+        self,
+        holdings: Holdings,
+        question: Question,
+        number: int,
+        readings: ClockReadings | None,
+        with_facts: bool = False,
+    ) -> Counted:
         nearby, life = self._nearby(holdings, number), self._settings.alias_life
-        return counted(holdings.tables, holdings.aliases, question, life, self._team, nearby, readings)
+        saved, presences = (holdings.tables, holdings.aliases), holdings.presences if with_facts else None
+        return counted(*saved, question, life, self._team, nearby, readings, presences=presences)
 
     def _nearby(self, holdings: Holdings, number: int) -> Nearby:
         """The clocks of the ranges to either side of the whole may still be unmeasured."""

@@ -23,14 +23,21 @@ class OpenReader:
 
     async def late(self, window: Window, scope: Scope) -> Contents:
         """The scope's records in a window that was open when it was asked for, and may have closed since."""
-        peek = self._peek(window, scope)
-        if not scope.elsewhere:
-            return await self._peeked(peek)
-        peeks = [peek, *(replace(peek, since=since, end=end) for since, end in scope.elsewhere)]
+        peeks = [self._peek(window, scope)]
+        for since, end in scope.elsewhere:
+            if end % self._calendar.settings.window_s and since == peeks[0].end:
+                peeks[0] = replace(peeks[0], end=end, is_cut=True)
+            else:
+                peeks.append(replace(peeks[0], since=since, end=end, is_cut=False))
+        if not peeks[1:]:
+            return await self._peeked(peeks[0])
         found = [await self._peeked(each) for each in peeks]
         stamps = [stamp for each in found for stamp in each.stamps]
         aliases = list({alias for each in found for alias in each.aliases})
-        return Contents(blobs.ordered(b"".join(each.blob for each in found)), aliases, found[0].heard, stamps)
+        presences = blobs.ordered(b"".join(each.presences for each in found))
+        return Contents(
+            blobs.ordered(b"".join(each.blob for each in found)), aliases, found[0].heard, stamps, presences
+        )
 
     async def _peeked(self, peek: Peek) -> Contents:
         if (late := await self._open_windows.read(peek)) is not None:

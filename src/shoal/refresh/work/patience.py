@@ -12,6 +12,7 @@ from shoal.runtime.tasks import or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.second_opinion import CanPeek, CanRead, SecondOpinion
+from shoal.windows.settings import Window
 
 T = TypeVar("T")
 
@@ -20,6 +21,7 @@ GAP_AFTER_S = 1.0
 RETRY_PAUSE_S = 0.25
 WARM_UP_S = 6.0
 NEW_NODES_START_S = 30.0
+MOST_REMEMBERED = 4096
 
 
 def doubt_gaps(liveness: Liveness, coverage: Coverage, started: float) -> None:
@@ -44,22 +46,34 @@ async def allowing_for_new_nodes(
 class Patience:
     def __init__(self, calendar: Calendar, second_opinion: SecondOpinion) -> None:
         self._calendar, self._second_opinion = calendar, second_opinion
+        self._lost = dict[tuple[Window, bool], float]()  # how long each was tried in vain, with or without its messages
 
     async def unless_lost(
         self, question: CanRead | CanPeek, patience_s: float, attempt: Callable[[], Awaitable[T]]
     ) -> T | None:
-        """What `attempt` reads, or None if the window is lost. Slowness is never enough."""
-        if (read := await self._within(patience_s, attempt)) is None:
-            window = question.window if isinstance(question, CanRead) else question.peek.window
-            await self._second_opinion.confirm_loss(question, f"lane {window.lane} of slot {window.slot}")
+        """What `attempt` reads, or None if the window is lost. Slowness is never enough.
+
+        A window that was lost when it was last read is tried again, here and by a mate, but is not waited for again.
+        """
+        window = question.window if isinstance(question, CanRead) else question.peek.window
+        wanted = window, not isinstance(question, CanRead) or question.with_messages
+        waited_s = self._lost.get(wanted, 0.0)
+        if (read := await self._within(patience_s - waited_s, attempt, window)) is not None:
+            self._lost.pop(wanted, None)
+        elif await self._second_opinion.confirm_loss(question, f"lane {window.lane} of slot {window.slot}"):
+            self._lost[wanted] = max(patience_s, waited_s)
+            if len(self._lost) > MOST_REMEMBERED:
+                del self._lost[next(iter(self._lost))]
         return read
 
-    async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]]) -> T | None:
+    async def _within(self, patience_s: float, attempt: Callable[[], Awaitable[T]], window: Window) -> T | None:
         """A ledger that is out fails the whole reading: it says nothing about a window's crew."""
         loop, give_up_at = asyncio.get_running_loop(), None
-        while give_up_at is None or loop.time() < give_up_at:
+        while patience_s > 0 and (give_up_at is None or loop.time() < give_up_at):
             with contextlib.suppress(RetryLater):
                 return await attempt()
+            if self._second_opinion.is_known_lost(window):
+                return None
             give_up_at = give_up_at or loop.time() + patience_s
             await asyncio.sleep(RETRY_PAUSE_S)
         await self._calendar.refresh()

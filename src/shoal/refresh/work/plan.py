@@ -1,28 +1,23 @@
 """Who does what in one attempt at a result."""
 
-import math
-from collections import Counter
-from collections.abc import Collection, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.collectives.star import Star
 from shoal.identity.clocks import FOREVER, Clocks, Spans
 from shoal.identity.twins import TwinLinks
 from shoal.records.question import Question
 from shoal.refresh.work.scope import Scope, look_back_retained
-from shoal.runtime.grid import Grid
 from shoal.windows.calendar import Page
 from shoal.windows.placement import Placement
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.settings import Window
 
-MOST_SHARES = 16  # each is then 6% of a lane; more would only add payloads
-WHOLE_LANE, DEALING_COST = 1000, 200  # the work of analysing a lane, and of reading and dealing one
-
 JobKind = Literal["refresh", "reissue", "query", "long", "early"]
-"""An early pass reads what there is so far of a range, and leaves its work with the seats. It has no result."""
+"""An early pass is one node's work on what there is so far of a range, which it keeps. It has no result."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -59,7 +54,7 @@ class Job(msgspec.Struct, frozen=True):
         return self.kind in ("refresh", "reissue")
 
     def looking_back(self, page: Page) -> "Job":
-        """The root settles this for every seat, since their pages may differ."""
+        """The lead settles this for every seat, since their pages may differ."""
         return replace(self, since=look_back_retained(self.question.start, self.question.end, page))
 
     @property
@@ -70,99 +65,69 @@ class Job(msgspec.Struct, frozen=True):
         return Scope(start, end, self.read_through, since, self.open, *known)
 
 
-def mate_of(name: str, layout: Placement) -> str:
-    """The node that is first to fill this one's seat."""
-    return layout.names[(layout.seats[name] + 1) % len(layout.names)]
-
-
 class Plan(msgspec.Struct, frozen=True):
-    """Each member has a seat on the grid. `hosts` names the node that fills each seat, and `lanes` each lane's seat.
-
-    An absent member's seat is filled by a crew mate, so every other seat keeps its place and its open links.
-    That seat still reads its lanes, but `split` names the seats that share each one's users.
+    """The shape of one attempt at a job, and the nodes that it begins on. It is the same for all of its replicas.
 
     A seat is `cores` processes, which share its users. Process p of seat s is member `s * cores + p` of the team.
-
-    All the hosts run the `release`. A seat that has been at work for `patience_s` gives up. The attempts that
-    it `replaces` have ended, which a seat behind a frozen one may not have heard.
-
-    A `rehearsal` is an early pass that one node makes alone, over just these lanes of a mate for which it may stand in.
     """
 
     attempt: str
     job: Job
     hosts: list[str]
+    """The node that runs each seat first."""
     lanes: list[int]
+    """Each lane's seat."""
     root: int
-    split: dict[int, list[int]] = {}
-    width: int = 0
+    star: Star
     cores: int = 1
+    partners: dict[int, str] = {}
+    """For some seats, a second node that runs it from the start."""
+    is_hedged: bool = False
+    """Whether a seat may have several replicas, for which all payloads are kept until the job ends."""
     release: str = ""
-    patience_s: float = math.inf
+    made_at: float = 0.0
+    erasure_step: int = 0
     replaces: tuple[str, ...] = ()
-    rehearsal: tuple[int, ...] = ()
+    """Earlier attempts, whose end a node may not have heard of."""
+    only_lanes: tuple[int, ...] = ()
+    """Those that an early pass reads."""
 
-    @property
-    def grid(self) -> Grid:
-        return Grid.of(len(self.hosts), self.width)
+    @classmethod
+    def alone(cls, attempt: str, job: Job, host: str, lanes: Sequence[int], of_lanes: int, cores: int) -> "Plan":
+        """For one node's pass over some lanes, as if there were no others."""
+        return cls(attempt, job, [host], [0] * of_lanes, 0, Star.of(1), cores, only_lanes=tuple(lanes))
 
     def displaces(self, other: "Plan") -> bool:
         """Whether a seat in the other must end once its node has a seat in this."""
         return other.attempt in self.replaces or (self.job.kind, other.job.kind) == ("refresh", "early")
 
     def lanes_of(self, seat: int) -> list[int]:
-        """Those that it reads."""
-        return list(self.rehearsal) or [lane for lane, its_seat in enumerate(self.lanes) if its_seat == seat]
+        return list(self.only_lanes) or [lane for lane, its_seat in enumerate(self.lanes) if its_seat == seat]
 
-    def whole_lanes(self, seat: int) -> list[int]:
-        """Those whose users are all this seat's."""
-        return [lane for lane in self.lanes_of(seat) if lane not in self.split]
+    def seats_of(self, host: str) -> list[int]:
+        return [seat for seat, its_host in (*enumerate(self.hosts), *self.partners.items()) if its_host == host]
 
-    def neighbours(self, seat: int) -> list[int]:
-        return [*self.grid.corners(seat), *self.grid.column(seat)]
+    def peers_of(self, seat: int) -> set[str]:
+        """The nodes that a seat has payloads with at the start. Even the root has few, since each costs a handshake."""
+        parent, children = self.star.branch(self.root, seat)
+        seats = {*self.star.peers(seat), *children, seat if parent is None else parent}
+        return {host for each in seats for host in (self.hosts[each], self.partners.get(each)) if host}
 
-    @classmethod
-    def made(
-        cls,
-        attempt: str,
-        job: Job,
-        layout: Placement,
-        lead: str,
-        absent: Collection[str],
-        most_extra: int = 2,
-    ) -> "Plan":
-        """A mate fills at most so many seats beside its own, unless all do."""
-        hosts, seats_filled = [], Counter[str]()
-        for name in layout.names:
-            present = (other for other in layout.ring_from(name) if other == lead or other not in absent)
-            host = next(present)
-            if seats_filled[host] >= most_extra:  # a long run of absent members is shared out
-                host = min((host, *present), key=seats_filled.__getitem__)
-            hosts.append(name if name == lead or name not in absent else host)
-            seats_filled[hosts[-1]] += hosts[-1] != name
-        homes = layout.roster.homes
-        plan = cls(
-            attempt, job, hosts, [layout.seats[home] for home in homes], layout.seats[lead], {}, layout.grid.width
-        )
-        return plan.splitting({lane for lane, home in enumerate(homes) if hosts[plan.lanes[lane]] != home})
 
-    def keeping_whole(self, most_lanes: float) -> "Plan":
-        """A node that reads at most so many lanes keeps all their users."""
-        read = Counter(self.hosts[seat] for seat in self.lanes)
-        split = {lane: seats for lane, seats in self.split.items() if read[self.hosts[self.lanes[lane]]] > most_lanes}
-        return replace(self, split=split)
+def links_to_open(plan: Plan, layout: Placement, name: str) -> set[str]:
+    """A node's peers in a job, with those that it gains if it or one of them is called in as a lane's first mate."""
+    crews = (layout.usual_crew(lane) for lane in range(len(layout.crews)))
+    mates = {crew[0]: crew[1] for crew in crews if crew[1:]}
+    own = set[str]().union(*map(plan.peers_of, plan.seats_of(name)))
+    as_mate = (plan.peers_of(seat) for seat, host in enumerate(plan.hosts) if mates.get(host) == name)
+    return own.union(filter(None, map(mates.get, own)), *as_mate)
 
-    def splitting(self, lanes: Set[int], within_columns: bool = False) -> "Plan":
-        """Shares these lanes' users among the least loaded seats that their readers have links to anyway."""
-        grid, split, load = self.grid, dict[int, list[int]](), Counter[str]()
-        for lane, seat in enumerate(self.lanes):
-            load[self.hosts[seat]] += DEALING_COST if lane in lanes else WHOLE_LANE
-        for lane in sorted(lanes):
-            row = () if within_columns else grid.row(self.lanes[lane])
-            near = {self.hosts[seat]: seat for seat in (*row, *grid.column(self.lanes[lane]))}
-            hosts = sorted(near, key=load.__getitem__)[:MOST_SHARES]
-            while load[hosts[-1]] * len(hosts) >= sum(load[host] for host in hosts) + WHOLE_LANE:
-                hosts.pop()  # it is above the level to which the lane would fill the others
-            load.update(dict.fromkeys(hosts, WHOLE_LANE // len(hosts)))
-            split[lane] = [near[host] for host in hosts]
-        return replace(self, split=split)
+
+def best_mate(layout: Placement, home: str, lanes: Sequence[int], among: Set[str], load: Mapping[str, int]) -> str:
+    """The node to run a seat in place of its `home`. `load` has the number of seats that each runs already.
+
+    That is one of the lanes' crew, which has their windows, unless those run two seats each and another runs fewer.
+    """
+    crew = (*layout.usual_crew(lanes[0]), *layout.crews[lanes[0]]) if lanes else ()
+    order = (name for name in (*crew, *layout.ring_from(home)) if name in among)
+    return min(order, key=lambda name: (max(load.get(name, 0), 1), name not in crew, load.get(name, 0)))

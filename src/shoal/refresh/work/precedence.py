@@ -6,7 +6,7 @@
 | 2     | Backlog                                 | It is slowed by back-pressure, and more so during a refresh |
 | 3     | Early passes                            | They have a lower priority, and stop when a refresh begins  |
 | 4     | Reissues, queries, long results, repair | Theirs is lower still, and they wait                        |
-| 5     | Getting ready for a mate's seat         | It has the lowest                                           |
+| 5     | Spare work on a mate's seat             | It has the lowest                                           |
 
 The fourth never stops for good: it keeps a quarter of a contested core, and an analysis waits only so long in all.
 Where that is not enough for the result to be on time, `refresh/overload.py` sheds more.
@@ -24,6 +24,7 @@ from shoal.runtime.tasks import Signal
 
 NICENESS: dict[JobKind, int] = {"refresh": 0, "early": 2, "reissue": 5, "query": 5, "long": 5}
 NICENESS_FOR_A_MATE = 10
+GIVE_WAY = "reissue", "query", "long"
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
@@ -33,7 +34,6 @@ class Precedence:
     """`on_refreshing` is told whether this node has a seat in a refresh."""
 
     def __init__(self, on_refreshing: Callable[[bool], None]) -> None:
-        self.is_shedding = False
         self._seated: list[Plan] = []
         self._on_refreshing, self._changed = on_refreshing, Signal()
 
@@ -41,22 +41,21 @@ class Precedence:
     def is_refreshing(self) -> bool:
         return any(plan.job.kind == "refresh" for plan in self._seated)
 
-    def must_give_way(self, kind: JobKind) -> bool:
-        """A reissue does only when CPU is short, since between regions it would lose much and save nothing."""
-        return kind in ("query", "long") or (kind == "reissue" and self.is_shedding)
-
     @property
     def long_queries_since(self) -> int:
         """The earliest time that a long query here still reads. It reads its range more than once."""
         queries = (plan.job.scope for plan in self._seated if plan.job.kind == "query")
         return min((each.since for each in queries if each.end - each.start > LONGEST_WHOLE_S), default=FOREVER)
 
-    def has_room_for(self, new: Plan) -> bool:
-        """A node that sheds work starts no early pass. It joins another's, which would otherwise end for every node."""
-        if new.job.kind == "early":
-            return not self.is_refreshing
-        others = (plan.attempt for plan in self._seated if plan.job.kind == "query")
-        return new.job.kind != "query" or len({new.attempt, *others}) <= MOST_QUERIES
+    async def until_its_turn(self, plan: Plan) -> None:
+        """A query waits while there are enough older ones. All nodes go by one order, so none waits in a circle."""
+
+        def older() -> set[str]:
+            queries = (each for each in self._seated if each.job.kind == "query")
+            return {each.attempt for each in queries if (each.made_at, each.attempt) < (plan.made_at, plan.attempt)}
+
+        while plan.job.kind == "query" and len(older()) >= MOST_QUERIES:
+            await self._changed.after(self._changed.count)
 
     async def between_refreshes(self) -> None:
         """Returns once this node has no seat in one, or has waited long enough."""

@@ -31,10 +31,11 @@ class Loaded(NamedTuple):
     table: Table
     heard: list[Heard]
     stamps: list[Stamp]
+    presences: bytes = b""
 
     @classmethod
     def of(cls, contents: Contents) -> "Loaded":
-        return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps)
+        return cls(Table.of_blob(contents.blob), contents.heard, contents.stamps, contents.presences)
 
 
 class Shard(Protocol[T_co]):
@@ -115,7 +116,7 @@ def _made(stored: bytes, numbers: Sequence[int], shards: int, with_words: bool, 
             continue
         rows = wanted & (draws_of(columns.user.hashes) % shards == number)[columns.user.entries]
         if with_words:
-            yield Loaded(Table.of_columnar(columns, rows), part.heard, part.stamps)
+            yield Loaded(Table.of_columnar(columns, rows), part.heard, part.stamps, part.presences)
         else:
             yield Stubs.of_blob(columns.records(rows), part.stamps)
 

@@ -96,6 +96,6 @@ def has_same_records(prepared: Prepared, stored: bytes) -> bool:
 
 def _records_of(prepared: Prepared) -> bytes:
     records = list[bytes]()
-    for table, heard, stamps in prepared.tables():
-        records += [blob_at(table.stores, table.places), *map(encode, (*heard, *stamps))]
+    for table, heard, stamps, presences in prepared.tables():
+        records += [blob_at(table.stores, table.places), *map(encode, (*heard, *stamps)), presences[:]]
     return blobs.ordered(b"".join(records))

@@ -70,7 +70,7 @@ class QueryReading:
         surveys = await together(map(self._survey, self._lanes))
         self._opened += await together(map(self._shared, self._lanes))
         survey = RangeSurvey.merged([each for each, _ in surveys])
-        files = sum(count for _, count in surveys)  # as release 0.4.0 would have needed, which refused a large range
+        files = sum(count for _, count in surveys)  # if all were open at once
         is_large = sum(survey.records.values()) > MOST_QUERY_RECORDS or files > open_file_limit() // 4
         return replace(survey, is_large=is_large, lost=frozenset(self._lost)), self._opened
 

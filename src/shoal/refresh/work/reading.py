@@ -67,7 +67,7 @@ class Reading(Generic[T, E]):
     @property
     def names(self) -> NameTable:
         history = self.history
-        return NameTable([*history.aliases, *self.aliases], history.checkpoints, history.keepers_of)
+        return NameTable([*history.aliases, *self.aliases], history.checkpoints)
 
 
 class Reader:

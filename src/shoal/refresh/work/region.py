@@ -1,18 +1,23 @@
-"""Seats a job when zones are far apart. See journal/regions.md.
+"""Plans a job: which nodes run its lanes, and which add up their sums. See journal/hedging.md and journal/regions.md.
 
-On a grid by zone, every node works and one hop in two leaves a region. A light job stays in the lead's region, which
-holds a copy of nearly every lane. Its seats then have three times the work, but no step waits for a distant one.
+Every node has a seat for the lanes that it is home to, and a mate runs that seat whole if the node is absent. Where
+seats are many and small, only those on quick nodes add up the sums. Where zones are far apart, a light job stays
+in the lead's region, which holds a copy of nearly every lane: its seats have three times the work, but no step waits
+for a distant one. A plan depends on little but the view, so each node can tell beforehand what it will be asked.
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from functools import partial
+from itertools import chain, pairwise
 
 from msgspec.structs import replace
 
+from shoal.collectives.star import Star, reducers_for
+from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.refresh.work.cores import cores_for, own_cores
-from shoal.refresh.work.plan import Job, Plan, mate_of
+from shoal.refresh.work.plan import Job, Plan, best_mate
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.threads import use_cores
@@ -20,7 +25,6 @@ from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.placement import Placement
 from shoal.windows.seal.seals import Seal, Seals
-from shoal.windows.seating import ZoneGrid
 from shoal.windows.settings import Window
 
 FAR_S = 0.01  # racks, and a cloud's zones in one region, are a few milliseconds apart at most
@@ -28,16 +32,25 @@ ROUND_TRIPS = 15  # between regions, one after another, in an analysis on a grid
 SEAT_S_A_RECORD = 30e-6  # on a one-core virtual machine that also takes in records
 ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied at this price
 LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
-LEAST_KEPT_WHOLE = 250_000  # records of a lost seat. Fewer are shared out sooner than its mate would analyse them
+LARGE_FROM = 250_000  # records of a seat. Its mate makes an early pass over it too
+ALL_REDUCE_FROM = 50_000  # at 120,000, a reducer for two seats cost more than slow ones did. See journal/tuning.md
+DUTY_LANES = 8  # the first lanes' crews also keep the groups, erasures and some watermarks, so they add up no sums
+LARGE_TEAM = 32  # seats, among which two more replicas cost little
 MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
-MEMORY_A_SEAT = 128 << 20  # whatever its records
+MEMORY_A_SEAT, MOST_SEATS = 128 << 20, 8  # whatever its records
 LEAST_SHARE = 0.25  # of the nodes; a smaller region lacks many lanes, and may lack the memory
+TWO_RUNNERS = False
+"""Whether every seat has a partner. On 20 small, busy nodes that gained 0.6 s, and in calm it cost 0.2 s. It is off
+since it doubles a refresh's CPU and memory. Turn it on for small seats on hosts that stall. See journal/hedging.md.
+"""
 
 
 class Planner:
     def __init__(self, name: str, calendar: Calendar, liveness: Liveness, seals: Seals) -> None:
         self._name, self._calendar, self._liveness, self._seals = name, calendar, liveness, seals
         self.cores_in_use: Callable[[], int | None] = lambda: None
+        self.slow_nodes: Callable[[], Set[str]] = frozenset
+        self.quick_nodes: Callable[[], Sequence[str]] = tuple
 
     def own_cores(self) -> int:
         return own_cores(self._name, self._calendar.urls)
@@ -51,32 +64,36 @@ class Planner:
             use_cores(self.own_cores())
 
     def lanes_a_node(self) -> float:
-        return self._calendar.settings.lanes / len(self._calendar.urls)
+        return self._calendar.settings.lanes / len(self._calendar.roster.members)
 
-    def plan_for(self, attempt: str, job: Job, absent: Collection[str], root: str | None = None) -> Plan:
-        """With this node at the root, unless another is named."""
-        if job.kind == "long":  # each seat keeps its lanes and all their users, so that its summaries still hold
-            return replace(Plan.made(attempt, job, self._calendar.placement(), root or self._name, absent), split={})
-        slots = self._calendar.settings.slots(job.question.start, job.question.end)
-        plan = self._seated(attempt, job, absent, root or self._name, self._most_whole_lanes(slots))
-        records_a_seat = (
-            self._records_a_lane(slots) * len(plan.lanes) / len(set(plan.hosts) if plan.split else plan.hosts)
-        )
+    def plan_for(self, attempt: str, job: Job, absent: Collection[str]) -> Plan:
+        """Only a refresh has partners. A long job's payloads are too many to keep, so it has no mates at all."""
+        layout, slots = self._calendar.placement(), self._calendar.settings.slots(job.question.start, job.question.end)
+        present = [name for name in layout.names if name not in absent]
+        if hosts := self._region_for(job, present, slots):
+            seats = {name: seat for seat, name in enumerate(hosts)}
+            lanes, width = [seats[host] for host in _hosts(layout, hosts)], 0
+        else:
+            hosts, width = _homes_or_mates(layout, set(present)), layout.grid.width
+            lanes = [layout.seats[home] for home in layout.roster.homes]
+        root = next((seat for seat, host in enumerate(hosts) if host == self._name), 0)
+        plan = Plan(attempt, job, hosts, lanes, root, Star.of(len(hosts), width))
+        if job.kind == "long":
+            return plan
+        records_a_seat = self._records_a_lane(slots) * len(lanes) / len(hosts)
+        plan = self._with_reducers(plan, all_reduce=records_a_seat >= ALL_REDUCE_FROM)
+        is_hedged = job.is_of_a_period or job.question.end - job.question.start <= LONGEST_WHOLE_S
+        partners = self._partners(plan) if job.kind == "refresh" else {}
         fewer, cores, more = (cores_for(records_a_seat * each, self.own_cores()) for each in (1 / LEEWAY, 1, LEEWAY))
-        return replace(plan, cores=next((each for each in (fewer, more) if each == self.cores_in_use()), cores))
-
-    def fewest_hosts(self, job: Job) -> int:
-        """That have the memory to fill all the seats of a job. All are taken as alike."""
-        slots, layout = self._calendar.settings.slots(job.question.start, job.question.end), self._calendar.placement()
-        nbytes = self._records_a_lane(slots) * len(layout.crews) * MEMORY_A_RECORD + len(layout.names) * MEMORY_A_SEAT
-        return math.ceil(nbytes / memory_limit())
+        cores = next((each for each in (fewer, more) if each == self.cores_in_use()), cores)
+        return replace(plan, cores=cores, partners=partners, is_hedged=is_hedged)
 
     def lanes_to_keep_ready(self) -> list[int]:
         """Those that this node reads in a job over the whole cluster, or over its region."""
         layout = self._calendar.placement()
         lanes = {lane for lane, home in enumerate(layout.roster.homes) if home == self._name}
-        avoided = self._calendar.page.avoided
-        lanes.update(lane for lane in self.lanes_of_a_mate() if layout.roster.homes[lane] in avoided)
+        unfit = {*self._calendar.page.avoided, *self.slow_nodes()}
+        lanes.update(lane for lane in self.lanes_of_a_mate() if TWO_RUNNERS or layout.roster.homes[lane] in unfit)
         if (near := self._near()) and self._is_light(self._last_horizon(), len(near)):
             lanes.update(lane for lane, host in enumerate(_hosts(layout, near)) if host == self._name)
         return sorted(lanes)
@@ -86,18 +103,20 @@ class Planner:
         return int(self._records_a_lane(self._last_horizon()) * self.lanes_a_node())
 
     def lanes_of_a_mate(self) -> list[int]:
-        """Those that this node would analyse whole if their node were lost."""
+        """Those for which this node is the first to be called in, if it has the memory for two seats."""
         layout = self._calendar.placement()
-        is_whole = self._most_whole_lanes(self._last_horizon()) >= 2 * len(layout.crews) / len(layout.names)
-        homes = enumerate(layout.roster.homes) if is_whole else ()
-        lanes = [lane for lane, home in homes if home != self._name == mate_of(home, layout)]
-        return [] if layout.by_zone and self._has_far_zones() else lanes
+        crews = ((lane, layout.usual_crew(lane)) for lane in range(len(layout.crews)))
+        return [lane for lane, crew in crews if crew[1:2] == (self._name,)] if self._holds_two_seats() else []
 
-    def _most_whole_lanes(self, slots: range) -> float:
-        """That one node has the memory for, or 0 if seats are small enough to share out. All are taken as alike."""
-        layout, records = self._calendar.placement(), self._records_a_lane(slots)
-        is_large = records * len(layout.crews) >= LEAST_KEPT_WHOLE * len(layout.names)
-        return memory_limit() / (records * MEMORY_A_RECORD) if is_large else 0
+    def has_large_seats(self) -> bool:
+        return self.records_a_seat() >= LARGE_FROM
+
+    def most_seats(self) -> int:
+        """That a node has the memory to run at once. All nodes are taken as alike."""
+        return min(memory_limit() // (self.records_a_seat() * MEMORY_A_RECORD + MEMORY_A_SEAT), MOST_SEATS)
+
+    def _holds_two_seats(self) -> bool:
+        return 2 * self.records_a_seat() * MEMORY_A_RECORD <= memory_limit()
 
     def _has_far_zones(self) -> bool:
         return max(self._zone_trips_s().values(), default=0) >= FAR_S
@@ -106,28 +125,58 @@ class Planner:
         page = self._calendar.page
         return range(page.closed + 1 - page.timing.horizon_s // page.settings.window_s, page.closed + 1)
 
-    def _seated(self, attempt: str, job: Job, absent: Collection[str], root: str, most_whole: float) -> Plan:
-        layout = self._calendar.placement()
-        if root == self._name and (plan := self._plan_in_region(attempt, job, absent)):
-            return plan
-        if layout.by_zone and self._has_far_zones():
-            return _plan_by_zone(attempt, job, layout, layout.by_zone, root, absent)
-        return Plan.made(attempt, job, layout, root, absent, most_extra=1 if most_whole else 2).keeping_whole(
-            most_whole
-        )
+    def _region_for(self, job: Job, present: list[str], slots: range) -> list[str]:
+        """None if it runs on every node. A long pass's seats keep their lanes, so that their summaries still hold."""
+        near = set(self._near())
+        region = [name for name in present if name in near]
+        is_enough = region and len(region) >= LEAST_SHARE * len(present)
+        return region if job.kind != "long" and is_enough and self._is_light(slots, len(region)) else []
 
-    def _plan_in_region(self, attempt: str, job: Job, absent: Collection[str]) -> Plan | None:
-        layout = self._calendar.placement()
-        names = [name for name in self._near() if name == self._name or name not in absent]
-        present = sum(name not in absent for name in layout.names)
-        if not names or len(names) < LEAST_SHARE * present:
-            return None
-        if not self._is_light(self._calendar.settings.slots(job.question.start, job.question.end), len(names)):
-            return None
-        seats = {name: seat for seat, name in enumerate(names)}
-        hosts, usual_hosts = _hosts(layout, names), _hosts(layout, self._near())
-        plan = Plan(attempt, job, names, [seats[host] for host in hosts], seats[self._name])
-        return plan.splitting({lane for lane, host in enumerate(usual_hosts) if host not in seats})
+    def _with_reducers(self, plan: Plan, all_reduce: bool) -> Plan:
+        """Each is the best of its own stretch of the ring, so a node that turns slow changes one, and few links.
+
+        Between far zones, each row of them keeps to one.
+        """
+        zone_of, seats = {member.name: member.zone for member in self._calendar.roster.members}, len(plan.hosts)
+        is_far = self._has_far_zones() and len({zone_of[host] for host in plan.hosts}) > 1
+        count, slow, load = seats if all_reduce else reducers_for(seats), self.slow_nodes(), Counter(plan.hosts)
+
+        on_duty = set(chain(*self._calendar.placement().crews[:DUTY_LANES]))
+
+        def badness(seat: int) -> tuple[bool, int]:
+            return plan.hosts[seat] in slow, load[plan.hosts[seat]]
+
+        if count == seats and not is_far:
+            return replace(plan, root=min([*self._quick_seats(plan, on_duty), plan.root, *range(seats)], key=badness))
+        zones, reducers = [zone_of[host] if is_far else "" for host in plan.hosts], list[int]()
+        for zone in dict.fromkeys(zones):
+            own = [seat for seat in range(seats) if zones[seat] == zone]
+            own = [seat for seat in own if count == seats or plan.hosts[seat] not in on_duty] or own
+            share = max(count * len(own) // seats, 1)
+            edges = (each * len(own) // share for each in range(share + 1))
+            reducers += (min(own[first:stop], key=badness) for first, stop in pairwise(edges))
+        star = Star.around(zones, reducers)
+        return replace(plan, star=star, root=min((row[0] for row in star.rows), key=badness))
+
+    def _quick_seats(self, plan: Plan, on_duty: Set[str]) -> list[int]:
+        """For a large team's root, which works while all others wait. The polls take a quarter of the lead's core."""
+        is_wanted = plan.job.kind == "refresh" and len(plan.hosts) >= LARGE_TEAM
+        fit = set(plan.hosts) - on_duty - {self._name} if is_wanted else set()
+        return [plan.hosts.index(host) for host in self.quick_nodes() if host in fit]
+
+    def _partners(self, plan: Plan) -> dict[int, str]:
+        """For the nodes that were slow last time. In a large team, the root has one, since it has the most to do
+        again, and so has the lead, so that the job can end while it is replaced.
+        """
+        layout, slow, load, partners = self._calendar.placement(), self.slow_nodes(), Counter(plan.hosts), {}
+        vital = {self._name, plan.hosts[plan.root]} if len(plan.hosts) >= LARGE_TEAM else set()
+        for seat, host in enumerate(plan.hosts) if self._holds_two_seats() else ():
+            if TWO_RUNNERS or host in slow or host in vital:
+                among = {name for name in load if load[name] < 2 and name not in slow} - {host} - vital
+                if among:
+                    partners[seat] = best_mate(layout, host, plan.lanes_of(seat), among, load)
+                    load[partners[seat]] += 1
+        return partners
 
     def _near(self) -> list[str]:
         """The nodes of this one's region, in ring order. None if no zone is far, or the region is too small."""
@@ -180,28 +229,16 @@ def _hosts(layout: Placement, names: list[str]) -> list[str]:
     return hosts
 
 
-def _plan_by_zone(
-    attempt: str, job: Job, layout: Placement, seating: ZoneGrid, lead: str, absent: Collection[str]
-) -> Plan:
-    """A vacant seat has no lanes, and is filled from its own zone. An absent node's lanes are read by a crew mate."""
-    present = {each.name: each.zone for each in layout.roster.members if each.name == lead or each.name not in absent}
-    seating = seating.only(set(present.values()))
-    grid, seats = seating.grid, {name: seat for seat, name in enumerate(seating.members) if name in present}
-    hosts, extra_seats = list[str](), Counter[str]()
-    for seat, name in enumerate(seating.members):
-        if name is None or name not in present:
-            zone = (other for other in present if present[other] == seating.zone_of(seat))
-            name = min(zone, key=lambda other: (extra_seats[other], (seats[other] - seat) % grid.width != 0))
-            extra_seats[name] += 1
-        hosts.append(name)
-    lanes, homes, extra_lanes = list[int](), layout.roster.homes, Counter[int]()
-    for lane, home in enumerate(homes):
-        if home in present:
-            lanes.append(seats[home])
-        else:
-            mates = [name for name in layout.usual_crew(lane) if name in present]
-            readers = [seats[name] for name in mates or present]
-            lanes.append(min(readers, key=lambda seat: (extra_lanes[seat % grid.width], lanes.count(seat))))
-            extra_lanes[lanes[-1] % grid.width] += 1
-    plan = Plan(attempt, job, hosts, lanes, seats[lead], width=grid.width)
-    return plan.splitting({lane for lane, home in enumerate(homes) if home not in present}, within_columns=True)
+def _homes_or_mates(layout: Placement, present: Set[str]) -> list[str]:
+    """Every seat keeps its place on the grid, and so its open links. Those with the fewest mates left choose first."""
+    hosts, load, lanes = list(layout.names), Counter(present), defaultdict[str, list[int]](list)
+    for lane, home in enumerate(layout.roster.homes):
+        lanes[home].append(lane)
+
+    def choices(home: str) -> float:
+        return (len(present & {*layout.usual_crew(lanes[home][0])}) if lanes[home] else 0) or math.inf
+
+    for home in sorted((name for name in layout.names if name not in present), key=choices):
+        hosts[layout.seats[home]] = mate = best_mate(layout, home, lanes[home], present, load)
+        load[mate] += 1
+    return hosts

@@ -13,7 +13,6 @@ from shoal.detector.judge.model import weights_digest
 from shoal.refresh.everyone import Route, ask_the_rest
 from shoal.runtime.network import Call, Handlers, Messenger
 from shoal.windows.calendar import Calendar
-from shoal.windows.levels import NEWEST_LEVEL
 
 
 def own_release() -> str:
@@ -36,7 +35,7 @@ class Releases:
     @property
     def may_differ(self) -> bool:
         """Asking is then far cheaper than finding out by an attempt, whose end kills its seats' warm processes."""
-        return self._last_found != {own_release()} if self._last_found else self._calendar.page.level < NEWEST_LEVEL
+        return self._last_found != {own_release()} if self._last_found else self._calendar.page.is_upgrading
 
     async def of_those_present(self) -> dict[str, str]:
         route = Route.from_node(self._name, self._calendar)

@@ -24,7 +24,7 @@ BYTES_A_RECORD = 768  # that a seat's processes hold at the peak of an analysis,
 
 @dataclass(eq=False)
 class _Residence:
-    """One process for each core of a seat that has these whole `lanes`. The `question` is that of their last job."""
+    """One process for each core of a seat that has these `lanes`. The `question` is that of their last job."""
 
     lanes: list[int]
     processes: list[Resident]
@@ -61,12 +61,12 @@ class Residences:
         return any(each.shares(plan.job.question) > 1 / 2 for each in self._suiting(plan, seat))
 
     def _suiting(self, plan: Plan, seat: int) -> list[_Residence]:
-        lanes = plan.whole_lanes(seat)
+        lanes = plan.lanes_of(seat)
         return [each for each in self._all if each.lanes == lanes and len(each.processes) == plan.cores]
 
     @contextlib.asynccontextmanager
     async def taken(
-        self, plan: Plan, seat: int, records: int, clearings: int
+        self, plan: Plan, seat: int, records: int, clearings: int, is_spare: bool
     ) -> AsyncIterator[Sequence[Resident | None]]:
         """A process for each of the seat's members, or None for each if any child will do.
 
@@ -76,8 +76,8 @@ class Residences:
             await self._freed.after(self._freed.count)
         self._dismiss_outdated()
         may_keep = clearings == self.clearings and not self._calendar.page.is_erasing
-        if residence := self._chosen(plan, seat) if may_keep else None:
-            residence.question, residence.in_use_by, residence.is_spare = plan.job.question, plan, bool(plan.rehearsal)
+        if residence := self._chosen(plan, seat, is_spare) if may_keep else None:
+            residence.question, residence.in_use_by, residence.is_spare = plan.job.question, plan, is_spare
             if not residence.processes[0].child and records * BYTES_A_RECORD > self._budget.room_for(Rank.NEXT_REFRESH):
                 self._dismiss(residence)
                 residence = None
@@ -88,7 +88,7 @@ class Residences:
                 residence.in_use_by = None
                 self._freed.fire()
 
-    def _chosen(self, plan: Plan, seat: int) -> _Residence | None:
+    def _chosen(self, plan: Plan, seat: int, is_spare: bool) -> _Residence | None:
         """A reissue takes processes only if that leaves them as useful to the next refresh as they were."""
         question, suiting = plan.job.question, self._suiting(plan, seat)
         free = sorted((each for each in suiting if not each.in_use_by), key=lambda each: each.shares(question))
@@ -99,12 +99,12 @@ class Residences:
             return free[-1] if is_fit else None
         if free and free[-1].shares(question) > 1 / 2:
             return free[-1]
-        if len(suiting) >= (1 if plan.rehearsal else MOST_RANGES):
+        if len(suiting) >= (1 if is_spare else MOST_RANGES):
             return free[0] if free else None
-        if not plan.whole_lanes(seat) or question.end - question.start > LONGEST_WHOLE_S:
+        if not plan.lanes_of(seat) or question.end - question.start > LONGEST_WHOLE_S:
             return None
         processes = [Resident() for _ in range(plan.cores)]
-        self._all.append(_Residence(plan.whole_lanes(seat), processes, question, self._calendar.page.erasure_step))
+        self._all.append(_Residence(plan.lanes_of(seat), processes, question, self._calendar.page.erasure_step))
         return self._all[-1]
 
     def _tenants(self) -> Iterator[Tenant]:

@@ -1,13 +1,14 @@
 """What a range reads: its own slots, the later ones with its late records, and those that may hold copies."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import groupby
 
 import msgspec
 
-from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans, WrongClock
+from shoal.identity.clocks import AGREE_S, FOREVER, Clocks, Spans, WrongClock, true_spans
 from shoal.identity.nearby import Nearby
 from shoal.identity.twins import TwinLinks, far_spans
+from shoal.refresh.result import Result
 from shoal.windows.calendar import Page
 from shoal.windows.seal.open_windows import OpenSlots
 from shoal.windows.settings import MOST_SKIPPED, Settings, Window
@@ -37,9 +38,8 @@ class Scope(msgspec.Struct, frozen=True):
     def nearby(self, settings: Settings) -> Nearby:
         """What the range is counted by, but for the records around it."""
         until = look_ahead(self.end, self.read_through, settings)
-        return Nearby(
-            self.since, until, (), self.clocks, self.elsewhere, twinned=self.twinned, awaits_until=self.awaits_until
-        )
+        around = Nearby(self.since, until, (), self.clocks, self.elsewhere, twinned=self.twinned)
+        return around._replace(awaits_until=self.awaits_until, is_only_range=settings.single_use)
 
     def part(self, start: int, end: int, settings: Settings) -> "Scope":
         """Some of the range, counted by itself. Only the last part has copies to await."""
@@ -92,6 +92,14 @@ def unsettled_for(end: int, clocks: Clocks, settings: Settings) -> int:
     return min(fast_s and fast_s + round(AGREE_S), horizon_s) if has_successor else horizon_s
 
 
+def corrected_slots(slots: Iterable[int], clocks: Clocks, settings: Settings) -> Iterator[tuple[int, int]]:
+    """Each of these slots with each one in which its messages may count, once a clock's error is taken off."""
+    window_s, clocks = settings.window_s, tuple(each for each in clocks if each.is_taken_off)
+    for slot in slots if clocks else ():
+        spans = true_spans(slot * window_s, (slot + 1) * window_s, clocks)
+        yield from ((slot, other) for span in spans for other in settings.slots(*span))
+
+
 def look_elsewhere(
     start: int,
     end: int,
@@ -127,5 +135,27 @@ def spans_of(slots: Sequence[int], settings: Settings) -> Spans:
 
 
 def look_back_retained(start: int, end: int, page: Page) -> int:
-    """The same, short of the floor. Only a floor left by release 0.1.0, which kept no look-back, is in the way."""
+    """The same, short of the floor. That is in the way only where no look-back was kept below it."""
     return min(max(look_back(start, end, page.settings), page.kept_from(start)), start)
+
+
+def scope_of(result: Result) -> Scope:
+    """What a recount of it goes by."""
+    own, known = Scope(result.start, result.end, result.read_through, result.since), result.coverage
+    own = msgspec.structs.replace(own, elsewhere=known.copies_elsewhere, clocks=known.clocks)
+    return msgspec.structs.replace(own, twinned=known.given_twinned, awaits_until=known.awaits_until or 0)
+
+
+def with_only_the_edge_of_open_slots(scope: Scope, links: TwinLinks, page: Page) -> Scope:
+    """A range reads the next slot for the right copies of what a slow clock dated too early.
+
+    If that clock's error is taken off, only the first seconds can have copies of what still counts in the range.
+    """
+    far = far_spans(scope.start, scope.end, links, scope.clocks, page.settings.at(scope.end).horizon_s)
+    if any(until > scope.read_through for _, until in far):
+        return scope
+    kept_s, _ = reach_of_clocks(scope.end, tuple(each for each in scope.clocks if not each.is_taken_off))
+    edge = max(scope.end + kept_s + round(3 * AGREE_S), scope.read_through)
+    return msgspec.structs.replace(
+        scope, elsewhere=tuple((since, min(until, edge)) for since, until in scope.elsewhere if since < edge)
+    )

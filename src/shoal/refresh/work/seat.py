@@ -2,15 +2,12 @@
 
 from dataclasses import replace
 from functools import partial
-from itertools import chain
 
 import msgspec
 import xxhash
 
-from shoal.collectives.team import Team
-from shoal.detector.ahead import Ahead
 from shoal.detector.long_range import detect_in_range
-from shoal.refresh.result import CoveredWindow, Result
+from shoal.refresh.result import Result
 from shoal.refresh.short_coverage import runs_until
 from shoal.refresh.work.examine import Holdings, examine, examine_early
 from shoal.refresh.work.handover import Handover, SeatReading
@@ -39,7 +36,7 @@ def sit(
     notes: Notes,
 ) -> Result | None:
     """An erasure may have taken a person's aliases and not yet their messages, which would then count for another."""
-    job, post = plan.job, SeatPost(notes, plan.attempt, member)
+    job, post = plan.job, SeatPost(notes, member)
     team = Handover(post, member, plan, settings)
     team.seconds["seal and read"] = reading_s
     memo = resident_memo() if is_resident else SeatMemo()
@@ -54,31 +51,21 @@ def sit(
         alias_gaps=own.alias_gaps,
         measures_from=job.measures_from,
         memo=memo.counting,
+        presences=[erased.from_blob(part.presences[:]) for part in own.parts],
+        once_sealed=(lambda: [*own.windows, *post.await_release()]) if job.kind == "refresh" else None,
     )
     if job.kind == "early":
-        examine_early(holdings, job.question, settings, team, memo.ahead or Ahead())
+        examine_early(holdings, job.question, settings, team, memo.ahead)
         return None
     result = examine(holdings, job.question, settings, team, job.unless, partial(detect_in_range, ahead=memo.ahead))
     if is_resident and not settings.at(job.question.end).is_quick:  # an early pass will warm it again
         cool_down()
-    return _as_sealed(result, post.await_release(), team) if job.kind == "refresh" else result
-
-
-def _as_sealed(result: Result | None, own: list[CoveredWindow], team: Team) -> Result | None:
-    """A refresh reads drafts, so the root must hear from every seat that they were sealed, and under which digests.
-
-    This follows each seat's last payload up the tree, so the root hardly waits for it.
-    """
-    heard = team.collect(own if team.seat in team.lanes else [], lambda parts: list(chain.from_iterable(parts)))
-    if result and heard:
-        sealed = {(each.lane, each.start): each for each in msgspec.convert(heard, list[CoveredWindow])}
-        result.coverage.windows[:] = [sealed.get((each.lane, each.start), each) for each in result.coverage.windows]
     return result
 
 
 def sit_in_query(plan: Plan, member: int, settings: Settings, erased: Erased, notes: Notes) -> Result | TooLarge | None:
     """It asks its node for the records as it needs them."""
-    post = SeatPost(notes, plan.attempt, member)
+    post = SeatPost(notes, member)
     team = Handover(post, member, plan, settings)
     try:
         return _answer(plan.job, StretchLoader(post.ask_node, team, plan, settings, erased), settings, team)

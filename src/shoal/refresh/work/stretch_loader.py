@@ -89,6 +89,7 @@ class StretchLoader:
             windows=[*reading.windows * is_first, *shared.windows],
             alias_gaps=[*reading.alias_gaps * is_first, *shared.alias_gaps],
             unnamed_aliases=unnamed * is_first,
+            presences=[self._erased.from_blob(part.presences[:]) for part in parts],
         )
 
     def let_go(self) -> None:
@@ -96,11 +97,12 @@ class StretchLoader:
         self._held = {}
 
     def contested_names(self, whole: WholeRange, clocks: Clocks) -> frozenset[str]:
-        """Those of any seat that were freed and given at one instant of the range. A collective operation."""
-        team, bounds = self._team, whole.bounds(self._settings.alias_life)
+        """Those of any seat whose lines decide who held them in the range. A collective operation."""
+        team, life = self._team, self._settings.alias_life
         with team.phase("people", "aliases"):
-            contested = NameHistory(self.names, KnownClocks(clocks), bounds, team).contested
-            own = self.names.names_with(contested.name[contested.ts >= whole.since])
+            history = NameHistory(self.names, KnownClocks(clocks), whole.bounds(life), team)
+            events = history.events(None) if life.follows_speech else history.contested
+            own = self.names.names_with(events.name[events.go_by_speech(life, whole.since, whole.end)])
             return frozenset(team.agree(sorted(own), lambda parts: sorted({*chain(*parts)})))
 
     def _stored(self, source: Source, given: bytes) -> bytes:

@@ -1,6 +1,7 @@
 """What a seat's process can do for its analysis while it waits for the range to close."""
 
 import ctypes
+import math
 import mmap
 import platform
 import threading
@@ -9,12 +10,14 @@ import time
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.detector.everyday import is_everyday
+from shoal.detector.everyday import is_plain
 from shoal.detector.judge.model import judge
 from shoal.detector.screen.cells import repeat_limits
 
-BYTES_A_RECORD = 512
+COLD_BYTES_A_RECORD = 512
 """The analysis's peak, beside its tables."""
+FURTHER_BYTES_A_RECORD = 320
+"""The same, beside what an early pass keeps."""
 MOST_BYTES = 384 << 20
 """The allocator keeps this much when it is freed."""
 COOL_AFTER_S = 0.5
@@ -23,17 +26,17 @@ _STEP_BYTES = 4 << 20
 
 def load_constants() -> None:
     """Otherwise the whole team would wait, in several rounds, for whichever process first needed one."""
-    judge(), repeat_limits(), is_everyday(np.empty(0, np.uint64))
+    judge(), repeat_limits(), is_plain(np.empty(0, np.uint64))
 
 
-def warm_up(records: int, until: float) -> None:
-    """Has the pages that so many records will need mapped, and leaves them with the allocator. `until` is monotonic.
+def warm_up(nbytes: int, until: float = math.inf) -> None:
+    """Has so many bytes of pages mapped, and leaves them with the allocator. `until` is monotonic.
 
     On a virtual machine, first touches take nearly as long as the analysis. Pages that are mapped cost nothing here.
     """
     load_constants()
     held = list[Array]()
-    while len(held) * _STEP_BYTES < min(records * BYTES_A_RECORD, MOST_BYTES) and time.monotonic() < until:
+    while len(held) * _STEP_BYTES < min(nbytes, MOST_BYTES) and time.monotonic() < until:
         held.append(np.empty(_STEP_BYTES, np.uint8))
         held[-1][:: mmap.PAGESIZE] = 0
 

@@ -1,54 +1,46 @@
-"""A node's part in an attempt: it passes the plan on, reads its lanes, and runs its seat.
-
-The call that brings the plan stays open until the root has the result or something fails. A node that dies or falls
-silent therefore fails its caller, and the end of the lead's call stops every seat.
-"""
+"""Runs one replica of a seat on this node: it reads the seat's lanes, and has child processes analyse them."""
 
 import asyncio
-import logging
-import math
-import time
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import nullcontext
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from itertools import product
-from typing import TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
+from shoal.collectives.replicas import Replica
 from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.refresh.churn import Churn
-from shoal.refresh.everyone import branches
 from shoal.refresh.long.reading import LongReading
 from shoal.refresh.long.seat import sit_in_long_pass
 from shoal.refresh.long.summaries import HourFiles
 from shoal.refresh.progress import ProgressBoard
 from shoal.refresh.result import Result
-from shoal.refresh.work.budget import MemoryBudget, NoMemory, Rank
+from shoal.refresh.work.budget import MemoryBudget, Rank
 from shoal.refresh.work.handover import Dealt, Seating, SeatReading, deal
+from shoal.refresh.work.hosting import Running
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import JobKind, Plan
-from shoal.refresh.work.precedence import NICENESS, NICENESS_FOR_A_MATE, Precedence
+from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_FOR_A_MATE, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
 from shoal.refresh.work.region import records_since
-from shoal.refresh.work.releases import own_release
 from shoal.refresh.work.residences import BYTES_A_RECORD, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
 from shoal.refresh.work.tables import MOST_QUERY_RECORDS, Tables, TooLarge
-from shoal.refresh.work.warming import warm_up
-from shoal.runtime.errors import described, is_machine_trouble
+from shoal.refresh.work.warming import COLD_BYTES_A_RECORD, warm_up
+from shoal.runtime import timeline
 from shoal.runtime.mapped import MemoryFile, pickled_once
 from shoal.runtime.memory import Sweeper, memory_limit
-from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
-from shoal.runtime.processes.child import Notes, TaskFailed
+from shoal.runtime.network import Messenger, RetryLater
+from shoal.runtime.processes.child import Notes
 from shoal.runtime.processes.pool import Pool, Resident
 from shoal.runtime.processes.usage import private_bytes
-from shoal.runtime.tasks import PASSING, first_value, or_none, spawn, together
+from shoal.runtime.tasks import first_done, first_value, spawn, together
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
 from shoal.windows.seal.seals import Seals
@@ -59,7 +51,7 @@ from shoal.windows.store.objects import Objects
 T = TypeVar("T")
 
 LEAST_FILE_BYTES = 1 << 20  # what an open file counts as for the sweeper, since files run short too
-ROOM_TO_REHEARSE = 4 * BYTES_A_RECORD  # with its tables, and so that the next reissue need not evict it
+ROOM_FOR_A_MATE = 4 * BYTES_A_RECORD  # with its tables, and so that the next reissue need not evict it
 LEAST_LONG_BYTES = min(384 << 20, memory_limit() // 8)  # with less room, a long pass had better wait
 RANKS: dict[JobKind, Rank] = {
     "refresh": Rank.REFRESH,
@@ -69,28 +61,41 @@ RANKS: dict[JobKind, Rank] = {
     "long": Rank.LONG_PASS,
 }
 
-log = logging.getLogger(__name__)
+
+class _WorkClock:
+    """How long a replica has been at work: its node's reading, and then its busiest process."""
+
+    def __init__(self) -> None:
+        self.processes = list[Callable[[], float]]()
+        self._read_s, self._now = 0.0, asyncio.get_running_loop().time
+        self._since: float | None = None
+
+    @contextmanager
+    def reading(self) -> Iterator[None]:
+        self._since = since = self._now()
+        try:
+            yield
+        finally:
+            self._read_s, self._since = self._read_s + self._now() - since, None
+
+    def worked_s(self) -> float:
+        read_s = self._read_s + (0.0 if self._since is None else self._now() - self._since)
+        return read_s + max((worked_s() for worked_s in self.processes), default=0.0)
 
 
-class Outcome(msgspec.Struct):
-    """`dropped` is a node that did not do its part, and `error` is set only if that node saw its analysis fail.
+class _Seat(NamedTuple):
+    """A replica at work. One that began as a spare keeps its low priority, which only root could raise."""
 
-    `busy` is a node that has no room for another query, and `too_large` says why a query does not fit in a node.
-    """
-
-    result: Result | None = None
-    dropped: str | None = None
-    busy: str | None = None
-    too_large: str | None = None
-    error: str | None = None
-
-
-class TakeSeat(Call[Outcome]):
-    """Fill the first of these seats, and pass the plan to the rest."""
-
-    is_patient = is_direct = True
     plan: Plan
-    seats: list[int]
+    number: int
+    lanes: list[int]
+    boxes: dict[int, Box]
+    clock: _WorkClock
+    is_spare: bool
+
+    @property
+    def niceness(self) -> int:
+        return NICENESS_FOR_A_MATE if self.is_spare else NICENESS[self.plan.job.kind]
 
 
 class Worker:
@@ -111,145 +116,116 @@ class Worker:
         hours: HourFiles,
         residences: Residences,
         last_windows: LastWindows,
-        mates_lanes: Callable[[], list[int]],
         budget: MemoryBudget,
     ) -> None:
-        self._residences, self._last_windows, self._mates_lanes = residences, last_windows, mates_lanes
+        self._residences, self._last_windows = residences, last_windows
         self._name, self._calendar, self._network = name, calendar, network
         self._objects, self._seals, self._liveness = objects, seals, liveness
         self._reader, self._tables, self._pool, self._budget = reader, tables, pool, budget
-        self._mail, self._sweeper = Mail(self._network), Sweeper()
+        self.mail, self._sweeper = Mail(self._network), Sweeper()
         self._precedence, self._churn, self._progress, self._hours = precedence, churn, progress, hours
-        self.handlers: Handlers = {TakeSeat: self._take_seat}
 
-    async def _take_seat(self, call: TakeSeat) -> Outcome:
-        plan, seat = call.plan, call.seats[0]
-        if plan.release != own_release() or self._churn.is_stopping:
-            return Outcome(dropped=self._name)
-        if seat == plan.root:
-            plan = replace(plan, job=plan.job.looking_back(self._calendar.page))
-        if not self._precedence.has_room_for(plan):
-            return Outcome(busy=self._name)
-        for neighbour in plan.neighbours(seat):  # a link to another region takes most of a second to open
-            self._network.sound(plan.hosts[neighbour])
-        lost: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+    async def run(self, running: Running) -> NoReturn:
+        """It goes on after its result, until it is cancelled, since other replicas may yet need its payloads."""
+        plan, number = running.plan, running.replica.seat
+        timeline.mark(plan.job.kind, plan.job.question.end, "planned")
+        if self._churn.is_stopping:
+            raise RetryLater(f"{self._name} is stopping")
+        for host in plan.peers_of(number):  # a link to another region takes most of a second to open
+            self._network.sound(host)
         finishing = self._churn.before_stopping() if plan.job.is_of_a_period else nullcontext()
-        gives_way = self._precedence.must_give_way(plan.job.kind)
-        with finishing, self._mail.open(plan, seat, gives_way) as boxes, self._precedence.seated(plan):
-            others = (delegate(self._network, plan, some) for some in branches(plan.grid, plan.root, call.seats))
-            giving_way = boxes.values() if gives_way else ()
-            period_s = self._calendar.page.timing.every_s if plan.job.kind == "reissue" else math.inf
-            holds = [spawn(self._precedence.give_way(box.hold, period_s)) for box in giving_way]
-            if plan.job.kind == "long":
-                holds.append(spawn(self._precedence.pause_in_refreshes(self._pool.pause)))
+        gives_way = plan.job.kind in GIVE_WAY
+        mail = self.mail.open(plan, running.replica, running.replicas(), gives_way)
+        with finishing, mail as boxes, self._precedence.seated(plan):
+            seat = _Seat(plan, number, plan.lanes_of(number), boxes, _WorkClock(), running.is_spare)
+            running.worked_s, running.step = seat.clock.worked_s, lambda: min(box.step for box in boxes.values())
+            holds = [spawn(self._give_way(plan.job.kind, box)) for box in boxes.values() if gives_way]
             try:
-                own = self._fill(plan, seat, boxes, lost), self._overrun(plan, boxes.values()), _lose_mail(lost)
-                return await first_value(*own, *others, self._displaced(plan))
+                running.result.set_result(await first_value(self._fill(seat), self._displaced(plan)))
+                await self._displaced(plan)
             finally:
                 for hold in holds:
                     hold.cancel()
-                if plan.job.kind == "early" and not plan.rehearsal:
-                    spawn(self._rehearse(plan))
 
-    async def _rehearse(self, team_plan: Plan) -> None:
-        """Leaves a process ready for a mate's seat, once in a period and only if memory is plentiful."""
-        lanes = self._mates_lanes()
-        alone = Plan(f"{team_plan.attempt}-{self._name}", team_plan.job, [self._name], [0] * len(team_plan.lanes), 0)
-        plan = replace(alone, cores=team_plan.cores, release=team_plan.release, rehearsal=tuple(lanes))
-        is_of_use = lanes and team_plan.hosts.count(self._name) == 1 and not self._residences.is_ready(plan, 0)
-        if is_of_use and self._records(lanes, plan.job.scope) * ROOM_TO_REHEARSE <= self._budget.room_for(Rank.SPARE):
-            await self._take_seat(TakeSeat(plan, [0]))
+    async def _give_way(self, kind: JobKind, box: Box) -> None:
+        """One step of a query can take many seconds. A reissue's are short, and a resident must be able to stop."""
+        if kind == "reissue":
+            await self._precedence.give_way(box.hold, self._calendar.page.timing.every_s)
+        elif kind == "query":
+            await self._precedence.give_way(box.pause)
+        else:
+            await self._precedence.pause_in_refreshes(box.pause)
 
-    async def _displaced(self, plan: Plan) -> Outcome:
+    async def run_alone(self, plan: Plan, is_spare: bool) -> None:
+        """An early pass. One over a mate's lanes is made once in a period, and only if memory is plentiful."""
+        if is_spare:
+            wanted = self._records(plan.lanes_of(0), plan.job.scope) * ROOM_FOR_A_MATE
+            if self._residences.is_ready(plan, 0) or wanted > self._budget.room_for(Rank.SPARE):
+                return
+        replicas = [Replica(0, 0, self._name)]
+        running = Running(plan, replicas[0], lambda: replicas, is_spare)
+        await first_done(self.run(running), asyncio.shield(running.result))
+
+    async def _displaced(self, plan: Plan) -> NoReturn:
         await self._precedence.until_displaced(plan)
-        return Outcome(busy=self._name)
+        raise RetryLater("a later job has displaced it")
 
-    async def _overrun(self, plan: Plan, boxes: Collection[Box]) -> Outcome:
-        """Waiting for other seats does not count, so the node that holds up the rest is the one that drops out."""
-        calendar, worked_s = self._calendar, 0
-        await calendar.until(lambda page: page.closed_through >= plan.job.read_through)
-        while worked_s < plan.patience_s:
-            await asyncio.sleep(1)
-            worked_s += any(box.is_at_work for box in boxes)
-        return Outcome(dropped=self._name, error=overran(plan))
-
-    async def _fill(self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str]) -> Outcome:
-        name, sizes = self._name, list[int]()
-        try:
-            result = await self._run_seat(plan, seat, boxes, lost, sizes)
-            sizes.clear()
-        except TooLarge as error:
-            return Outcome(too_large=f"{name} {error}")
-        except NoMemory:
-            log.info("Seat %d of a job (%s) gives way for want of memory.", seat, plan.job.kind)
-            return Outcome(busy=name)
-        except (*PASSING, TaskFailed) as error:
-            log.log(logging.INFO if plan.job.kind == "early" else logging.WARNING, "Seat %d stopped: %s", seat, error)
-            return Outcome(dropped=name, error=str(error) if isinstance(error, TaskFailed) else None)
-        except Exception as error:
-            log.exception("Seat %d failed.", seat)
-            return Outcome(dropped=name, error=None if is_machine_trouble(error) else described(error))
-        finally:
-            self._sweeper.note_left(sum(sizes))
-        if seat != plan.root:
-            await asyncio.Future()  # its last payload may yet be lost, and only the root can know that it was not
-        return Outcome(result)
-
-    async def _run_seat(
-        self, plan: Plan, seat: int, boxes: dict[int, Box], lost: asyncio.Future[str], sizes: list[int]
-    ) -> Result | None:
-        """`sizes` gets the bytes of each table that is read."""
-        job, calendar = plan.job, self._calendar
-        lanes = plan.lanes_of(seat)
+    async def _fill(self, seat: _Seat) -> Result | None:
+        job, calendar = seat.plan.job, self._calendar
+        await self._precedence.until_its_turn(seat.plan)
         await self._reader.until_readable(job.scope, from_drafts=job.kind == "refresh")
         await calendar.require(lambda page: page.roster >= job.open.roster, "the roster is not known")
         if job.kind in ("query", "long"):
-            return await self._run_query(plan, lanes, boxes, lost)
+            return await self._run_query(seat)
         if job.kind == "early" and calendar.page.is_erasing:
             raise RetryLater("this node cannot keep the work of an early pass")
-        clearings = self._residences.clearings
-        closing = asyncio.ensure_future(self._await_close(plan, seat, lanes))
-        reading = asyncio.ensure_future(self._read(plan, seat, lanes, sizes))
-        await together([closing, reading])
-        reading_s, readings = time.perf_counter() - closing.result(), reading.result()
+        sizes = list[int]()
+        try:
+            result = await self._run_period(seat, sizes)
+            sizes.clear()
+            return result
+        finally:
+            self._sweeper.note_left(sum(sizes))
+
+    async def _run_period(self, seat: _Seat, sizes: list[int]) -> Result | None:
+        """`sizes` gets the bytes of each table that is read."""
+        plan, job, calendar, clearings = seat.plan, seat.plan.job, self._calendar, self._residences.clearings
+        reading = asyncio.ensure_future(self._read(seat, sizes))
+        await together([self._time_reading(seat, reading), reading])
+        timeline.mark(job.kind, job.question.end, "read")
+        reading_s, readings = seat.clock.worked_s(), reading.result()
         for_children = await pickled_once(readings)
 
         async def run(member: int, resident: Resident | None) -> Result | None:
             erased = calendar.erased.after(job.scope.start)
             work = partial(sit, plan, member, calendar.settings, erased, for_children, reading_s, bool(resident))
-            return await self._in_child(work, plan, boxes[member], lost, resident)
+            return await self._in_child(work, seat, member, resident)
 
         async def confirm() -> None:
             sealed = await self._reader.confirm(readings)
-            for box in boxes.values():
+            for box in seat.boxes.values():
                 box.release(sealed)
 
-        records = self._records(lanes, job.scope)
-        async with self._residences.taken(plan, seat, records, clearings) as residents:
+        records = self._records(seat.lanes, job.scope)
+        async with self._residences.taken(plan, seat.number, records, clearings, seat.is_spare) as residents:
 
             async def run_all() -> Result | None:
-                return (await together([*map(run, boxes, residents), confirm()]))[0]
+                return (await together([*map(run, seat.boxes, residents), confirm()]))[0]
 
-            return await self._within_budget(plan, records * BYTES_A_RECORD, boxes.values(), residents, run_all)
+            return await self._within_budget(seat, records * BYTES_A_RECORD, residents, run_all)
 
     async def _within_budget(
-        self,
-        plan: Plan,
-        wanted: int,
-        boxes: Collection[Box],
-        residents: Sequence[Resident | None],
-        work: Callable[[], Awaitable[T]],
+        self, seat: _Seat, wanted: int, residents: Sequence[Resident | None], work: Callable[[], Awaitable[T]]
     ) -> T:
         def held() -> int:
-            at_work = sum(private_bytes(box.pid) for box in boxes if box.pid)
+            at_work = sum(private_bytes(box.pid) for box in seat.boxes.values() if box.pid)
             return max(at_work, sum(each.nbytes for each in residents if each))
 
-        rank = Rank.SPARE if plan.rehearsal else RANKS[plan.job.kind]
-        return await self._budget.run(work, rank, plan.attempt, wanted, held)
+        rank = Rank.SPARE if seat.is_spare else RANKS[seat.plan.job.kind]
+        return await self._budget.run(work, rank, seat.plan.attempt, wanted, held)
 
-    async def _run_query(
-        self, plan: Plan, lanes: list[int], boxes: dict[int, Box], lost: asyncio.Future[str]
-    ) -> Result | None:
+    async def _run_query(self, seat: _Seat) -> Result | None:
+        plan, lanes, boxes = seat.plan, seat.lanes, seat.boxes
         calendar, question, is_long = self._calendar, plan.job.question, plan.job.kind == "long"
         if own := Resident() if is_long else None:
             own.dismiss()  # so its process ends with its task, and gives all its memory back
@@ -261,39 +237,35 @@ class Worker:
                 room = min(LEAST_LONG_BYTES + self._budget.room_for(Rank.LONG_PASS), memory_limit() // 2)
                 room = max(room // plan.hosts.count(self._name), LEAST_LONG_BYTES)
                 work = partial(sit_in_long_pass, plan, member, calendar.page, erased, room)
-            if isinstance(result := await self._in_child(work, plan, boxes[member], lost, own), TooLarge):
+            if isinstance(result := await self._in_child(work, seat, member, own), TooLarge):
                 raise result
             return result
 
         reading = QueryReading(self._reader, self._tables, plan, lanes, partial(self._progress.tell, question))
         reading = LongReading(self._reader, self._tables, plan, lanes, self._hours, min(boxes)) if is_long else reading
 
+        async def read(ask: Any) -> object:
+            with seat.clock.reading():
+                return await reading.answer(ask)
+
         async def answer() -> Result | None:
-            return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), reading.answer)))[0]
+            return (await first_value(together(map(run, boxes)), answer_questions(boxes.values(), read)))[0]
 
         at_once = replace(plan.job.scope, start=max(question.start, question.end - LONGEST_WHOLE_S))
         wanted = min(self._records(lanes, at_once), MOST_QUERY_RECORDS) * BYTES_A_RECORD
-        return await self._within_budget(plan, LEAST_LONG_BYTES if is_long else wanted, boxes.values(), (), answer)
+        return await self._within_budget(seat, LEAST_LONG_BYTES if is_long else wanted, (), answer)
 
-    async def _in_child(
-        self,
-        work: Callable[[Notes], T],
-        plan: Plan,
-        box: Box,
-        lost: asyncio.Future[str],
-        resident: Resident | None = None,
-    ) -> T:
-        correspondent = self._mail.correspondent(plan, box, lost)._replace(pauses=plan.job.kind == "long")
-        niceness = NICENESS_FOR_A_MATE if plan.rehearsal else NICENESS[plan.job.kind]
-        result = await self._pool.converse(work, correspondent, niceness, resident)
-        box.is_at_work = False
-        return result
+    async def _in_child(self, work: Callable[[Notes], T], seat: _Seat, member: int, resident: Resident | None) -> T:
+        job, correspondent = seat.plan.job, self.mail.correspondent(seat.boxes[member])
+        correspondent = correspondent._replace(on_clock=seat.clock.processes.append)
+        timed = partial(timeline.recorded, job.kind, job.question.end, seat.plan.attempt, member, work)
+        return await self._pool.converse(timed, correspondent, seat.niceness, resident)
 
-    async def _read(self, plan: Plan, seat: int, lanes: list[int], sizes: list[int]) -> list[SeatReading]:
+    async def _read(self, seat: _Seat, sizes: list[int]) -> list[SeatReading]:
         """A refresh may come to wait for a table that an early pass has asked for, so those have its priority."""
-        job, settings = plan.job, self._calendar.settings
-        seating, niceness = Seating(plan, settings), NICENESS["refresh" if job.kind == "early" else job.kind]
-        niceness = NICENESS_FOR_A_MATE if plan.rehearsal else niceness
+        plan, job, settings = seat.plan, seat.plan.job, self._calendar.settings
+        seating = Seating(plan, settings)
+        niceness = NICENESS["refresh"] if job.kind == "early" and not seat.is_spare else seat.niceness
 
         async def load_or_deal(
             load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source
@@ -303,7 +275,7 @@ class Worker:
             source = await self._tables.as_stored(source)
             async with self._tables.room(niceness):
                 stored = await source.fetch(self._objects, niceness)
-                return await deal(self._pool, stored, seating, seat * plan.cores, niceness)
+                return await deal(self._pool, stored, seating, seat.number * plan.cores, niceness)
 
         async def noted(load: Callable[[Source, int, int], Awaitable[Prepared]], source: Source) -> Prepared | Dealt:
             loaded = await load_or_deal(load, source)
@@ -312,9 +284,9 @@ class Worker:
 
         load, load_nearby = partial(noted, self._tables.load), partial(noted, self._tables.stubs)
         readings = await together(
-            self._reader.lane(lane, job.scope, load, load_nearby, job.kind == "refresh") for lane in lanes
+            self._reader.lane(lane, job.scope, load, load_nearby, job.kind == "refresh") for lane in seat.lanes
         )
-        for lane in plan.whole_lanes(seat) if job.kind == "early" else ():
+        for lane in seat.lanes if job.kind == "early" else ():
             readings[-1].parts += self._last_windows.so_far(Window(lane, settings.slot(job.read_through)), plan.cores)
         return readings
 
@@ -323,28 +295,16 @@ class Worker:
         slots, known = self._calendar.settings.slots(scope.start, scope.end), self._seals.known
         return records_since(slots.start, filter(None, (known.get(Window(*each)) for each in product(lanes, slots))))
 
-    async def _await_close(self, plan: Plan, seat: int, lanes: list[int]) -> float:
-        """Returns the time of the close, from which a result's seconds count."""
-        calendar, scope, cores = self._calendar, plan.job.scope, plan.cores
-        settings = calendar.settings
-        if settings.slot(scope.read_through - 1) > calendar.page.closed and not self._residences.is_ready(plan, seat):
-            records = self._records(lanes, scope)
-            until = time.monotonic() + scope.read_through + settings.grace_s - self._liveness.now()
-            for _ in range(cores):
-                spawn(self._pool.run(partial(warm_up, records // cores, until)))
+    async def _time_reading(self, seat: _Seat, reading: Awaitable[object]) -> None:
+        """From the close, since a result's seconds count from then. Until then, cold processes are warmed."""
+        calendar, plan, scope = self._calendar, seat.plan, seat.plan.job.scope
+        settings, is_ready = calendar.settings, self._residences.is_ready(plan, seat.number)
+        if settings.slot(scope.read_through - 1) > calendar.page.closed and not is_ready:
+            nbytes = self._records(seat.lanes, scope) * COLD_BYTES_A_RECORD // plan.cores
+            until = asyncio.get_running_loop().time() + scope.read_through + settings.grace_s - self._liveness.now()
+            for _ in range(plan.cores):
+                spawn(self._pool.run(partial(warm_up, nbytes, until), seat.niceness))
         await calendar.until_closed(scope.read_through)
-        return time.perf_counter()
-
-
-async def delegate(network: Messenger, plan: Plan, seats: list[int]) -> Outcome:
-    """Passes the plan to the first of these seats."""
-    host = plan.hosts[seats[0]]
-    return await or_none(network.call(host, TakeSeat(plan, seats))) or Outcome(dropped=host)
-
-
-def overran(plan: Plan) -> str:
-    return f"the analysis did not end within {plan.patience_s:.0f} s"
-
-
-async def _lose_mail(lost: asyncio.Future[str]) -> Outcome:
-    return Outcome(dropped=await lost)
+        timeline.mark(plan.job.kind, scope.end, "closed")
+        with seat.clock.reading():
+            await reading

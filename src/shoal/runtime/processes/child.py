@@ -1,22 +1,25 @@
 """A child's life: it runs the node's tasks one at a time, until the node hangs up."""
 
 import contextlib
+import gc
 import logging
 import os
 import pickle
 import resource
 import socket
 import threading
+import time
 from pathlib import Path
 
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
-from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
+from shoal.runtime.processes.frames import HEADER, SECONDS, FrameKind, Task, header
 from shoal.runtime.tasks import PASSING
 
 MOST_OF_MEMORY = 0.75  # the rest is the node's
 READ_BYTES = 1 << 16
+LONG_WAIT_S = 0.1
 
 log = logging.getLogger(__name__)
 
@@ -31,10 +34,20 @@ class Notes:
     def __init__(self, connection: socket.socket) -> None:
         self._reader, self._writer = connection.makefile("rb", READ_BYTES), connection.makefile("wb", READ_BYTES)
         self.sockets: list[socket.socket] = []
+        self._rested_at = 0.0  # when the task began, and later by all that it has waited
 
-    def say_waiting(self) -> None:
-        """For a task that waits for something other than a note, and would otherwise seem to hang."""
-        self.send(b"", FrameKind.PING)
+    def begin(self) -> None:
+        self._rested_at = time.monotonic()
+        self.send(b"", FrameKind.BEGUN)
+
+    def note_wait(self, seconds: float) -> None:
+        """For a task that waits for something other than a note, and would otherwise seem to work or to hang."""
+        self._rested_at += seconds
+        if seconds >= LONG_WAIT_S:
+            self._tell_work()
+
+    def _tell_work(self) -> None:
+        self.send(SECONDS.pack(time.monotonic() - self._rested_at), FrameKind.PING)
 
     def send(self, body: bytes, kind: FrameKind = FrameKind.NOTE) -> None:
         try:
@@ -46,12 +59,14 @@ class Notes:
     def receive(self, kind: FrameKind = FrameKind.NOTE) -> bytes:
         """The next frame of this kind. Notes that came after their task had ended are passed over."""
         while True:
+            began = time.monotonic()
             size, its_kind = HEADER.unpack(self._read(HEADER.size))
+            self._rested_at += time.monotonic() - began
             body = self._read(size)
             if its_kind == kind:
                 return body
-            if its_kind == FrameKind.PING:
-                self.say_waiting()
+            if its_kind == FrameKind.PING and kind == FrameKind.NOTE:
+                self._tell_work()
             elif its_kind == FrameKind.STOP and kind == FrameKind.NOTE:
                 raise RetryLater("its task was stopped")
 
@@ -85,9 +100,11 @@ def _rank_for_the_kernel(is_urgent: bool) -> None:
 
 
 def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
-    notes.send(b"", FrameKind.BEGUN)
+    notes.begin()
+    is_seat = False
     try:
         task: Task = pickle.loads(pickled)
+        is_seat = task.takes_notes
         if task.sockets:
             notes.sockets = [socket.socket(fileno=each) for each in socket.recv_fds(hatch, 1, task.sockets)[1]]
         os.nice(task.niceness)
@@ -103,3 +120,5 @@ def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
         notes.sockets.pop().close()
     notes.send(answer, kind=kind)
     _rank_for_the_kernel(is_urgent=False)
+    if is_seat:  # a few objects in a cycle can hold a whole index, and the collector counts only objects
+        gc.collect()

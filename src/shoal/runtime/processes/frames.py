@@ -5,7 +5,7 @@ from collections.abc import Callable
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-HEADER = struct.Struct("=QB")
+HEADER, SECONDS = struct.Struct("=QB"), struct.Struct("=d")
 
 
 class FrameKind(IntEnum):
@@ -14,7 +14,7 @@ class FrameKind(IntEnum):
     RETURNED = 2  # to the node: the pickled value
     RAISED = 3  # to the node: the pickled error
     BEGUN = 4  # to the node: the child has read its task
-    PING = 5  # to the child, which sends it back when it next waits for a frame
+    PING = 5  # to the child, which sends it back with the SECONDS that it has worked when it next waits for a note
     STOP = 6  # to the child, whose task ends when it next waits for a note
 
 

@@ -8,6 +8,7 @@ import select
 import socket
 import struct
 import sys
+import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 
@@ -36,10 +37,10 @@ def inboxes_for(children: int) -> Iterator[list[list[socket.socket]]]:
 class Inbox:
     """That of the child with this `number`. It reads whenever it waits, so two that write cannot block each other.
 
-    `on_waiting` is called now and then while nothing moves.
+    `on_waiting` is told the seconds of each wait, of which none is long.
     """
 
-    def __init__(self, sockets: Sequence[socket.socket], number: int, on_waiting: Callable[[], None]) -> None:
+    def __init__(self, sockets: Sequence[socket.socket], number: int, on_waiting: Callable[[float], None]) -> None:
         self._own, *self._others = sockets
         self._number, self._on_waiting = number, on_waiting
         self._unsent = defaultdict[int, deque[memoryview]](deque)
@@ -63,8 +64,8 @@ class Inbox:
         (poll := select.poll()).register(self._own, select.POLLIN)
         for number in self._unsent:
             poll.register(self._others[number], select.POLLOUT)
-        if not (ready := poll.poll(WAIT_MS)):
-            self._on_waiting()
+        began, ready = time.monotonic(), poll.poll(WAIT_MS)
+        self._on_waiting(time.monotonic() - began)
         if any(events & select.POLLHUP for _, events in ready):
             raise RetryLater("its task was stopped")
         for number in list(self._unsent):

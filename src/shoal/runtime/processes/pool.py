@@ -8,8 +8,10 @@ import pickle
 import signal
 import socket
 import sys
+import time
 import weakref
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
 
@@ -21,7 +23,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.forker import NUMBER, Forker
-from shoal.runtime.processes.frames import HEADER, FrameKind, Task, header
+from shoal.runtime.processes.frames import HEADER, SECONDS, FrameKind, Task, header
 from shoal.runtime.processes.pulse import Pulse
 from shoal.runtime.tasks import Once, spawn
 
@@ -39,17 +41,38 @@ MEMORY_FOR_A_SPARE = 256 << 20  # beyond twice that, which a node needs for its 
 class Correspondent(NamedTuple):
     """`connect` is given the way to send notes to a task, once that has been sent. `hear` is given the task's notes.
 
-    `on_waiting` is told twice a second whether the task has been found waiting for a note. The task gets copies of the
-    `sockets`, of which there may be 253. If it `pauses`, it stands still while the pool is told to `pause`.
-    `on_begun` is given the id of its process.
+    The task gets copies of the `sockets`, of which there may be 253. `on_begun` is given the id of its process, and
+    `on_pause` a switch that makes it stand still. `on_clock` is given a way to ask how long the task has been at work,
+    as opposed to waiting for notes.
     """
 
     connect: Callable[[Callable[[bytes], None]], None]
     hear: Callable[[bytes], None]
-    on_waiting: Callable[[bool], None] = lambda _: None
     sockets: Sequence[socket.socket] = ()
-    pauses: bool = False
+    on_pause: Callable[[Callable[[bool], None]], None] = lambda _: None
     on_begun: Callable[[int | None], None] = lambda _: None
+    on_clock: Callable[[Callable[[], float]], None] = lambda _: None
+
+
+class _TaskClock:
+    """A task says how long it has worked when it is pinged while it waits. Until it does, it is taken to be at work."""
+
+    def __init__(self, ping: Callable[[], None]) -> None:
+        self._ping: Callable[[], None] | None = ping
+        self._told_s, self._pinged_at = 0.0, math.inf
+
+    def worked_s(self) -> float:
+        if self._ping and self._pinged_at == math.inf:
+            self._pinged_at = time.monotonic()
+            self._ping()
+        return self._told_s + max(time.monotonic() - self._pinged_at, 0.0)
+
+    def hear(self, worked_s: float) -> None:
+        self._told_s, self._pinged_at = worked_s, math.inf
+
+    def stop(self) -> None:
+        self._ping = None
+        self.hear(self.worked_s())
 
 
 class _Child(asyncio.Protocol):
@@ -60,7 +83,7 @@ class _Child(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self.pid: int | None = None
         self._process: psutil.Process | None = None
-        self._pulse, self._has_begun, self._is_pinged = Pulse(), False, False
+        self._pulse, self._has_begun, self._clock = Pulse(), False, _TaskClock(lambda: None)
         self._memory_kills, self._counted_at = 0, -math.inf
         self.is_paused = False
         tether.setblocking(False)
@@ -86,14 +109,21 @@ class _Child(asyncio.Protocol):
             self._memory_kills, self._counted_at = _memory_kills(), loop.time()
         self._answer, self._correspondent = loop.create_future(), correspondent
         self._pulse, self._has_begun = Pulse(), False
+        self._clock = _TaskClock(partial(self._send, FrameKind.PING, b""))
         if correspondent and correspondent.sockets:
             with contextlib.suppress(ConnectionError):  # the child has ended, which its connection will show
                 socket.send_fds(self._hatch, [b"+"], [each.fileno() for each in correspondent.sockets])
         self._send(FrameKind.TASK, pickle.dumps(task, 5))
         if correspondent:
             correspondent.on_begun(self.pid)
+            correspondent.on_pause(partial(self._pause, correspondent))
+            correspondent.on_clock(self._clock.worked_s)
             correspondent.connect(lambda note: self._tell(note, correspondent))
-        answer = await asyncio.shield(self._answer) if self.is_alive else None
+        try:
+            answer = await asyncio.shield(self._answer) if self.is_alive else None
+        finally:
+            self._clock.stop()
+            self._pause(correspondent, False)
         self._correspondent = None
         if answer is None:
             raise _why_ended(await self._word_from_forker(), _memory_kills() > self._memory_kills)
@@ -122,15 +152,12 @@ class _Child(asyncio.Protocol):
     def hangs(self, forker_pid: int | None) -> bool:
         """Whether it does, or the forker that it awaits. It must be asked at each sample while the child is busy."""
         if self._correspondent:
-            self._correspondent.on_waiting(not self._is_pinged)
-        if self._correspondent and not self._is_pinged:
-            self._is_pinged = True
-            self._send(FrameKind.PING, b"")
+            self._clock.worked_s()  # which pings it
         return self._pulse.has_stopped(forker_pid if self.awaits_forker else self.pid, SAMPLE_EVERY_S)
 
-    def pause(self, is_on: bool) -> None:
-        is_on = bool(is_on and self._correspondent and self._correspondent.pauses)
-        if self._process and is_on != self.is_paused:
+    def _pause(self, asker: Correspondent | None, is_on: bool) -> None:
+        """A low priority still takes a quarter of a contested core, and the core's caches and its twin."""
+        if self._process and asker is self._correspondent and is_on != self.is_paused:
             self.is_paused = is_on
             with contextlib.suppress(psutil.Error):
                 self._process.send_signal(signal.SIGSTOP if is_on else signal.SIGCONT)
@@ -182,7 +209,7 @@ class _Child(asyncio.Protocol):
             if kind == FrameKind.BEGUN:
                 self._has_begun = True
             elif kind == FrameKind.PING:
-                self._is_pinged = False
+                self._clock.hear(*SECONDS.unpack(body))
             elif kind != FrameKind.NOTE:
                 self._finish((kind, body))
             elif self._correspondent:
@@ -288,11 +315,6 @@ class Pool:
         while self._idle:
             self._idle.pop().kill()
 
-    def pause(self, is_on: bool) -> None:
-        """A low priority is not enough for some tasks, since they would still take a core's caches and its twin."""
-        for child in self._busy:
-            child.pause(is_on)
-
     def take_turns(self, is_on: bool) -> None:
         """While it is on, no thread of the node or its children takes a core from another just because it has woken.
 
@@ -325,9 +347,9 @@ class Pool:
             await asyncio.sleep(SAMPLE_EVERY_S)
             self.sample_memory()
             for pid in set(self._pids()).difference(child.pid for child in self._busy if child.is_paused):
-                with contextlib.suppress(psutil.Error):
-                    if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
-                        process.resume()
+                if usage.is_stopped(pid):
+                    with contextlib.suppress(psutil.Error):
+                        psutil.Process(pid).resume()
             for child in [child for child in self._busy if not child.is_paused and child.hangs(self._forker.pid)]:
                 self._end_hung(child)
 

@@ -3,9 +3,7 @@
 One that works uses the processor, however little of it there is. One that waits for its node answers when it is asked.
 """
 
-import contextlib
-
-import psutil
+from shoal.runtime.processes.usage import cpu_times_s
 
 HUNG_AFTER_S = 20.0  # of neither. It is counted in the node's own looks, so a pause of the whole machine does not count
 
@@ -19,8 +17,7 @@ class Pulse:
 
     def has_stopped(self, pid: int | None, since_last_look_s: float) -> bool:
         before, self._still_s = self._cpu_s, self._still_s + since_last_look_s
-        with contextlib.suppress(psutil.Error):
-            self._cpu_s = sum(psutil.Process(pid).cpu_times()[:2]) if pid else before
+        self._cpu_s = sum(times_s[:2]) if pid and (times_s := cpu_times_s(pid)) else before
         if self._cpu_s != before:
             self.note_life()
         return self._still_s >= HUNG_AFTER_S

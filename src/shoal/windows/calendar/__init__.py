@@ -8,9 +8,9 @@ same entry, so a closed slot that was never opened is empty, and a node that res
 may have held data for, whatever any clock says.
 """
 
-from shoal.windows.calendar.downtime import Outage
 from shoal.windows.calendar.following import Calendar
 from shoal.windows.calendar.page import Page
 from shoal.windows.calendar.stored import KEY, decode_page, encode_page, entries_of, page_in, roster_key
+from shoal.windows.outage import Outage
 
 __all__ = ["KEY", "Calendar", "Outage", "Page", "decode_page", "encode_page", "entries_of", "page_in", "roster_key"]

@@ -4,13 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.windows.calendar.stretches import Stretches
-
-
-class Outage(msgspec.Struct, frozen=True):
-    """A stretch of time in which the whole cluster, or its ledger, was down."""
-
-    start: int = msgspec.field(name="from")
-    end: int = msgspec.field(name="to")
+from shoal.windows.outage import Outage
 
 
 class Downtime(msgspec.Struct, frozen=True):

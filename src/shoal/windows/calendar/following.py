@@ -9,12 +9,13 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.ledger.interface import Entry, Ledger
-from shoal.runtime.errors import LedgerUnavailable
+from shoal.runtime.errors import LedgerFull, LedgerUnavailable
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, first_done, keep_trying
 from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.page import Page
 from shoal.windows.calendar.stored import KEY, StoredPage, block_key, encode_page, filed_lists, new_blocks, roster_key
+from shoal.windows.erasure_keys import KEY_MIGRATION, ErasureKey, opened, read_keys, read_or_make_keys, sealed
 from shoal.windows.erasures import STEPS, Erased, Erasure, erasure_key, number_at
 from shoal.windows.placement import Placement, Roster
 from shoal.windows.settings import Member, Settings, Window
@@ -38,17 +39,20 @@ class Calendar:
 
     page: Page
 
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, defers_erasures: bool = False) -> None:
+        """A node that `defers_erasures` cannot decrypt yet. It must call `read_erasures` before it touches a record."""
         self.changed = Signal()
         self.urls: dict[str, str] = {}
         self.used_at = -math.inf  # the loop's time when this node last wanted a slot for records
         self.grew_at = -math.inf  # and when it last saw a node added
         self.lacks_ledger: Callable[[], bool] = lambda: False  # for some seconds now
+        self.last_read_failed = False
+        self.is_ledger_full = False  # since it refused a change, and until it has taken one
         self._ledger, self._revision = ledger, 0
         self._rosters: dict[int, Roster] = {}
         self._layouts: dict[tuple[int, tuple[str, ...]], Placement] = {}
         self.erased, self._last_erasure = Erased(), 0  # whose records could still be sent again
-        self._erasure_edits = 0
+        self._erasure_edits, self._defers_erasures = 0, defers_erasures
         self._openings = Once[tuple[int, ...], None]()
 
     async def join(self, settings: Settings, founders: Sequence[Member], wall: float) -> None:
@@ -58,13 +62,17 @@ class Calendar:
             first = settings.slot(now)
             floor = settings.floor_at(first * settings.window_s)
             page = Page(settings=settings, first=first, closed=first - 1, floor=floor, clock=settings.clock)
-            roster = _encode_roster(Roster.founded(founders, settings.lanes).spanning_zones(page.level))
+            roster = _encode_roster(Roster.founded(founders, settings.lanes).spanning_zones())
             await self._ledger.swap(KEY, 0, encode_page(page), {roster_key(0): roster})
         await self.refresh()
 
     @property
     def settings(self) -> Settings:
         return self.page.settings
+
+    def is_upgrading(self) -> bool:
+        """As the page says. It may be so until one has been read."""
+        return not self._revision or self.page.is_upgrading
 
     @property
     def revision(self) -> int:
@@ -101,6 +109,11 @@ class Calendar:
             window = Window(window.lane % len(layout.crews), window.slot)
         return self.page.best_first(layout.owners(window))
 
+    def headed_by(self, name: str) -> list[int]:
+        """The lanes in whose crew the node is the first that is not away."""
+        layout, away = self.placement(), self.page.away
+        return [lane for lane in layout.lanes_of(name) if min(layout.crews[lane], key=away.__contains__) == name]
+
     def crewed_by(self, name: str, start: int, stop: int = sys.maxsize) -> list[Window]:
         """The node's windows in these slots, but for those of slots that are known to be sealed."""
         slots = self.page.openings.unsealed_in(start, stop)
@@ -116,7 +129,12 @@ class Calendar:
 
     async def refresh(self) -> Page:
         """A page at least as new as the ledger was when this was called."""
-        entry = await self._ledger.get(KEY)
+        try:
+            entry = await self._ledger.get(KEY)
+        except LedgerUnavailable:
+            self.last_read_failed = True
+            raise
+        self.last_read_failed = False
         if entry is None:
             raise RetryLater("the ledger has no calendar")
         await self._accept(entry)
@@ -186,7 +204,7 @@ class Calendar:
     async def update_roster(self, change: Callable[[Roster], Roster]) -> None:
         while True:
             page = await self.refresh()
-            if (roster := change(self._rosters[page.roster]).spanning_zones(page.level)) == self._rosters[page.roster]:
+            if (roster := change(self._rosters[page.roster]).spanning_zones()) == self._rosters[page.roster]:
                 return
             names = {member.name for member in roster.members}
             standings, notes = page.standings.of_only(names), page.notes.of_only(names)
@@ -198,7 +216,7 @@ class Calendar:
     async def begin_erasure(self, erasure: Erasure) -> bool:
         """False if it is not that erasure's turn. Whoever sees a later page knows of it."""
         while (page := await self.refresh()).erasure_step == erasure.last_step - STEPS:
-            if await self._swap(replace(page, erasure_step=page.erasure_step + 1), {erasure.key: erasure.encoded}):
+            if await self._swap_erasure(replace(page, erasure_step=page.erasure_step + 1), erasure):
                 return True
         return False
 
@@ -209,27 +227,58 @@ class Calendar:
             if old is None or all(old.left.get(name, math.inf) <= ts for name, ts in left.items()):
                 return
             new = replace(old, left=old.left | {name: min(ts, old.left.get(name, ts)) for name, ts in left.items()})
-            if await self._swap(replace(page, erasure_edits=page.erasure_edits + 1), {new.key: new.encoded}):
+            if await self._swap_erasure(replace(page, erasure_edits=page.erasure_edits + 1), new):
                 return
 
+    async def _swap_erasure(self, page: Page, erasure: Erasure) -> bool:
+        """False if this node has seen a newer page than the one that was changed."""
+        revision, value = self._revision, sealed(erasure, await self.erasure_keys()).encoded
+        return revision == self._revision and await self._swap(page, {erasure.key: value})
+
+    async def erasure_keys(self) -> frozenset[ErasureKey]:
+        """The first call makes one, unless an upgrade is unfinished."""
+        if self.page.is_upgrading:
+            return frozenset()
+        return await read_or_make_keys(self._ledger, is_late=self.page.awaits(KEY_MIGRATION))
+
+    async def read_erasures(self) -> None:
+        self._defers_erasures = False
+        await self.refresh()
+        await self._follow_erasures(self.page)
+        self._forget_old_erasures()
+
+    def _forget_old_erasures(self) -> None:
+        if not (page := self.page).is_erasing and self._last_erasure == number_at(page.erasure_step):
+            self.erased = self.erased.after(page.alias_floor * page.settings.window_s)
+
     async def _follow_erasures(self, page: Page) -> None:
+        if self._defers_erasures:
+            return
         if (last := number_at(page.erasure_step)) > self._last_erasure:
-            found = await self._erasures(self._last_erasure + 1, last)
+            found = await self.stored_erasures(self._last_erasure + 1, last)
             self.erased = Erased([*self.erased.each, *(each for each in found if each.number > self._last_erasure)])
             self._last_erasure = max(self._last_erasure, last)
         if page.erasure_edits > self._erasure_edits:
-            edited = {each.number: each for each in await self._erasures(0, last)}
+            edited = {each.number: each for each in await self.stored_erasures(0, last)}
             if page.erasure_edits > self._erasure_edits:  # or a newer page has been followed meanwhile
                 self.erased = Erased(edited.get(each.number, each) for each in self.erased.each)
                 self._erasure_edits = page.erasure_edits
 
-    async def _erasures(self, first: int, last: int) -> list[Erasure]:
+    async def stored_erasures(self, first: int, last: int) -> list[Erasure]:
+        """Less any whose key went with the ledger's, when every disk lost that."""
         found = await self._ledger.scan(erasure_key(first), erasure_key(last + 1))
-        return [msgspec.json.decode(each.value, type=Erasure) for each in found.values()]
+        stored = [msgspec.json.decode(each.value, type=Erasure) for each in found.values()]
+        keys = await read_keys(self._ledger) if any(each.sealed for each in stored) else ()
+        return list(filter(None, (opened(each, keys) for each in stored)))
 
     async def _swap(self, page: Page, also: dict[str, bytes]) -> bool:
         value = encode_page(page)
-        if revision := await self._ledger.swap(KEY, self._revision, value, also | new_blocks(page, self.page)):
+        try:
+            revision = await self._ledger.swap(KEY, self._revision, value, also | new_blocks(page, self.page))
+        except LedgerFull:
+            self.is_ledger_full = True
+            raise
+        if revision:
             await self._accept(Entry(value, revision))
         return revision is not None
 
@@ -253,9 +302,8 @@ class Calendar:
             self._rosters[number] = msgspec.json.decode(roster.value, type=Roster)
         await self._follow_erasures(page)
         if entry.revision > self._revision:
-            self.page, self._revision = page, entry.revision
-            if not page.is_erasing and self._last_erasure == number_at(page.erasure_step):
-                self.erased = self.erased.after(page.alias_floor * page.settings.window_s)
+            self.page, self._revision, self.is_ledger_full = page, entry.revision, False
+            self._forget_old_erasures()
             oldest = page.oldest_roster
             self._rosters = {number: roster for number, roster in self._rosters.items() if number >= oldest}
             self._layouts = {key: layout for key, layout in self._layouts.items() if key in in_use}

@@ -5,9 +5,8 @@ import sys
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from shoal.windows.calendar.stretches import Stretch
+from shoal.windows.calendar.stretches import Stretch, joined
 
-HELD_LEVEL = 6  # a node of release 0.5.0 deletes everything below the floor
 MOST_HELD = 256
 
 
@@ -23,13 +22,8 @@ class KeptSlots(NamedTuple):
     @classmethod
     def of(cls, floor: int, stretches: Iterable[Stretch]) -> "KeptSlots":
         """From any stretches."""
-        joined = list[Stretch]()
-        for start, stop in sorted([*stretches, (floor, sys.maxsize)]):
-            if joined and start <= joined[-1][1]:
-                joined[-1] = joined[-1][0], max(joined[-1][1], stop)
-            elif start < stop:
-                joined.append((start, stop))
-        return cls(joined[-1][0], tuple(joined[:-1]))
+        *held, (floor, _) = joined([*stretches, (floor, sys.maxsize)])
+        return cls(floor, tuple(held))
 
     @property
     def oldest(self) -> int:

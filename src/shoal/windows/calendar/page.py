@@ -7,16 +7,14 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from shoal.windows.calendar.absence_notes import Absence, AbsenceNotes
-from shoal.windows.calendar.downtime import Downtime, Outage
+from shoal.windows.calendar.downtime import Downtime
 from shoal.windows.calendar.kept import KeptSlots
 from shoal.windows.calendar.openings import Openings
 from shoal.windows.calendar.position import CalendarPosition
+from shoal.windows.calendar.stretches import joined
+from shoal.windows.outage import Outage
 from shoal.windows.settings import MOST_SKIPPED
 from shoal.windows.standing import Standings
-
-RETURNS_LEVEL = 5  # a node of release 0.4.0 would confirm batches regardless
-FILING_LEVEL = 5  # and it would take a slot that has no span for empty
-MOST_OUTAGES = 256  # below that level
 
 
 class Page(CalendarPosition, frozen=True, kw_only=True):
@@ -57,7 +55,7 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return replace(self, epoch=begun.epoch, notes=notes) if new else self
 
     def with_return(self, name: str, through: int | None) -> "Page":
-        notes = self.notes.with_return(name, through if self.level >= RETURNS_LEVEL else None, self.closed)
+        notes = self.notes.with_return(name, through, self.closed)
         return self if notes == self.notes else replace(self, notes=notes)
 
     # Slots
@@ -120,7 +118,10 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return replace(self, closed=max(self.closed, closed))
 
     def with_sealed(self, slots: Iterable[int]) -> "Page":
-        return replace(self, openings=self.openings.with_sealed(slots)) if self.level >= FILING_LEVEL else self
+        return replace(self, openings=self.openings.with_sealed(slots))
+
+    def with_salvaged(self, slots: Iterable[int]) -> "Page":
+        return replace(self, salvaged=joined([*self.salvaged, *((slot, slot + 1) for slot in slots)]))
 
     def with_lanes(self, lanes: int) -> "Page":
         """More lanes begin after every slot that has been opened or closed, so no window's users ever change."""
@@ -135,6 +136,8 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         listed_from = self.settings.result_life.oldest_at(kept.oldest * self.settings.window_s)
         return replace(
             page,
+            salvaged=tuple(each for each in self.salvaged if each[1] > page.alias_floor),
+            unproven=tuple(each for each in self.unproven if each[1] > page.alias_floor),
             openings=self.openings.forgetting_below(page.alias_floor),
             downtime=self.downtime.forgetting_until(math.floor(listed_from)),
         )
@@ -159,9 +162,8 @@ class Page(CalendarPosition, frozen=True, kw_only=True):
         return replace(self, downtime=downtime).with_outages_filed()
 
     def with_outages_filed(self) -> "Page":
-        """An outage whose slots have closed never changes. While none may be filed, the oldest merge to make room."""
-        outages = self.downtime.outages
-        outages = outages.filed(self.closed_through) if self.level >= FILING_LEVEL else outages.merged(MOST_OUTAGES)
+        """An outage whose slots have closed never changes."""
+        outages = self.downtime.outages.filed(self.closed_through)
         return replace(self, downtime=replace(self.downtime, outages=outages))
 
     def with_no_outage_after(self, now: int) -> "Page":

@@ -6,14 +6,15 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from shoal.compat import NEWEST_LEVEL, ReleaseTooOld
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar.absence_notes import Absence, AbsenceNotes, Return
-from shoal.windows.calendar.downtime import Downtime, Outage
+from shoal.windows.calendar.downtime import Downtime
 from shoal.windows.calendar.openings import Openings, Span
 from shoal.windows.calendar.page import Page
 from shoal.windows.calendar.position import CalendarPosition
 from shoal.windows.calendar.stretches import Stretch, Stretches
-from shoal.windows.levels import NEWEST_LEVEL, ReleaseTooOld
+from shoal.windows.outage import Outage
 from shoal.windows.standing import Standings
 
 KEY = "calendar"

@@ -2,7 +2,7 @@
 
 import bisect
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, takewhile
 
 import msgspec
@@ -12,6 +12,17 @@ BLOCK_SIZE = 64
 EARLIEST, LATEST = -sys.maxsize, sys.maxsize
 
 Stretch = tuple[int, int]  # its start, and the first slot or second after it
+
+
+def joined(stretches: Iterable[Stretch]) -> tuple[Stretch, ...]:
+    """The same slots or seconds, in stretches that ascend and do not touch."""
+    found = list[Stretch]()
+    for start, stop in sorted(stretches):
+        if found and start <= found[-1][1]:
+            found[-1] = found[-1][0], max(found[-1][1], stop)
+        elif start < stop:
+            found.append((start, stop))
+    return tuple(found)
 
 
 class Stretches(msgspec.Struct, frozen=True):
@@ -53,11 +64,6 @@ class Stretches(msgspec.Struct, frozen=True):
         while len(recent) > BLOCK_SIZE and recent[BLOCK_SIZE - 1][1] <= final_until:
             recent, blocks = recent[BLOCK_SIZE:], (*blocks, recent[:BLOCK_SIZE])
         return replace(self, recent=recent, blocks=blocks)
-
-    def merged(self, most: int) -> "Stretches":
-        """With so many recent ones at the most. The oldest become one, which takes in the gaps between them."""
-        recent, over = self.recent, len(self.recent) - most
-        return replace(self, recent=((recent[0][0], recent[over][1]), *recent[over + 1 :])) if over > 0 else self
 
     def _first_after(self, start: int) -> tuple[int, int]:
         """The block of the first one that ends after then, and its place there. The recent count as a last block."""

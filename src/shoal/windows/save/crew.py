@@ -54,12 +54,20 @@ class Testimony(msgspec.Struct, array_like=True):
 
 
 class Fence(Call[Testimony]):
-    """After this the member confirms nothing more for the window. It leaves out the batches with these digests."""
+    """After this the member confirms nothing more for the window. It leaves out the batches with these digests.
+
+    One that `is_brief` asks only for the member's word, with no batches.
+    """
 
     traffic = "sealing"
     window: Window
     known: frozenset[str] = frozenset()
     after: Bookmark = START
+    is_brief: bool = False
+
+
+class HeldWindows(Call[list[Window]]):
+    """Those of which the node has batches."""
 
 
 class Recall(Call[Testimony]):
@@ -88,7 +96,6 @@ class CrewMember:
     ) -> None:
         """`life` tells this process from the node's earlier ones."""
         self._life = life
-        self.on_append: Callable[[], None] = lambda: None
         self.is_listed: Callable[[], bool] = lambda: True
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self._page_at_start = calendar.page
@@ -101,7 +108,7 @@ class CrewMember:
             name, calendar, self._copy_from, self._is_unsealed, self._absent_through, disk.can_write
         )
         self._progress = DiskProgress(calendar, self._lineage)
-        self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall}
+        self.handlers: Handlers = {Append: self.append, Fence: self.fence, Recall: self.recall, HeldWindows: self._held}
 
     async def append(self, call: Append) -> int | None:
         slot = call.window.slot
@@ -118,11 +125,10 @@ class CrewMember:
             await self._absences.end_own()
             batch = self._calendar.erased.from_batch(call.batch)
         page = self._calendar.page
-        if slot <= page.closed or call.window in self._lost:
+        if slot <= page.closed or call.window in self._lost or page.is_unproven(slot):
             return None
         is_barred, crew = self._is_barred(call.window, page), self._calendar.crew(call.window)
         await self._disk.append(call.window, batch)  # queued with no wait since the check: before any later read
-        self.on_append()
         if self._has_begun and any(name in page.unusable or self._network.is_down(name) for name in crew):
             await self._progress.note()
         if self._name in page.notes.absences:
@@ -168,8 +174,9 @@ class CrewMember:
         await self._require(self._knows_its_past)
         after = after if after.life == self._life else START
         while True:
-            was_there = window in self._caught_up or self.was_present_for(window.slot)
-            was_emptied = not was_there and self._lineage.is_blank(window.slot)
+            is_unproven = self._calendar.page.is_unproven(window.slot)
+            was_there = not is_unproven and (window in self._caught_up or self.was_present_for(window.slot))
+            was_emptied = is_unproven or (not was_there and self._lineage.is_blank(window.slot))
             batches, is_whole, more, at = await self._disk.read(window, after)
             if wanted and batches:
                 batches = await in_thread_if_large(sum(map(len, batches)), partial(wanted, batches))
@@ -178,6 +185,10 @@ class CrewMember:
                 return Testimony(batches, is_whole and was_there, more and at, at, was_emptied or not is_whole)
             after = more
 
+    async def _held(self, _: HeldWindows) -> list[Window]:
+        await self._require(self._knows_its_past)
+        return self._disk.windows()
+
     async def recall(self, call: Recall) -> Testimony:
         await self._calendar.require(lambda page: page.epoch >= call.epoch, "the epoch has not begun")
         return await self._testify_to(call)
@@ -185,7 +196,9 @@ class CrewMember:
     async def _testify_to(self, call: Fence | Recall) -> Testimony:
         """Only these calls have this node see the closing or the epoch, and so know that an absence lasted until it."""
         is_enough = self._absences.is_enough(call.window)
-        testimony = await self.testify(call.window, call.after, partial(_unknown, call.known) if call.known else None)
+        wanted = partial(_unknown, call.known) if call.known else None
+        is_brief = isinstance(call, Fence) and call.is_brief
+        testimony = await self.testify(call.window, call.after, (lambda _: []) if is_brief else wanted)
         return replace(testimony, has_all=is_enough and testimony.vouches)
 
     def was_present_for(self, slot: int) -> bool:
@@ -196,8 +209,11 @@ class CrewMember:
         if not self._has_begun:
             return None
         self._doubted = set(filter(self._is_unsealed, self._doubted - self._caught_up))
-        behind = len(self._doubted.union(filter(self._is_unsealed, self._missed | self._disk.damaged())))
-        return behind or (None if self._lineage.has_blanks else 0)
+        behind = self._doubted.union(filter(self._is_unsealed, self._missed | self._disk.damaged()))
+        if not behind and self._lineage.has_blanks:
+            return None
+        page = self._calendar.page
+        return sum(not (page.is_written_off(slot) or page.is_unproven(slot)) for _, slot in behind)
 
     def _is_unsealed(self, window: Window) -> bool:
         page = self._calendar.page
@@ -211,7 +227,9 @@ class CrewMember:
         """
         start = self._page_at_start
         crewed = self._calendar.crewed_by(self._name, start.alias_floor)
-        self._doubted = {window for window in crewed if start.was_opened(window.slot)}
+        self._doubted = {
+            window for window in crewed if start.was_opened(window.slot) and not start.is_unproven(window.slot)
+        }
         windows = sorted(window for window in self._doubted if window.slot > start.closed)
         await keep_trying(self._read_its_past, "compare the disk with the ledger")
         self._knows_its_past.set()

@@ -41,14 +41,14 @@ class HeardRelays:
                 if self._bytes[slot] < MOST_SLOT_BYTES * min(lines[relay], 2):
                     self._bytes[slot] += max(len(relay), LEAST_NAME_BYTES)
                     self._named.add((slot, relay))
-        return [each for each in news if self.is_recorded(*each[1:])]
+        return [each for each in news if self._is_recorded(*each[1:])]
 
     def _forget_below(self, floor: int) -> None:
         self._floor, self._saved = floor, {each for each in self._saved if each[1] >= floor}
         self._named = {each for each in self._named if each[0] >= floor}
         self._bytes = Counter({slot: nbytes for slot, nbytes in self._bytes.items() if slot >= floor})
 
-    def is_recorded(self, slot: int, relay: str) -> bool:
+    def _is_recorded(self, slot: int, relay: str) -> bool:
         return (slot, relay) in self._named
 
     def note_saved(self, sighted: Iterable[Sighted]) -> None:

@@ -53,6 +53,7 @@ class Owner:
             SaveInReserve: lambda call: self._save_batch(call.parcels, call.token),
         }
         self._calendar, self._network, self._tallies = calendar, network, tallies
+        self.on_saved: Callable[[], None] = lambda: None
         self._confirmed_at = dict[Window, float]()  # when the last batch that its crew confirmed was sent
 
     async def _save_batch(self, parcels: Parcels, token: str = "") -> Unsaved:
@@ -77,6 +78,7 @@ class Owner:
                 epochs.append(epoch := await answer)
                 if epoch is not None and epochs.count(epoch) >= quorum(crew):
                     self._note_confirmed(window, now)
+                    self.on_saved()
                     for each in fresh:
                         await each.note_saved()
                     return refused

@@ -1,16 +1,17 @@
 """How much one name, and one lane, may save for one slot. A record counts once, in the slot of its own time.
 
-| The slot of the lane | A name is refused | As |
+| When | A name is refused | As |
 |---|---|---|
-| is under half full | once it has saved `name_bytes` | name |
-| is over half full | if it would pass `FAIR_BYTES` | crowded |
-| is full | unless its sender has a share of the reserve left | lane |
+| At any time | once it has saved `name_bytes` | name |
+| Loud names have used up their part of the lane | if it would pass `FAIR_BYTES`, and so be loud | crowded |
+| The lane is full (lane_memory.py) | unless its sender has a share of the reserve left | lane |
 
 A message is charged to its name once, however many relays report it. Each of its sightings takes its own few bytes of
-the lane. At level 4 a copy with another time is a whole record, and if it is in another second, a row in a table too.
+the lane. A join or a part is charged as a message, but each of its copies that has another time takes its whole size.
 The note of an alias's relay takes only its own bytes. It is refused with its account, but no line is rejected for it.
 
-So loud senders, under however many names, take only half of a lane, and ordinary users keep the rest.
+So loud senders, under however many names, take at most half of a lane. Only what names save beyond `FAIR_BYTES` counts
+towards that, so a busy hour does not make abusers of people who talk a lot.
 
 Very many quiet names can still fill it. So it is full a little early, and has a reserve for records that are sent again
 with their sender's name (reserve.py).
@@ -28,7 +29,7 @@ from shoal.native.sightings import timeless
 from shoal.records.marks import unmarked
 from shoal.records.record import SIGHTED_PREFIX, mixed
 from shoal.records.sightings import Sightings
-from shoal.windows.rows import ALIAS_TAG, MESSAGE_TAG, joined, rows_of, tags_of
+from shoal.windows.rows import ALIAS_TAG, are_sent, joined, rows_of, tags_of
 from shoal.windows.save.batching import Limit
 from shoal.windows.save.reserve import Reserve
 from shoal.windows.seal.contents import DECODED_ALIAS_BYTES
@@ -40,15 +41,14 @@ FAIR_BYTES = 32 << 10  # about 50 ordinary messages
 ROW_BYTES = 512  # what the analysis needs for a record, beyond the record itself
 COPY_BYTES = 128  # a copy's columns and keys, until counting drops it
 TIMES_HELD = 4  # a record's bytes are in memory for three horizons, and once more in the analysis
-SLOT_SHARE = 1 / 6  # of a node's memory, since a horizon usually has six slots
-RESERVE_SHARE = 1 / 4  # of a lane's limit, half of it within the limit: so one sender alone can save just that
+LOUD_SHARE = 1 / 12  # of a lane's memory, in one slot
+RESERVE_SHARE = 1 / 4  # of what a slot is assured, half of it within the limit: so one sender alone can save just that
 ALIAS_SHARE = 1 / 8  # of a node's memory
 LEAST_ALIAS_BYTES = 256 << 10  # a window takes about 800 aliases, however little room is left
 MOST_COST_A_BYTE = TIMES_HELD + ROW_BYTES // 15 + 1  # no record that is charged is shorter
-QUIET_NAME, QUIET_LANE = 1 / 64, 1 / 16  # of their limits; below both, telling copies apart is not worth its cost
 UNLIMITED = 1 << 60
 
-_PRICES = ROW_BYTES, COPY_BYTES, TIMES_HELD, DECODED_ALIAS_BYTES
+_PRICES = ROW_BYTES, COPY_BYTES, TIMES_HELD, DECODED_ALIAS_BYTES, FAIR_BYTES
 _SLOT_MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -63,7 +63,7 @@ def reason_for(limit: Limit, settings: Settings, slot: int) -> str:
         most = f"{name_bytes(settings, slot) / 2**20:.0f} MiB"
         return f"this user has reached the limit of {most} that one name may save {span}"
     if limit == "crowded":
-        return f"this user's lane is over half full, so one name may save only {FAIR_BYTES >> 10} KiB {span}"
+        return f"loud names have filled their part of this user's lane, so each may save {FAIR_BYTES >> 10} KiB {span}"
     if limit == "aliases":
         return "this user's lane has taken all the aliases that it can in this window; send this one in a later window"
     return f"this user's lane has saved all that its nodes have memory {span}; add nodes or memory"
@@ -86,12 +86,12 @@ def exemptions_for(record: bytes) -> list[int]:
 
 
 class _Charged:
-    """A blob's messages and aliases. Heard relays and stamps are bounded elsewhere."""
+    """A blob's messages, joins, parts and aliases. Heard relays and stamps are bounded elsewhere."""
 
     def __init__(self, blob: bytes, slot: int) -> None:
         self.all_rows = rows_of(blob)
         tags = tags_of(blob, self.all_rows)
-        self.places = np.flatnonzero((tags == MESSAGE_TAG) | (tags == ALIAS_TAG))
+        self.places = np.flatnonzero(are_sent(tags))
         self.rows, self.is_alias = self.all_rows[self.places], tags[self.places] == ALIAS_TAG
         self.accounts = accounts_of(self.rows["name_hash"], self.is_alias, np.array([slot], np.int64))
 
@@ -134,12 +134,26 @@ def exemptions(offered: bytes, fresh: bytes, taken: bytes, slot: int, refused: d
 
 
 class Quota:
-    """One lane's, for one slot. The batch in which a name or the lane passes its limit is its last."""
+    """One lane's, for one slot. The batch in which a name or the lane passes its limit is its last.
 
-    def __init__(self, slot: int, most_of_name: int, most_of_lane: int, reserve: int = 0) -> None:
-        self._slot, self._most_of_name, self._most_of_lane = slot, most_of_name, most_of_lane
-        self._full_at, self._reserve = most_of_lane - reserve // 2, Reserve(reserve)
-        self._lane_bytes, self._spending = 0, Accounts(slot * int(_SLOT_MIXER), _PRICES)
+    `most_of_lane` may be changed between batches, as the slots around this one fill.
+    """
+
+    def __init__(
+        self, slot: int, most_of_name: int, most_of_lane: int, most_of_loud: int = UNLIMITED, reserve: int = 0
+    ) -> None:
+        self._slot, self._most_of_name, self._most_of_loud = slot, most_of_name, most_of_loud
+        self.most_of_lane, self.lane_bytes = most_of_lane, 0
+        self._kept_back, self._reserve = reserve // 2, Reserve(reserve)
+        self._spending = Accounts(slot * int(_SLOT_MIXER), _PRICES)
+
+    @property
+    def _room_in_lane(self) -> int:
+        return self.most_of_lane - self._kept_back - self.lane_bytes
+
+    @property
+    def _room_for_loud(self) -> int:
+        return min(self._most_of_loud, self.most_of_lane // 2) - self._spending.of_the_loud
 
     @property
     def nbytes(self) -> int:
@@ -153,7 +167,7 @@ class Quota:
 
     def surely_takes(self, blob: bytes) -> bool:
         """Whether none of the records could be refused, whoever's they are. Their size alone usually shows that."""
-        room = min(self._most_of_name - self._spending.loudest - 1, self._most_of_lane // 2 - self._lane_bytes)
+        room = min(self._most_of_name - self._spending.loudest - 1, self._room_for_loud, self._room_in_lane - 1)
         return len(blob) * MOST_COST_A_BYTE <= room or (room > 0 and self._spending.bill(blob)[0] <= room)
 
     def bill(self, blob: bytes) -> Bill:
@@ -163,17 +177,17 @@ class Quota:
     def refusals(self, bill: Bill, sender: str = "") -> tuple[NDArray[np.bool_], Limit]:
         """Which of the bill's accounts are refused, and why. With a sender, the bill may draw on the reserve."""
         has_share = sender and self._reserve.has_room(sender, bill.lane_bytes)
-        if self._lane_bytes >= self._full_at and not has_share:
+        if self._room_in_lane <= 0 and not has_share:
             return np.ones(len(bill.accounts), np.bool_), "lane"
         spent, held = np.frombuffer(self._spending.spent(bill.accounts.tobytes()), np.int64).reshape(-1, 2).T
-        if 2 * (self._lane_bytes + bill.lane_bytes) > self._most_of_lane:
+        if bill.lane_bytes > self._room_for_loud:
             return held + bill.held_bytes > FAIR_BYTES, "crowded"
         return (spent >= self._most_of_name) & (bill.bytes > 0), "name"
 
     def charge(self, blob: bytes, sender: str = "") -> int:
         """Returns the memory that the aliases among the records will take."""
         lane_bytes, alias_bytes = self._spending.charge(blob)
-        if sender and self._lane_bytes >= self._full_at:
+        if sender and self._room_in_lane <= 0:
             self._reserve.take(sender, lane_bytes)
-        self._lane_bytes += lane_bytes
+        self.lane_bytes += lane_bytes
         return alias_bytes

@@ -5,6 +5,8 @@ that is opened for them leaves out every node that is not, so one step is enough
 """
 
 import asyncio
+import statistics
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 
 from shoal.runtime.network import RetryLater
@@ -14,8 +16,8 @@ from shoal.windows.save.batching import Parcels, Unsaved
 from shoal.windows.settings import MOST_SKIPPED, Window
 
 STUCK_FOR_S = 10.0  # a sender that is refused tries again sooner
-SLOW_SAVE_S = 4.0  # longer than a save takes on a node that sheds work
-FAR_LEVEL = 5  # release 0.4.0 knows nothing of `far_slots`
+SLOW_SAVE_S, TIMES_USUAL = 4.0, 3  # a save is stuck once it has taken both so long, and so many times the usual
+RECENT_SAVES = 15
 
 Submit = Callable[[Parcels], Awaitable[Unsaved]]
 
@@ -31,11 +33,16 @@ class Rerouting:
         self._calendar, self._page, self._lost = calendar, calendar.page, dict[int, set[int]]()
         self._under_way: dict[asyncio.Timeout, float] = {}  # with when each began, oldest first
         self._refused_at: dict[int, float] = {}  # by lane
+        self._took_s = deque([0.0] * RECENT_SAVES, maxlen=RECENT_SAVES)  # those that every crew answered
+
+    @property
+    def usual_save_s(self) -> float:
+        return statistics.median(self._took_s)
 
     @property
     def _may_go_far(self) -> bool:
         """A cluster that is used for one result would never close a slot after its recording's last."""
-        return self._calendar.page.level >= FAR_LEVEL and not self._calendar.settings.single_use
+        return not self._calendar.settings.single_use
 
     async def announce(self, moves: dict[Window, Window]) -> None:
         """A replay's queries look for late records only in the first few open slots, and in those that are listed."""
@@ -46,12 +53,15 @@ class Rerouting:
 
     def moves(self, parcels: Iterable[Window], sent: dict[Window, Window]) -> dict[Window, Window]:
         """A later slot for each parcel that needs one. `sent` has the windows that differ from the parcels' own."""
+        page = self._calendar.page
         slots = ((own, self._onward(own.slot, sent.get(own, own))) for own in parcels)
-        return {own: Window(own.lane, slot) for own, slot in slots if slot} if self._calendar.page.unusable else {}
+        return {own: Window(own.lane, slot) for own, slot in slots if slot} if page.unusable or page.unproven else {}
 
     def _onward(self, own_slot: int, window: Window) -> int | None:
         """The slot for a record that would go to this window. None if that will do, or if no other is better."""
         page, settings = self._calendar.page, self._calendar.settings
+        if page.is_unproven(window.slot):
+            return next(stop for _, stop in page.unproven if stop > window.slot)
         if window.lane not in self._lost_lanes(window.slot):
             return None
         if settings.clock is not None and not self._may_go_far:
@@ -89,10 +99,10 @@ class Rerouting:
         """
         if self.is_cut_off():
             raise RetryLater("this node has been cut off")
-        limit = asyncio.timeout(None)
+        limit, now = asyncio.timeout(None), asyncio.get_running_loop().time
         try:
             async with limit:
-                self._under_way[limit] = asyncio.get_running_loop().time()
+                self._under_way[limit] = began = now()
                 unsaved = await submit(parcels)
         except TimeoutError:
             if not limit.expired():
@@ -100,6 +110,8 @@ class Rerouting:
             return None
         finally:
             self._under_way.pop(limit, None)
+        if "unknown" not in unsaved.values():
+            self._took_s.append(now() - began)
         for window in parcels.keys() - unsaved.keys() if self._refused_at else ():
             self._refused_at.pop(window.lane, None)
         return unsaved
@@ -130,8 +142,8 @@ class Rerouting:
 
     def is_stuck(self) -> bool:
         """A member that has lost only the ledger answers probes, and keeps each save waiting."""
-        now = asyncio.get_running_loop().time()
-        return bool(self.stuck_lanes()) or now > next(iter(self._under_way.values()), now) + SLOW_SAVE_S
+        now, patience_s = asyncio.get_running_loop().time(), max(SLOW_SAVE_S, TIMES_USUAL * self.usual_save_s)
+        return bool(self.stuck_lanes()) or now > next(iter(self._under_way.values()), now) + patience_s
 
     def stuck_lanes(self) -> list[int]:
         """Those for which this node has lately had to refuse records, whatever the cause, and has saved none since."""

@@ -11,24 +11,23 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-
 from shoal.native import blobs
 from shoal.native.copies import RecordSet
-from shoal.records.marks import SIGHTED_LEVEL
 from shoal.records.sightings import united
 from shoal.runtime.memory import memory_limit, share_of_machine
 from shoal.runtime.tasks import or_none, spawn
 from shoal.runtime.threads import on_a_core
 from shoal.windows.calendar import Calendar
 from shoal.windows.rows import by_slot
-from shoal.windows.save.backlog import is_backlog, may_be_put_off
+from shoal.windows.save.backlog import collected_slots, is_backlog, may_be_put_off
 from shoal.windows.save.batching import Limit
+from shoal.windows.save.lane_memory import LaneMemory
 from shoal.windows.save.quota import (
     ALIAS_SHARE,
     LEAST_ALIAS_BYTES,
+    LOUD_SHARE,
+    MOST_COST_A_BYTE,
     RESERVE_SHARE,
-    SLOT_SHARE,
     UNLIMITED,
     Bill,
     Quota,
@@ -45,7 +44,7 @@ from shoal.windows.store.interface import START, Disk
 from shoal.windows.store.objects import Objects
 
 MEMORY_SHARE = 1 / 16  # on a node of 2 GiB, several windows full of backlog
-REPLAY_MEMORY_SHARE = 1 / 6  # a replay's window may stay open for a whole day's backlog
+MOST_MEMORY_SHARE = 1 / 6  # with one slot that is as full as can be, or a replay's window with a whole day's backlog
 CHEAP_RECORDS, READ_FOR_EACH_LATE = 20_000, 16  # sealed records are read only once enough late ones have come
 OBJECT_RECORDS = 2_000  # opening an object costs as much as reading so many
 READ_WAIT_S = 0.25
@@ -89,15 +88,9 @@ class SlotTally:
         self.alias_bytes += self.quota.charge(unmet, sender)
         return fresh, refused
 
-    def put_off(self, records: bytes, level: int) -> tuple[bytes, dict[int, Limit]]:
-        """The same, when all that is not saved yet must wait. Only release 0.4.0 must be told each account."""
-        if not (fresh := self.saved.lacking(records)):
-            return b"", {}
-        if level >= SIGHTED_LEVEL:
-            return b"", {self.slot: "later"}
-        bill = self.quota.bill(fresh)
-        uncharged = bill.without(np.ones(len(bill.accounts), np.bool_), but_copies=False)
-        return uncharged, dict.fromkeys(bill.accounts.tolist(), "later")
+    def put_off(self, records: bytes) -> tuple[bytes, dict[int, Limit]]:
+        """The same, when all that is not saved yet must wait."""
+        return b"", {self.slot: "later"} if self.saved.lacking(records) else {}
 
     def _within_limits(self, bill: Bill, has_alias_room: bool, sender: str) -> tuple[bytes, dict[int, Limit]]:
         is_refused, limit = self.quota.refusals(bill, sender)
@@ -157,7 +150,7 @@ class SlotTallies:
         self._disk = disk
         self._windows = defaultdict[Window, _OpenWindow](_OpenWindow)
         self._memory, self._bytes, self._closed = memory_limit(), 0, calendar.page.closed
-        self._one_at_a_time = asyncio.Lock()
+        self._lanes, self._one_at_a_time = LaneMemory(calendar, seals, self._memory), asyncio.Lock()
 
     async def admit(self, window: Window, records: bytes, sender: str = "") -> tuple[list[Admitted], dict[int, Limit]]:
         """What is to be saved of each slot, and the refused accounts."""
@@ -184,10 +177,12 @@ class SlotTallies:
         for tally, blob in offers.items():
             is_backlog, before, aliases_before = may_be_put_off(tally.slot, window), tally.nbytes, tally.alias_bytes
             if is_backlog and is_full:
-                judge = partial(tally.put_off, blob, calendar.page.level)
+                judge = partial(tally.put_off, blob)
             else:
                 judge = partial(tally.admit, blob, has_alias_room, sender)
+                self._update_limit(Window(window.lane, tally.slot), tally.quota, len(blob))
             admitted, its_refused = await on_a_core(len(blob), judge)
+            self._lanes.note(Window(window.lane, tally.slot), tally.quota.lane_bytes)
             state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
             if admitted:
@@ -201,15 +196,17 @@ class SlotTallies:
             self._bytes += tally.nbytes - before
         return fresh, refused
 
-    def _lanes_a_node(self) -> int:
-        return -(-self._calendar.settings.lanes // len(self._calendar.urls))
+    def _update_limit(self, own: Window, quota: Quota, offered: int) -> None:
+        """A slot that cannot reach half of what it is assured meets no limit of the lane, and needs no reckoning."""
+        if 2 * (quota.lane_bytes + offered * MOST_COST_A_BYTE) > self._lanes.assured(own.slot):
+            quota.most_of_lane = UNLIMITED if self._calendar.settings.single_use else self._lanes.limit(own)
 
     def _tally(self, state: _OpenWindow, slot: int) -> SlotTally:
         if slot not in state.tallies:
-            settings, most_of_lane = self._calendar.settings, int(self._memory * SLOT_SHARE / self._lanes_a_node())
-            limits = (UNLIMITED, UNLIMITED) if settings.single_use else (name_bytes(settings, slot), most_of_lane)
-            reserve = int(most_of_lane * RESERVE_SHARE)
-            state.tallies[slot] = SlotTally(slot, Quota(slot, *limits, reserve))
+            settings, assured = self._calendar.settings, self._lanes.assured(slot)
+            limits = name_bytes(settings, slot), assured, int(self._lanes.of_a_lane * LOUD_SHARE)
+            quota = Quota(slot, *limits, int(assured * RESERVE_SHARE))
+            state.tallies[slot] = SlotTally(slot, Quota(slot, UNLIMITED, UNLIMITED) if settings.single_use else quota)
         return state.tallies[slot]
 
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
@@ -221,7 +218,7 @@ class SlotTallies:
         for each in self._seals.listed(window.lane).overlapping(range(first, window.slot)):
             taken += each.alias_bytes * (each.stop - max(each.first, first)) // len(each.slots)
         taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
-        return state.alias_bytes < self._memory * ALIAS_SHARE / self._lanes_a_node() - taken
+        return state.alias_bytes < self._lanes.of_a_lane * ALIAS_SHARE - taken
 
     def _is_full(self, window: Window, state: _OpenWindow) -> bool:
         """A result waits for its period's last window to be sealed, so that window takes only so much backlog.
@@ -230,7 +227,8 @@ class SlotTallies:
         """
         settings = self._calendar.settings
         is_limited = settings.clock is None and settings.ends_period(window.slot)
-        most = max(LAST_WINDOW_BYTES_A_SECOND * settings.window_s // self._lanes_a_node(), LEAST_LAST_WINDOW_BYTES)
+        open_s = settings.window_s * (1 if window.slot % (slots := collected_slots(settings)) else slots)
+        most = max(LAST_WINDOW_BYTES_A_SECOND * open_s // self._lanes.lanes_a_node, LEAST_LAST_WINDOW_BYTES)
         if not is_limited or state.backlog_bytes >= most:
             return is_limited
         unstored = state.late_bytes - self._late_bytes_stored(window) - LEFT_TO_THE_CLOSE_BYTES
@@ -240,14 +238,20 @@ class SlotTallies:
     def _forget(self, own: _OpenWindow | None = None) -> None:
         """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest.
 
-        A window that is in use is left alone, unless it is the caller's `own`.
+        A window that is in use is left alone, unless it is the caller's `own`. Live slots may take more than the usual
+        share, since a busy one that was forgotten would be charged again for its copies.
         """
-        share = MEMORY_SHARE if self._calendar.settings.clock is None else REPLAY_MEMORY_SHARE
-        closed, most = self._calendar.page.closed, min(self._memory, share_of_machine(self._nodes_here())) * share
+        share = MEMORY_SHARE if self._calendar.settings.clock is None else MOST_MEMORY_SHARE
+        closed, memory = self._calendar.page.closed, min(self._memory, share_of_machine(self._nodes_here()))
+        live = (state.tallies.get(window.slot) for window, state in self._windows.items() if window.slot > closed)
+        busy = sum(tally.nbytes for tally in live if tally) if self._bytes > memory * share else 0
+        most = min(memory * share + busy, memory * MOST_MEMORY_SHARE)
         if closed == self._closed and self._bytes <= most:
             return
         for window in [window for window in self._windows if window.slot <= closed]:
             del self._windows[window]
+        if closed != self._closed:
+            self._lanes.forget_before(self._calendar.page.floor)
         held = [(tally, state) for state in self._windows.values() for tally in state.tallies.values()]
         self._closed, self._bytes = closed, sum(tally.nbytes for tally, _ in held)
         held = [(tally, state) for tally, state in held if state is own or not state.in_use.locked()]

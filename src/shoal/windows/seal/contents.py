@@ -17,15 +17,17 @@ from shoal.records.record import (
     HEARD_PREFIX,
     MESSAGE_PREFIXES,
     NOTES_PREFIX,
+    PRESENCE_PREFIX,
     STAMP_PREFIX,
     Alias,
     Heard,
+    Message,
     Stamp,
     stable_hashes,
 )
 from shoal.records.reported import aliases_among, aliases_in, merged
 from shoal.records.sightings import united
-from shoal.records.table import Columns
+from shoal.records.table import Columns, Table
 from shoal.windows.rows import joined, rows_of, times_of
 from shoal.windows.settings import Settings, Window
 
@@ -93,8 +95,24 @@ class Opened(NamedTuple):
         user, room = (each.hashes[each.entries] for each in (columns.user, columns.room))
         return cls(_passing(found.split.others, only), columns, only.passes(user, room, columns.id_hashes))
 
+    def rooms(self) -> set[str]:
+        """Of all its messages."""
+        return rooms_in(Columns.of(self.blob)).union(self.columns.room.strings() if self.columns else ())
+
     def records(self) -> bytes:
         return self.columns.records(self.wanted, before=self.blob) if self.columns else self.blob
+
+
+def rooms_in(messages: Columns) -> set[str]:
+    places = messages.places[np.unique(messages.room, return_index=True)[1]]
+    return {msgspec.msgpack.decode(messages.store.record(place), type=Message).room for place in places.tolist()}
+
+
+def stamps_beside(saved: Table) -> list[Stamp]:
+    """Those of the one blob that the table was made of, which has only stamps and messages."""
+    (store,) = saved.stores
+    others = np.delete(np.arange(len(store.digests)), saved.places).tolist()
+    return [msgspec.msgpack.decode(store.record(number), type=Stamp) for number in others]
 
 
 def _passing(blob: bytes, only: Only) -> bytes:
@@ -106,21 +124,24 @@ def _passing(blob: bytes, only: Only) -> bytes:
 
 
 class Contents(NamedTuple):
-    """`blob` holds the messages, in byte order."""
+    """`blob` holds the messages, and `presences` the joins and parts, both in byte order."""
 
     blob: bytes
     aliases: list[Alias]
     heard: list[Heard]
     stamps: list[Stamp]
+    presences: bytes = b""
 
     @classmethod
     def of(cls, ordered: bytes) -> "Contents":
         heard, aliases, stamps = _before_messages(ordered)
+        presences = blobs.starting_with(ordered, PRESENCE_PREFIX)
         return cls(
-            ordered[len(heard) + len(aliases) + len(stamps) :],
+            ordered[len(heard) + len(aliases) + len(stamps) + len(presences) :],
             aliases_in(aliases),
             [msgspec.msgpack.decode(record, type=Heard) for record in blobs.split(heard)],
             [msgspec.msgpack.decode(record, type=Stamp) for record in blobs.split(stamps)],
+            presences,
         )
 
     @property
@@ -163,7 +184,7 @@ def messages_among(records: list[bytes], name: str) -> list[bytes]:
 
 
 def _before_messages(ordered: bytes) -> tuple[bytes, bytes, bytes]:
-    """The heard relays, the aliases and the stamps, which come in this order."""
+    """The heard relays, the aliases and the stamps, which come in this order. Joins and parts come next."""
     heard, stamps = (blobs.starting_with(ordered, each) for each in (HEARD_PREFIX, STAMP_PREFIX))
     return heard, aliases_among(ordered), stamps
 
@@ -188,7 +209,7 @@ def union_of(parts: Iterable[bytes], window_s: int) -> tuple[bytes, bytes]:
 
 
 def _less_aliases(ordered: bytes) -> tuple[bytes, bytes, int]:
-    """The other records, the aliases, and how many messages there are."""
+    """The other records, the aliases, and how many messages, joins and parts there are."""
     heard, aliases, stamps = _before_messages(ordered)
     rest = b"".join((heard, memoryview(ordered)[len(heard) + len(aliases) :])) if aliases else ordered
     return rest, aliases, blobs.count([rest]) - blobs.count([heard, stamps])
@@ -225,6 +246,11 @@ def pack_late(window: Window, ordered: bytes, settings: Settings) -> PackedLate:
 def records_in(stored: bytes, only: Only = ALL) -> bytes:
     """An object's records, as a blob in byte order. Those that are not messages are all there."""
     return Opened.of(stored, only).records()
+
+
+def window_of(stored: bytes) -> Window:
+    found: _Rows | _Columns = _decode(zstandard.decompress(stored))
+    return found.window
 
 
 def unpacked_size(stored: bytes) -> int:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
 from shoal.windows.save.rerouting import writable_layout
-from shoal.windows.seal.manifests import MANIFESTS_LEVEL, foldable
+from shoal.windows.seal.manifests import foldable
 from shoal.windows.seal.seals import LaneHistory, Seals, fold
 from shoal.windows.store.folded import retained_objects
 from shoal.windows.store.objects import Objects
@@ -51,7 +51,7 @@ class SealFolding:
         page, layout = self._calendar.page, self._calendar.placement()
         for lane in layout.lanes_of(self._name):
             if min(layout.crews[lane], key=page.unusable.__contains__) == self._name:
-                for size in FOLDED_SLOTS if page.level >= MANIFESTS_LEVEL and not page.is_erasing else ():
+                for size in () if page.is_erasing else FOLDED_SLOTS:
                     await self._fold_lane(lane, size)
                 await self._sweep(lane)
         return True

@@ -20,7 +20,7 @@ class LateObject(msgspec.Struct):
 class SealedWindow(msgspec.Struct):
     """`aliases` is the digest of its aliases' object, and `late` has the slots that its late records belong to.
 
-    Those records are in the objects of `parts`, or under `digest` if release 0.2.0 or earlier sealed the window.
+    Those records are in the objects of `parts`, or under `digest` if the window has no parts.
     A window that has `only_late` records keeps no object under `digest`.
     That is all zeros if no node can give the manifest that has the seal.
     """

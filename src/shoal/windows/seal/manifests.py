@@ -17,7 +17,6 @@ from shoal.windows.store.interface import Copy
 
 MANIFESTS, FOLDED = "manifests/", "folded/"
 MANIFEST = "manifest"  # the objects' kind
-MANIFESTS_LEVEL = 5
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):

@@ -14,8 +14,6 @@ from shoal.windows.seal.instalments import Instalment
 from shoal.windows.seal.seals import Seal
 from shoal.windows.settings import Window
 
-PREVIEW_LEVEL = 5
-
 
 class PreviewPart(msgspec.Struct, array_like=True):
     """The last one has the `draft`, and those of its other `objects` that are yet to be stored, by digest."""

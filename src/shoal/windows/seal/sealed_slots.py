@@ -10,7 +10,6 @@ from itertools import islice
 
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.calendar.page import FILING_LEVEL
 from shoal.windows.seal.seals import Seals
 from shoal.windows.settings import Window
 
@@ -37,7 +36,7 @@ class SealedSlots:
 
     def _is_due(self, page: Page) -> bool:
         new = islice(page.openings.unsealed_in(self._next_slot, page.closed + 1), SLOTS_A_PASS)
-        return page.level >= FILING_LEVEL and len(list(new)) == SLOTS_A_PASS
+        return len(list(new)) == SLOTS_A_PASS
 
     def _has_the_turn(self) -> bool:
         avoided = self._calendar.page.avoided

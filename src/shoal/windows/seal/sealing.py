@@ -16,13 +16,14 @@ from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import in_thread_if_large, or_none
 from shoal.windows.calendar import Calendar
 from shoal.windows.placement import quorum
+from shoal.windows.save.backlog import storing_s
 from shoal.windows.save.crew import Fence, Recall, Testimony
 from shoal.windows.save.rerouting import writable_layout
 from shoal.windows.seal.contents import Packed, digest_of
 from shoal.windows.seal.previews import PreviewSeries
 from shoal.windows.seal.seals import LatePart, Seal, as_runs
 from shoal.windows.seal.testimonies import hear_crew
-from shoal.windows.seal.union import MOST_PARTS, UNSPILLED_BYTES, Union
+from shoal.windows.seal.union import MOST_PARTS, Union
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Bookmark, Copy
 from shoal.windows.store.objects import Objects
@@ -32,6 +33,7 @@ T = TypeVar("T")
 PUT_BYTES = 8 << 20
 STORED_BYTES_A_SECOND = 2 << 20  # of one lane's late records, on a slow core that has several lanes and other work
 LEAST_STORED_AHEAD_BYTES = 1 << 20
+STORING_SHARE = 2 / 3  # of the time that is left when collecting ends. The rest is for batches that are on their way
 INSTALMENT_BYTES, MOST_INSTALMENT_BYTES = 8 << 20, 32 << 20
 MOST_INSTALMENTS = 64  # after so many, only full ones are cut
 LAST_INSTALMENTS_S = 2.0  # from so long before a slot's end until its close, an instalment has whatever has come
@@ -49,20 +51,25 @@ class Sealing:
         self.late_bytes_stored = self._late_bytes_packed = self._bytes_taken = 0
         self._name, self._window, self._union = name, window, union
         self._calendar, self._network, self._objects = calendar, network, objects
-        self._crew, self._erasure_step = calendar.crew(window), calendar.page.erasure_step
+        self._crew, self.erasure_step = calendar.crew(window), calendar.page.erasure_step
         self._known, self._bookmarks = frozenset[str](), defaultdict[str, Bookmark](lambda: START)
         self._parts, self._late_slots, self._unsent = list[LatePart](), set[int](), dict[Copy, bytes]()
         self._using_union, self._is_finishing = asyncio.Lock(), False
         self.series: PreviewSeries | None = None
-        self._left_uncut = 0
+        self._left_uncut, self._is_collecting = 0, bool(storing_s(calendar.settings))
 
     @property
     def is_outdated(self) -> bool:
         """Whether it may have taken in records that have since been erased."""
-        return self._erasure_step != self._calendar.page.erasure_step
+        return self.erasure_step != self._calendar.page.erasure_step
+
+    def has_collected(self, until_close_s: float) -> bool:
+        """Whether it has a backlog to store, to which no more will be added."""
+        is_over = self._is_collecting and until_close_s < STORING_SHARE * storing_s(self._calendar.settings)
+        return is_over and self._union.late_bytes >= LEAST_STORED_AHEAD_BYTES
 
     async def advance(self, members: Sequence[str], until_close_s: Callable[[], float]) -> None:
-        """Takes in these members' new batches, and stores late records if they are many, or time is short."""
+        """Takes in these members' new batches, and stores late records once they are all there, or time is short."""
         is_live = self._calendar.settings.clock is None
         for name in members:
             while not self._is_finishing:
@@ -79,6 +86,9 @@ class Sealing:
                 await self._cut_beyond(INSTALMENT_BYTES)
                 if testimony.more is None:
                     break
+        if self.has_collected(until_close_s()):
+            await self._store_ahead(0.0)
+            self._is_collecting = False
         if until_close_s() <= LAST_INSTALMENTS_S and self._union.instalments.count < MOST_INSTALMENTS:
             await self._cut_beyond(0)
 
@@ -130,15 +140,14 @@ class Sealing:
         return await in_thread_if_large(self._bytes_taken, on_union)
 
     async def _store_ahead(self, until_close_s: float) -> None:
-        """It stops at three quarters of a seal's parts, and keeps the last of those for when time is short."""
+        """As late as it can, since a message that is sighted again is stored again. It leaves the close some parts."""
         if not await self._send_ahead() or self._is_finishing:
             return
-        held = self._union.late_bytes
-        is_urgent = held >= max(STORED_BYTES_A_SECOND * until_close_s / 2, LEAST_STORED_AHEAD_BYTES)
-        if not (is_urgent or 3 * held >= 2 * UNSPILLED_BYTES):
+        in_time = STORED_BYTES_A_SECOND * until_close_s * (3 / 4 if self._is_collecting else 1 / 2)
+        if self._union.late_bytes < max(in_time, LEAST_STORED_AHEAD_BYTES):
             return
         stretches = self._union.late_stretches(MOST_PARTS // 4)
-        if len(self._parts) + len(stretches) > MOST_PARTS * (3 if is_urgent else 2) // 4:
+        if len(self._parts) + len(stretches) > MOST_PARTS * 3 // 4:
             return
         for slots in stretches:
             async with self._using_union:
@@ -150,7 +159,7 @@ class Sealing:
 
     async def _send_ahead(self) -> bool:
         if sending := list(self._unsent.items()):
-            if self.is_outdated or not await or_none(self._objects.store(sending, self._crew)):
+            if self.is_outdated or not await or_none(self._put(sending, self._crew)):
                 return False
             for copy, _ in sending:
                 self._unsent.pop(copy, None)
@@ -176,7 +185,12 @@ class Sealing:
         """Those of the holders that take what is unsent, and still have every part. One may have lost its disk."""
         sending, self._unsent = list(self._unsent.items()), {}
         having = [part.digest for part in self._parts]
-        return await self._objects.store(sending, holders, having=having) if sending or having else holders
+        return await self._put(sending, holders, having) if sending or having else holders
+
+    async def _put(
+        self, objects: list[tuple[Copy, bytes]], nodes: Sequence[str], having: Sequence[str] = ()
+    ) -> tuple[str, ...]:
+        return await self._objects.store(objects, nodes, having=having, made_at=self.erasure_step)
 
     def _keepers(self) -> tuple[str, ...]:
         """The crew. If too few of it can still write two copies, the lane's next crew stands in."""

@@ -18,9 +18,9 @@ from shoal.ledger.interface import Ledger
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, Signal, or_none, together
 from shoal.windows.calendar import Calendar, Page
+from shoal.windows.calendar.stored import KEY
 from shoal.windows.seal.contents import digest_of, stored
 from shoal.windows.seal.manifests import (
-    MANIFESTS_LEVEL,
     NOTHING_FOLDED,
     Manifest,
     ManifestList,
@@ -116,7 +116,7 @@ class Seal(Stored, frozen=True, kw_only=True):
 
     @property
     def key(self) -> str:
-        return _key(self.lane, self.slot)
+        return seal_key(self.lane, self.slot)
 
     @property
     def serial(self) -> int:
@@ -179,7 +179,7 @@ def as_runs(slots: Sequence[int]) -> tuple[int | tuple[int, int], ...]:
     return tuple(slots[first] if stop == first + 1 else (slots[first], slots[stop - 1]) for first, stop in edges)
 
 
-def _key(lane: int, slot: int) -> str:
+def seal_key(lane: int, slot: int) -> str:
     return f"{SEALS}{lane:05}/{max(slot, 0):012}"
 
 
@@ -261,6 +261,7 @@ class Seals:
     def __init__(self, ledger: Ledger, calendar: Calendar, objects: Objects) -> None:
         self.known: dict[Window, Seal] = {}
         self.changed = Signal()
+        self.is_lost: Callable[[Window], bool] = lambda _: False  # such a window gets no seal for now, so is not read
         self._ledger, self._calendar, self._objects = ledger, calendar, objects
         self._lists: dict[int, tuple[ManifestList, int]] = {}  # by lane, with its revision
         self._followed: dict[int, tuple[float, int]] = {}  # the loop's time and the erasure step of its last reading
@@ -362,7 +363,7 @@ class Seals:
 
     async def _scan_unchecked(self, lane: int, slots: range) -> list[Seal]:
         """Some may be void, and some may have been folded. Only a list that is read afterwards can tell."""
-        entries = await self._ledger.scan(_key(lane, slots.start), _key(lane, slots.stop))
+        entries = await self._ledger.scan(seal_key(lane, slots.start), seal_key(lane, slots.stop))
         return [msgspec.json.decode(entry.value, type=Seal) for entry in entries.values()]
 
     async def of_windows(self, windows: Set[Window]) -> list[Seal]:
@@ -386,16 +387,27 @@ class Seals:
             rest.difference_update(Window(each.lane, slot) for each in manifests for slot in each.slots)
         return rest
 
+    async def awaited(self, missing: Iterable[Window]) -> set[Window]:
+        """Of windows that could not be read, all but those that an admin has written off."""
+        windows, page = set(missing), self._calendar.page
+        if marked := {window for window in windows if page.is_written_off(window.slot)}:
+            windows -= await self.unsealed(marked)
+            windows -= {seal.window for seal in await self.of_windows(marked & windows) if seal.is_lost}
+        return windows
+
     async def catch_up(self, lane: int, slots: Sequence[int], afresh: bool = False) -> None:
         """Learns whichever of these ascending slots are sealed."""
         for first in range(0, len(slots), READ_AT_ONCE):
             some = slots[first : first + READ_AT_ONCE]
-            if unknown := [slot for slot in some if afresh or not self.is_sealed(Window(lane, slot))]:
+            if unknown := [slot for slot in some if afresh or not self._is_settled(Window(lane, slot))]:
                 seals = await self._scan_unchecked(lane, range(unknown[0], unknown[-1] + 1))
                 if unknown[0] < foldable(self._calendar.page).stop or not all(map(self._is_known, seals)):
                     await self.follow(lane)
                 for seal in seals:
                     self.learn(seal)
+
+    def _is_settled(self, window: Window) -> bool:
+        return self.is_sealed(window) or self.is_lost(window)
 
     def _is_known(self, seal: Seal) -> bool:
         return (known := self.known.get(seal.window)) is not None and replace(known, holders=seal.holders) == seal
@@ -429,7 +441,7 @@ class Seals:
     async def follow_loosely(self, lanes: Iterable[int]) -> None:
         """Afterwards their lists are a few seconds old at most, and not from before an erasure's present step."""
         page, since = self._calendar.page, asyncio.get_running_loop().time() - LOOSELY_S
-        followed = {lane: self._followed.get(lane, (since, 0)) for lane in lanes if page.level >= MANIFESTS_LEVEL}
+        followed = {lane: self._followed.get(lane, (since, 0)) for lane in lanes}
         await together(
             self.follow(lane) for lane, (at, step) in followed.items() if at <= since or step < page.erasure_step
         )
@@ -451,17 +463,29 @@ class Seals:
                 self.known.pop(Window(lane, slot), None)
             self.changed.fire()
 
-    async def propose(self, seal: Seal) -> Seal | None:
-        """The window's seal, which is a rival's if that came first.
+    async def propose(self, seal: Seal, erasure_step: int) -> Seal | None:
+        """The window's seal, which is a rival's if that came first. Its records were gathered from that step on.
 
         A write that is conditional on the list that this node knows cannot be void, which saves a read.
+
+        An erasure does not wait for a window that is written off, so no seal from before it may land there afterwards.
+        It changes the list before it reads the seals, and a page that is newer than the list shows that it has begun.
         """
         value, (listed, revision) = msgspec.json.encode(seal), self._lists.get(seal.lane, (NOTHING_FOLDED, 0))
-        may_be_sure = self._calendar.page.level >= MANIFESTS_LEVEL and not listed.covering(seal.slot)
+        calendar = self._calendar
+        is_current = revision < calendar.revision and calendar.page.erasure_step == erasure_step
+        may_be_sure = is_current and not listed.covering(seal.slot)
         if may_be_sure and await self._ledger.swap(seal.key, 0, value, None, {stop_key(seal.lane): revision}):
             return self.learn(seal)
-        await self._ledger.swap(seal.key, 0, value)
-        return await self.get(seal.window)
+        while True:
+            if calendar.page.erasure_step != erasure_step and calendar.page.is_written_off(seal.slot):
+                raise RetryLater("somebody has been erased since the window's records were gathered")
+            is_written = await self._ledger.swap(seal.key, 0, value, None, {KEY: (seen := calendar.revision)})
+            if (found := await self.get(seal.window)) or is_written:
+                return found
+            await calendar.refresh()
+            if calendar.revision == seen:
+                return None
 
     def of_unopened(self, window: Window) -> Seal:
         """A slot that closed without being opened is empty, and needs no entry."""
@@ -471,4 +495,4 @@ class Seals:
 
     async def delete(self, lane: int, slots: range) -> None:
         """Removes the entries of windows that have been folded, or have expired."""
-        await self._ledger.delete(_key(lane, slots.start), _key(lane, slots.stop))
+        await self._ledger.delete(seal_key(lane, slots.start), seal_key(lane, slots.stop))

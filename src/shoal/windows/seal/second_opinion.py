@@ -55,6 +55,10 @@ class SecondOpinion:
         self._calendar, self._network, self._liveness = calendar, network, liveness
         self._sealer, self._objects, self._open_windows = sealer, objects, open_windows
 
+    def is_known_lost(self, window: Window) -> bool:
+        """After a failed read: whether the window's crew has said all that it can, so that waiting would not help."""
+        return self._sealer.is_lost(window)
+
     async def confirm_loss(self, question: CanFetch | CanRead | CanPeek, what: str) -> bool:
         """Raises RetryLater unless a mate fails at it too. False if this node has no company to ask."""
         if not (mates := self._liveness.company):

@@ -18,7 +18,7 @@ from shoal.windows.seal.union import Distinct
 from shoal.windows.settings import Settings, Window
 from shoal.windows.store.objects import Objects
 
-MERGED_SHARE = 1 / 8  # of a node's memory: three times what a lane may save for one slot
+MERGED_SHARE = 1 / 8  # of a node's memory: more than a lane may save for one slot
 MERGES_AT_ONCE = max(memory_limit() >> 30, 1)  # in each queue
 
 _queues = WeakKeyDictionary[Objects, dict[int | None, asyncio.Semaphore]]()

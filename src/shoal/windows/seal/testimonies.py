@@ -3,13 +3,31 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
-from shoal.runtime.network import RetryLater
+from shoal.runtime.network import Messenger, RetryLater
 from shoal.runtime.tasks import or_none, spawn
 from shoal.windows.placement import quorum
-from shoal.windows.save.crew import Testimony
+from shoal.windows.save.crew import Fence, Testimony
+from shoal.windows.settings import Window
 from shoal.windows.store.interface import START, Bookmark
 
 FIRST_WAIT_S = 0.5
+
+
+class Unproven(RetryLater):
+    """What the crew has said does not show that it has every acknowledged record. The `unheard` members may."""
+
+    def __init__(self, reason: str, unheard: set[str]) -> None:
+        super().__init__(reason)
+        self.unheard = unheard
+
+
+async def sound_crew(network: Messenger, crew: Sequence[str], window: Window) -> None:
+    """Raises Unproven if a seal of the closed window would, but moves no batch."""
+
+    async def pass_over(_batches: list[bytes]) -> None:
+        pass
+
+    await hear_crew(crew, lambda name, after: network.call(name, Fence(window, after=after, is_brief=True)), pass_over)
 
 
 async def hear_crew(
@@ -27,7 +45,7 @@ async def hear_crew(
     """
     asking: dict[asyncio.Task[Testimony | None], str] = {}
     waiting, vouching, blank = [name for name in crew if name != first], list[bool](), 0
-    has_all = False
+    has_all, unheard = False, set(crew)
 
     def start(name: str, after: Bookmark = START) -> None:
         asking[spawn(or_none(ask(name, after)))] = name
@@ -45,6 +63,7 @@ async def hear_crew(
         if testimony := task.result():
             if testimony.more is None:
                 vouching.append(testimony.vouches)
+                unheard.discard(name)
                 blank, has_all = blank + testimony.is_blank, has_all or testimony.has_all
             else:
                 start(name, testimony.more)
@@ -54,5 +73,5 @@ async def hear_crew(
         if has_all or sum(vouching) >= quorum(crew) or (len(vouching) == len(crew) and blank < quorum(crew)):
             return
     if blank >= quorum(crew):
-        raise RetryLater(f"{blank} of {', '.join(crew)} have lost their batches, so records may be gone")
-    raise RetryLater(f"{len(vouching)} of {', '.join(crew)} answered, and {sum(vouching)} can vouch")
+        raise Unproven(f"{blank} of {', '.join(crew)} have lost their batches, so records may be gone", unheard)
+    raise Unproven(f"{len(vouching)} of {', '.join(crew)} answered, and {sum(vouching)} can vouch", unheard)

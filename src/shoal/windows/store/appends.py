@@ -31,7 +31,7 @@ from shoal.windows.store.batch_database import (
     listing_of,
     may_be_damage,
 )
-from shoal.windows.store.batch_logs import LOGGED_LEVEL, BatchLogs, checksum
+from shoal.windows.store.batch_logs import BatchLogs, checksum
 from shoal.windows.store.interface import Batches, Bookmark
 
 FILE_NAME = "appends-1.db"  # the number is the format's version
@@ -83,7 +83,6 @@ class Appends:
         self._is_failing, self._tried_at = False, -math.inf
         self._database = BatchDatabase(self._path, self._reserve_bytes)
         self._logs, self.sizes = BatchLogs(folder, self._connection), Counter[Window]()
-        self.level: Callable[[], int] = lambda: 0  # the cluster's format level, once the node knows it
         self._is_listed = self._has_adopted = False
         self.needs_its_past = True
         try:
@@ -114,7 +113,7 @@ class Appends:
             self._request(self._shrink).cancel()  # it still runs
             raise RetryLater("the disk is full")
         self.sizes[window] += len(batch)
-        is_large = self.sizes[window] >= LEAST_LOGGED_BYTES and self.level() >= LOGGED_LEVEL
+        is_large = self.sizes[window] >= LEAST_LOGGED_BYTES
         return self._request(insert, len(batch))
 
     def read(self, window: Window, after: Bookmark) -> asyncio.Future[Batches]:

@@ -25,7 +25,6 @@ from shoal.runtime.syncing import make_folder, sync, write_whole
 from shoal.windows.settings import Window
 
 FOLDER_NAME = "appends-logs-1"  # the number is the format's version
-LOGGED_LEVEL = 5
 FILE_BYTES = 16 << 20  # appends wait while an erasure writes one again
 LOGS_TABLE = "CREATE TABLE IF NOT EXISTS logs (number INTEGER PRIMARY KEY AUTOINCREMENT, lane, slot, batches)"
 NOTE_LOG = "INSERT OR REPLACE INTO logs VALUES (?, ?, ?, ?)"
@@ -78,7 +77,7 @@ class _Log:
         return LogRow(int(self.path.name), *self.window, self.count)
 
     def scan(self) -> None:
-        """Finds the frames by their heads. Sound ones beyond the count stay, since release 0.5.0 noted them late."""
+        """Finds the frames by their heads. Sound ones beyond the count stay, since it may have been noted late."""
         if self.is_scanned:
             return
         bounds = [0]

@@ -5,6 +5,7 @@ SQLite reports a read that failed as a damaged file. No read of this copy can fa
 
 import sqlite3
 import struct
+import tempfile
 from pathlib import Path
 
 _LOG_HEAD = struct.Struct(">IIII8sII")  # its mark, format, page size, checkpoint, salt, and two sums
@@ -23,9 +24,16 @@ def image_of(path: Path) -> sqlite3.Connection:
     if content[_JOURNAL_MODES] == _IN_LOG_MODE:  # which a database in memory cannot be
         content[_JOURNAL_MODES] = b"\1\1"
     image = sqlite3.connect(":memory:")
-    if content:
+    if not content:
+        return image
+    if hasattr(image, "deserialize"):
         image.deserialize(content)
-    return image
+        return image
+    image.close()
+    with tempfile.NamedTemporaryFile() as copy:  # SQLite was built without it; pages that were just written are cached
+        copy.write(content)
+        copy.flush()
+        return sqlite3.connect(f"{Path(copy.name).as_uri()}?immutable=1", uri=True)
 
 
 def _bytes_of(path: Path) -> bytes:

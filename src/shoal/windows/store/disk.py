@@ -25,10 +25,6 @@ class Store(ObjectFiles):
         for each in (folder, folder.parent):  # the last life may have ended before one of these syncs
             sync(each)
 
-    def follow_level(self, level: Callable[[], int]) -> None:
-        """Until it is told the cluster's format level, it writes only what every release can read."""
-        self._appends.level = level
-
     def append(self, window: Window, batch: bytes) -> Awaitable[None]:
         return self._appends.append(window, batch)
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import few_at_a_time, or_none, together
 from shoal.windows.calendar import Calendar, Page
-from shoal.windows.seal.manifests import MANIFEST, MANIFESTS_LEVEL, Manifest, ManifestList
-from shoal.windows.seal.seals import Seal, Seals
+from shoal.windows.seal.manifests import MANIFEST, Manifest, ManifestList
+from shoal.windows.seal.seals import Seal, Seals, fold, seals_in
 from shoal.windows.store.holders import Change, OtherHolders, changing
 from shoal.windows.store.interface import Copy, Disk
 from shoal.windows.store.lost import LOST
@@ -22,6 +22,7 @@ from shoal.windows.store.packs import PACK, PACKED_KINDS
 
 FETCHED_AT_ONCE = 4
 FETCH_FOR_S = 30.0  # then a new pass sees to expiry, and to whether the crews are still the same
+TIDY_FOR_S = 5.0  # then missing copies go first. On a busy node, packing every lane takes minutes
 UNLISTED_FOR_S = 30.0  # a manifest that no list has named by then was left by a node that failed
 
 log = logging.getLogger(__name__)
@@ -51,7 +52,7 @@ class FoldedRepair:
         self._lacks = dict[str, tuple[object, int]]()  # by a manifest's digest, with the state that was counted
         self._tidy = dict[str, object]()  # the state in which it had nothing to drop or to pack
         self._unlisted_since = dict[Copy, float]()
-        self._tidying, self._fetching = asyncio.Lock(), asyncio.Lock()
+        self.tidying, self._fetching = asyncio.Lock(), asyncio.Lock()
 
     async def lacking(self) -> int:
         """How many of its crews' folded objects this node lacks, by the lists as it last read them."""
@@ -61,21 +62,31 @@ class FoldedRepair:
     async def one_pass(self) -> bool:
         """Returns whether nothing is left to do."""
         lanes, step = await self._follow_lanes()
-        is_done, until = True, asyncio.get_running_loop().time() + FETCH_FOR_S
-        for lane in lanes:
-            is_done &= await self._tidy_lane(lane, step)
         own = [lane for lane in lanes if self._name in self._calendar.placement().crews[lane]]
-        short = [each for lane in own for each in self._retained(lane) if await self._lack_of(each)]
-        if not self._disk.is_full():
-            short.sort(key=lambda each: -each.first)
-            async with self._fetching:
-                await few_at_a_time(lambda each: or_none(self._fetch(each, until, step)), short, FETCHED_AT_ONCE)
+        is_done, now = True, asyncio.get_running_loop().time
+        fetched_at = now()
+        for lane in lanes:
+            if now() > fetched_at + TIDY_FOR_S:
+                await self._fetch_lacking(own, step)
+                fetched_at = now()
+            is_done &= await self._tidy_lane(lane, step)
+        short = await self._fetch_lacking(own, step)
         for lane in lanes:
             is_done &= await (self._list_as_holder(lane) if lane in own else self._hand_over(lane))
         listed = {each.digest for lane in lanes for each in self._seals.manifests(lane)}
         self._lacks = {digest: each for digest, each in self._lacks.items() if digest in listed}
         self._tidy = {digest: each for digest, each in self._tidy.items() if digest in listed}
         return is_done and not short
+
+    async def _fetch_lacking(self, lanes: list[int], step: int) -> list[Manifest]:
+        """Gives the manifests of which anything was lacking."""
+        short = [each for lane in lanes for each in self._retained(lane) if await self._lack_of(each)]
+        if not self._disk.is_full():
+            short.sort(key=lambda each: -each.first)
+            until = asyncio.get_running_loop().time() + FETCH_FOR_S
+            async with self._fetching:
+                await few_at_a_time(lambda each: or_none(self._fetch(each, until, step)), short, FETCHED_AT_ONCE)
+        return short
 
     async def drop_replaced(self) -> None:
         """After an erasure. Raises RetryLater unless all that it replaced has left this disk."""
@@ -91,8 +102,7 @@ class FoldedRepair:
 
     async def _follow_lanes(self) -> tuple[list[int], int]:
         """The lanes that this node crews or has files of, and an erasure step from before their lists were read."""
-        if (page := self._calendar.page).level < MANIFESTS_LEVEL:
-            return [], page.erasure_step
+        page = self._calendar.page
         held = self._disk.copies().lanes((MANIFEST, PACK, *PACKED_KINDS)).intersection(range(page.settings.lanes))
         lanes = sorted(held.union(self._calendar.placement().lanes_of(self._name)))
         await together(map(self._seals.follow, filter(self._has_news, lanes)))
@@ -156,6 +166,8 @@ class FoldedRepair:
         first = min([self._calendar.page.alias_floor, *(each.first for each in retained[:1])])
         unnamed = [copy for copy in files.between(MANIFEST, lane, range(sys.maxsize)) if copy not in named]
         awaited = [copy for copy in unnamed if copy.serial > generation]
+        for copy in unnamed if self._calendar.page.unproven else ():
+            await or_none(self._split(copy, [each for each in retained if each.digest not in files]))
         for file in (*files.between(PACK, lane, range(first)), *unnamed[: len(unnamed) - len(awaited)]):
             await self._disk.remove(file.digest)
         self._unlisted_since = {copy: at for copy, at in self._unlisted_since.items() if copy.digest in files}
@@ -163,13 +175,29 @@ class FoldedRepair:
             await self._seals.change_list(lane, lambda listed: listed.with_manifests([], generation + 1))
         return not awaited
 
+    async def _split(self, merged: Copy, lacked: list[Manifest]) -> None:
+        """A recovered ledger may list manifests that its lost writes had merged. Their seals give the same bytes."""
+        seals = seals_in(await self._objects.read(merged.digest), ()) if lacked else []
+        for manifest in lacked:
+            if own := [seal for seal in seals if seal.slot in manifest.slots]:
+                again, blob = fold(own, manifest.slots, manifest.generation)
+                if again.digest == manifest.digest:
+                    await self._disk.put(manifest.copy, blob)
+
+    async def _keep_other_slots(self, manifest: Manifest) -> None:
+        """A pack from such a merge has objects that belong to other manifests or seals. They get files of their own."""
+        for pack in self._disk.copies().between(PACK, manifest.lane, manifest.slots):
+            for member in await self._disk.members(pack):
+                if member.copy.serial not in manifest.slots:
+                    await self._disk.put(member.copy, await self._objects.read(member.copy.digest))
+
     async def _tidy_manifest(self, manifest: Manifest, step: int) -> None:
         """Drops what has expired, and packs the rest.
 
         Objects that the manifest does not name are a rival's, or an erasure has replaced them. But an erasure stores
         new objects before a manifest names them. So those go only if none has been under way since before `step`.
         """
-        async with self._tidying:
+        async with self.tidying:
             if self._tidy.get(manifest.digest) == (state := self._state_of(manifest)) or not self._files_of(manifest):
                 return
             if manifest.digest not in {each.digest for each in self._seals.manifests(manifest.lane)}:
@@ -186,6 +214,8 @@ class FoldedRepair:
             if not is_current():
                 await self._repack_sparing(manifest, wanted)
                 return
+            if self._calendar.page.unproven:
+                await self._keep_other_slots(manifest)
             named = set(wanted)
             for file in self._files_of(manifest):
                 if file.kind in PACKED_KINDS and file not in named and is_current():
@@ -216,7 +246,8 @@ class FoldedRepair:
         lacked = {copy.digest: copy for copy in await self._wanted(manifest) if not self._disk.has(copy.digest)}
         async with contextlib.aclosing(self._objects.fetch_many(list(lacked), *where)) as answers:
             async for blobs in answers:
-                await self._objects.packer.add([(lacked[digest], blob) for digest, blob in blobs.items()])
+                with self._objects.writing(step):
+                    await self._objects.packer.add([(lacked[digest], blob) for digest, blob in blobs.items()])
                 if loop.time() > until or self._disk.is_full() or self._calendar.page.erasure_step != step:
                     return
 

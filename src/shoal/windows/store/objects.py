@@ -10,6 +10,7 @@ from functools import partial
 from shoal.runtime.network import Call, Handlers, Messenger, RetryLater
 from shoal.runtime.tasks import Signal, first_answer, or_none, spawn, together
 from shoal.windows.calendar import Calendar
+from shoal.windows.erasures import STEPS
 from shoal.windows.placement import quorum
 from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy, Disk
@@ -18,9 +19,8 @@ from shoal.windows.store.packs import PACK
 
 LAST_COPY_WAIT_S = 0.5
 FETCH_PATIENCE_S = 0.5
-PUTS_AT_ONCE, GETS_AT_ONCE = 4, 16
+PUTS_AT_ONCE = 4
 MOST_ASKED = 2_048  # objects in one read
-GET_MANY_LEVEL = 5
 
 MayGive = Callable[[str], Awaitable[bool]]  # whether to ask a node; it raises RetryLater if that will soon change
 
@@ -30,7 +30,8 @@ log = logging.getLogger(__name__)
 class Put(Call[bool]):
     """False if the node then lacks any of the digests in `having`, which are of slots up to `closed`.
 
-    A node that has not heard of an erasure would take the objects that it has rewritten for a rival's.
+    The objects were made at `erasure_step`. A node that has not heard of an erasure would take those that it has
+    rewritten for a rival's.
     """
 
     traffic = "sealing"
@@ -61,14 +62,20 @@ class Holds(Call[list[str]]):
 class Objects:
     def __init__(self, name: str, calendar: Calendar, network: Messenger, disk: Disk) -> None:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
+        self.slowness: Callable[[], float] = lambda: 1  # by which its waits for other nodes are stretched
         self.found_damage, self.packer = Signal(), Packer(disk)
         self._letting_go, self._borrowed = list[set[str]](), ChainMap[str, bytes]()
+        self._writes, self._written = list[int](), Signal()  # the erasure step of each that is under way
         self.handlers: Handlers = {
             Put: self._put,
             Get: lambda call: self.read(call.digest),
             GetMany: lambda call: disk.get_many(call.digests),
             Holds: self._holds,
         }
+
+    @property
+    def _patience_s(self) -> float:
+        return FETCH_PATIENCE_S * self.slowness()
 
     async def _put(self, call: Put) -> bool:
         await self._calendar.require(lambda page: page.erasure_step >= call.erasure_step, "the erasure is not known")
@@ -78,9 +85,33 @@ class Objects:
         is_ahead = any(copy.kind == "late" and copy.serial > call.closed for copy, _ in call.objects)
         if is_ahead and call.erasure_step < page.erasure_step:
             raise RetryLater("the parts were made before an erasure")
-        for first in range(0, len(call.objects), PUTS_AT_ONCE):
-            await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
+        with self.writing(call.erasure_step):
+            for first in range(0, len(call.objects), PUTS_AT_ONCE):
+                await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])
         return all(map(self.has, call.having)) and all(some.isdisjoint(call.having) for some in self._letting_go)
+
+    @contextlib.contextmanager
+    def writing(self, made_at: int) -> Iterator[None]:
+        """Lets objects of that erasure step onto the disk, unless an erasure has ended since.
+
+        A disk is cleared only once after each erasure. So an object comes before that, or not at all.
+        """
+        if self._is_outdated(made_at):
+            raise RetryLater("an erasure has ended since the objects were made")
+        self._writes.append(made_at)
+        try:
+            yield
+        finally:
+            self._writes.remove(made_at)
+            self._written.fire()
+
+    async def finish_outdated_writes(self) -> None:
+        """Waits for those that began before the last erasure ended."""
+        while any(map(self._is_outdated, self._writes)):
+            await self._written.after(self._written.count)
+
+    def _is_outdated(self, made_at: int) -> bool:
+        return made_at // STEPS < self._calendar.page.erasure_step // STEPS
 
     async def _holds(self, call: Holds) -> list[str]:
         disk, held = self._disk, list(filter(self.has, call.digests))
@@ -130,15 +161,25 @@ class Objects:
         elif await self.packer.mend(file):
             self.found_damage.fire()
 
+    def reach(self, nodes: Iterable[str]) -> None:
+        """Opens the way to nodes that are about to store an object. A new link takes several round trips."""
+        for name in nodes:
+            spawn(or_none(self._network.call(name, Holds([]))))
+
     async def store(
         self,
         objects: list[tuple[Copy, bytes]],
         nodes: Sequence[str],
         last_copy_s: float = LAST_COPY_WAIT_S,
         having: Sequence[str] = (),
+        made_at: int | None = None,
     ) -> tuple[str, ...]:
-        """The nodes that have synced every object, and hold those in `having`: two or more."""
-        call = Put(objects, self._calendar.page.erasure_step, having, self._calendar.page.closed)
+        """The nodes that have synced every object, and hold those in `having`: two or more.
+
+        `made_at` is the erasure step at which the caller read what is in them, if that may not be the present one.
+        """
+        page = self._calendar.page
+        call = Put(objects, page.erasure_step if made_at is None else made_at, having, page.closed)
         puts = {name: spawn(or_none(self._network.call(name, call))) for name in nodes}
 
         def holders() -> tuple[str, ...]:
@@ -148,7 +189,7 @@ class Objects:
             await put
             if len(holders()) >= quorum(nodes):
                 if prompt := [put for name, put in puts.items() if name not in self._calendar.page.avoided]:
-                    await asyncio.wait(prompt, timeout=last_copy_s)
+                    await asyncio.wait(prompt, timeout=last_copy_s * self.slowness())
                 return holders()
         raise RetryLater(f"only {len(holders())} of {', '.join(nodes)} could store an object")
 
@@ -164,7 +205,7 @@ class Objects:
 
         if digest in self._borrowed:
             return self._borrowed[digest]
-        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
+        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), self._patience_s)
 
     async def fetch_many(
         self, digests: Sequence[str], holders: Sequence[str], lane: int | None = None, may_give: MayGive | None = None
@@ -176,7 +217,7 @@ class Objects:
                 awaited = name if may is None else awaited
                 continue
             unasked, lacked = lacked, []
-            while unasked and (blobs := await or_none(self._get_many(name, unasked[:MOST_ASKED]))):
+            while unasked and (blobs := await or_none(self._network.call(name, GetMany(unasked[:MOST_ASKED])))):
                 asked, unasked = unasked[: len(blobs)], unasked[len(blobs) :]
                 sound = await sound_among(asked, blobs)
                 lacked += [digest for digest in asked if digest not in sound]
@@ -188,12 +229,6 @@ class Objects:
         if lacked and awaited:
             raise RetryLater(f"{awaited} cannot be asked yet")
 
-    async def _get_many(self, name: str, digests: list[str]) -> list[bytes | None]:
-        if name == self._name or self._calendar.page.level >= GET_MANY_LEVEL:
-            return await self._network.call(name, GetMany(digests))
-        blobs = await together(or_none(self._network.call(name, Get(digest))) for digest in digests[:GETS_AT_ONCE])
-        return blobs if any(blobs) or not self._network.is_down(name) else []
-
     async def locate(self, digest: str, holders: Sequence[str], lane: int | None = None) -> str:
         """A node that has the object."""
         if self.has(digest) or digest in self._borrowed:
@@ -204,7 +239,7 @@ class Objects:
                 raise RetryLater(f"{name} has no copy of {digest}")
             return name
 
-        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), FETCH_PATIENCE_S)
+        return await first_answer((partial(ask, name) for name in self._sources(holders, lane)), self._patience_s)
 
     def _sources(self, holders: Sequence[str], lane: int | None) -> list[str]:
         crews = self._calendar.placement().crews

@@ -154,7 +154,7 @@ class Repair:
                 if not await self._holders.hand_over(item.lane, copies, change, remove):
                     left.append(item.serial)
                     self._left["surplus"] += 1
-        fetched = await self._fetch_all(wanted) if wanted else set()
+        fetched = await self._fetch_all(wanted, step) if wanted else set()
         unlisted |= {item.key: _Unlisted(catalog, item, copies, item.key in fetched) for item, copies in wanted}
         return left
 
@@ -166,7 +166,7 @@ class Repair:
         for copy in copies:
             await self._disk.remove(copy.digest)
 
-    async def _fetch_all(self, wanted: Sequence[_Wanted]) -> set[str]:
+    async def _fetch_all(self, wanted: Sequence[_Wanted], step: int) -> set[str]:
         """Gives the keys of the entries that lacked any. One at a time, a busy node would never catch up."""
         small, large = deque[tuple[Stored, Copy]](), deque[tuple[Stored, Copy]]()
         for item, copies in wanted:
@@ -178,7 +178,7 @@ class Repair:
             item, copy = lacking
             if not self._is_out_of_room:
                 with contextlib.suppress(RetryLater):
-                    await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane))
+                    await self._put(copy, await self._objects.fetch(copy.digest, item.holders, item.lane), step)
 
         keys = {item.key for item, _ in (*small, *large)}
         while (some := small or large) and self._disk.is_full() and not self._is_out_of_room:
@@ -186,9 +186,10 @@ class Repair:
         await together([few_at_a_time(fetch, small, SMALL_AT_ONCE), few_at_a_time(fetch, large, HOLDS_AT_ONCE)])
         return keys
 
-    async def _put(self, copy: Copy, blob: bytes) -> None:
+    async def _put(self, copy: Copy, blob: bytes, step: int) -> None:
         try:
-            await self._disk.put(copy, blob)
+            with self._objects.writing(step):
+                await self._disk.put(copy, blob)
         except RetryLater:
             self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
             raise

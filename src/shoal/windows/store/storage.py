@@ -28,6 +28,7 @@ from shoal.windows.store.last_resort import LastResort
 from shoal.windows.store.objects import Objects
 from shoal.windows.store.repair import Repair
 from shoal.windows.store.scrubbing import Scrubber
+from shoal.windows.store.strays import reclaim_strays
 
 EVERY_S = 2.0
 AUDIT_EVERY_S, BUSY_AUDIT_EVERY_S = 30.0, 300.0
@@ -49,6 +50,7 @@ class Storage:
         self._calendar, self._disk, self._load, self._audited_at = calendar, disk, load, -math.inf
         self._only_aliases = set[Window]()  # unsealed windows whose messages have expired, and been dropped
         self.objects = Objects(name, calendar, network, disk)
+        self.objects.slowness = lambda: load.slowness
         self.seals = Seals(ledger, calendar, self.objects)
         self.catalogs: list[Catalog] = [SealCatalog(name, calendar, self.seals)]
         self.scrubber = Scrubber(disk, self.objects)
@@ -64,6 +66,7 @@ class Storage:
         return {
             "check its copies": self.scrubber.run,
             "repair copies": partial(self._repeat, self._repair_once),
+            "drop sealed windows' batches": partial(self._repeat, self._drop_appends),
             "repair folded windows": partial(self._repeat, self._folded.one_pass),
             "keep damaged files and spares": partial(self._repeat, self._last_resort.one_pass),
             "fold windows": partial(self._repeat, self.folding.one_pass),
@@ -74,6 +77,11 @@ class Storage:
         if not self._load.is_busy:
             await self.scrubber.read_for_status()
         return await self._inventory.lacking()
+
+    async def reclaim_strays(self) -> None:
+        """Packing would take the files that this makes for copies of what a pack has, just before that pack goes."""
+        async with self._folded.tidying if self._calendar.page.unproven else contextlib.nullcontext():
+            await reclaim_strays(self._calendar, self._disk, self.objects, self.seals)
 
     async def drop_replaced(self) -> None:
         """Ends once the objects that an erasure has replaced have left this disk."""
@@ -118,11 +126,10 @@ class Storage:
             await self.seals.forget_the_old()
             self._audited_at = now
         await self.scrubber.read_some()
-        is_done = await self.repair.one_pass(audit)
-        return await self._drop_appends() and is_done
+        return await self.repair.one_pass(audit)
 
     async def _drop_appends(self) -> bool:
-        """A window's appends go once it is sealed, or even its aliases have expired. False if a seal is overdue."""
+        """A window's appends go once it is sealed, or even its aliases have expired. False if a seal is due soon."""
         page = self._calendar.page
         closed = [window for window in self._disk.windows() if window.slot <= page.closed]
         await self.seals.catch_up_on(window for window in closed if page.alias_floor <= window.slot < page.closed)
@@ -140,4 +147,4 @@ class Storage:
             for window in sorted(expired - self._only_aliases):
                 await self._disk.drop_messages(window)
                 self._only_aliases.add(window)
-        return len(done) == len(closed)
+        return all(window.slot < page.closed - 1 for window in set(closed).difference(done))

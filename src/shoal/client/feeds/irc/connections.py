@@ -44,7 +44,9 @@ class WhoisQueue:
             return
         whois, _ = self._open[nick]
         if line.command == "312":
-            whois.server = line.params[2]
+            # A network that hides its servers tells the true name only in an answer about oneself.
+            is_hidden = whois is not self.own and line.params[2] == line.source != self.own.server
+            whois.server = "" if is_hidden else line.params[2]
         elif line.command == "317":
             whois.signed_on = line.params[3] if line.params[3].isdecimal() else ""
         else:

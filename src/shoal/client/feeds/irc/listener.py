@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
-from irctokens.line import Line, build
+from irctokens.line import build
 
 from shoal.client.feeds.irc.keyholders import COMPANY_PREFIX, NOTE_PREFIX, SIGN_PREFIX, Keyholders
 from shoal.client.feeds.irc.session import Login, Session, WantsTls
@@ -30,7 +30,7 @@ FIRST_RETRY_S, LONGEST_RETRY_S = 0.5, 15.0
 FORGET_EVERY_S = 3600.0
 LOOK_EVERY_S = 2.0
 ROOMS, TLS_POLICY = "rooms", "tls for "
-IN_TRANSIT_S = 0.25  # a line that was said on another server may take so long to reach this one
+IN_TRANSIT_S = 0.25  # allowed for servers that cannot be asked, and for clocks that differ
 
 
 @dataclass(frozen=True)
@@ -62,7 +62,6 @@ class Listener:
         self._tls_port, self._tls_until = msgspec.json.decode(spool.recall(f"{TLS_POLICY}{server}") or b"[0,0]")
         if spool.lost_since:
             note(f"warning: the last run ended with its disk full, and lost lines from {moment(spool.lost_since)} on")
-        self._pinged: tuple[str, float] | None = None  # the last token, and the time that its answer will vouch for
 
     async def run(self) -> None:
         retry_s, said, is_upgrading = FIRST_RETRY_S, None, False
@@ -111,38 +110,38 @@ class Listener:
         while True:
             await asyncio.sleep(REQUEST_S if session.welcomed else REQUEST_S / 10)
             self._catch_up(session)
+            if session.welcomed:
+                self._ask_how_far(session)
             _send_replies(session, writer)
-            if self._spool.progress.has_slot_ended(session.rooms.listed_at - IN_TRANSIT_S, time.time() - IN_TRANSIT_S):
-                session.rooms.list_early()
-            if session.welcomed and (request := session.rooms.next_request() or self._ping(session)):
+            if session.welcomed and (request := session.rooms.next_request()):
                 writer.write(bytes_of(request))
 
-    def _ping(self, session: Session) -> Line | None:
-        """Once it hears everything, and as each slot ends. The answer comes after all that was said before."""
-        progress, now = self._spool.progress, time.time() - IN_TRANSIT_S
-        if progress.since == NEVER or not self._rooms:
-            return None
-        if self._pinged and not progress.has_slot_ended(self._pinged[1], now):
-            return None
-        self._pinged = f"shoal-{now:.3f}", max(now, math.nextafter(progress.since or 0, math.inf))
-        return build("PING", [self._pinged[0]])
+    def _ask_how_far(self, session: Session) -> None:
+        """From time to time, and at once when a slot has ended that it cannot yet vouch for."""
+        servers, now = session.linked_servers, time.time()
+
+        def has_slot_ended(since: float, until: float) -> bool:
+            return self._spool.progress.has_slot_ended(since - IN_TRANSIT_S, until - IN_TRANSIT_S)
+
+        servers.ask(is_urgent=has_slot_ended(max(servers.began, 0.0), now))
+        listed_at = session.rooms.listed_at
+        if has_slot_ended(listed_at, now) or has_slot_ended(servers.passed_on(listed_at), servers.passed_on()):
+            session.rooms.list_early()
 
     def _note_deafness(self) -> None:
         if self._spool.progress.since != NEVER:
             self._spool.begin_run(NEVER)
-            self._pinged = None
 
-    def _note_hearing(self, session: Session, pongs: Sequence[Line]) -> None:
-        """After the lines that came with these answers have been spooled.
+    def _note_hearing(self, session: Session) -> None:
+        """After the lines that came before the last answers have been spooled.
 
-        Unless its rooms are named, only a list can show that no room has been opened which it does not hear.
+        Unless its rooms are named, only a later list can show that no room has been opened which it does not hear.
         """
         progress = self._spool.progress
         if progress.since in (None, NEVER) and session.hears_all:
             self._spool.begin_run(time.time())
-        elif self._pinged and any(self._pinged[0] in each.params for each in pongs):
-            progress.vouch(self._spool.last_number, {self._relay: self._pinged[1]})
-        if not self._rooms and progress.state.runs[-1].heard_to != (before := session.rooms.listed_at - IN_TRANSIT_S):
+        before = session.linked_servers.passed_on(math.inf if self._rooms else session.rooms.listed_at) - IN_TRANSIT_S
+        if progress.state.runs[-1].heard_to != before:
             progress.note_heard(before)
             progress.vouch(self._spool.last_number, {self._relay: before})
 
@@ -198,8 +197,7 @@ class Listener:
             if not session.hears_all:
                 self._note_deafness()
             self._save(session)
-        self._note_hearing(session, session.pongs)
-        session.pongs.clear()
+        self._note_hearing(session)
 
     def _save(self, session: Session) -> None:
         changed, notes = len(self._shared) != self._shared_saved, self._holders.changes()

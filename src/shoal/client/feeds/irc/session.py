@@ -18,6 +18,7 @@ from irctokens.line import Line, build
 from shoal.client.feeds.irc.capabilities import RELAYED, Capabilities
 from shoal.client.feeds.irc.connections import Whois, WhoisQueue
 from shoal.client.feeds.irc.keyholders import Keyholders
+from shoal.client.feeds.irc.linked_servers import LinkedServers
 from shoal.client.feeds.irc.rooms import JoinedRooms
 from shoal.client.feeds.irc.speakers import LISTENER_IDENT, Record, Speakers, is_listener
 from shoal.client.feeds.irc.wire import readable
@@ -39,6 +40,7 @@ _ERROR = re.compile(r"[459][0-9][0-9]")
 _COMMAND_REFUSED = ("263", "416", "421")  # each names the command
 _SASL_REFUSED = ("902", "904", "905")
 _SASL_PIECE = 400
+_SERVICE = "inspircd.org/service"  # the tag on a line from a services server
 _REPEATS_S = 60  # equal lines with no shared id are numbered within stretches of this length
 
 
@@ -64,7 +66,7 @@ class WantsTls(ConnectionError):
 
 
 class Session:
-    """The caller sends `replies` and saves `records`, and empties those and the `pongs`."""
+    """The caller sends `replies` and saves `records`, and empties both."""
 
     def __init__(
         self,
@@ -86,7 +88,7 @@ class Session:
         self._own_ids = ""  # how those that InspIRCd makes on this server begin
         self._repeats, self._repeats_at = Counter[int](), 0
         self._whois = WhoisQueue(self._unknown_sender, lambda line: self.replies.append(line))
-        self.pongs = list[Line]()
+        self.linked_servers = LinkedServers(lambda line: self.replies.append(line))
         self._room_casemaps = _CASEMAPS
         self.welcomed = False
         self.records: list[Record] = []
@@ -110,7 +112,6 @@ class Session:
             "BATCH": self._batch,
             "INVITE": lambda line, _: self.rooms.invited(line.params[1]),
             "PING": lambda line, _: self.replies.append(build("PONG", line.params)),
-            "PONG": lambda line, _: self.pongs.append(line),
             "CAP": self._negotiate,
             "AUTHENTICATE": self._authenticate,
             "ERROR": self._closed,
@@ -158,6 +159,9 @@ class Session:
     def catch_up(self, is_last: bool = False) -> None:
         """Handles the lines that no longer wait for an answer. After an error, the others are still there."""
         for line, ts in self._whois.ready(is_last):
+            self.linked_servers.own_name = self._whois.own.server
+            if self.linked_servers.takes(line):
+                continue
             handler = self._handlers.get(line.command) or (self._error if _ERROR.fullmatch(line.command) else None)
             if handler and (line.tags or {}).get("batch") not in self._replayed:
                 handler(line, ts)
@@ -181,7 +185,7 @@ class Session:
         """A linked server or a service may give none. Each InspIRCd that the line reaches then makes up its own."""
         tags, speaker = line.tags or {}, self.speakers.present(self._fold(line.hostmask.nickname))
         is_remote = speaker and speaker.whois and speaker.whois.server not in ("", self._whois.own.server)
-        if tags.get("msgid") and not (is_remote and self._has_local_id(tags)):
+        if tags.get("msgid") and not ((is_remote or _SERVICE in tags) and self._has_local_id(tags)):
             return tags["msgid"]
         if self._repeats_at < (stretch := int(ts // _REPEATS_S)):
             self._repeats, self._repeats_at = Counter(), stretch
@@ -234,7 +238,8 @@ class Session:
         user = self._user(line, ts, id_)
         self.rooms.in_use(room)
         nick, room = line.hostmask.nickname, self._room_key(room)
-        self.records.append({"id": id_, "ts": ts, "room": room, "user": user, "nick": nick, "text": text})
+        said: Record = {"id": id_, "ts": ts, "room": room, "user": user, "nick": nick, "text": text}
+        self.records.append(said | {"via": tags[RELAYED]} if tags.get(RELAYED) else said)
 
     def _user(self, line: Line, ts: float, message_id: str) -> str:
         """Whoever a bridge speaks for has its address and its account, and only a nick of their own."""
@@ -259,9 +264,19 @@ class Session:
             self.rooms.entered(line.params[0])
             return
         nick, address = self._who(line.hostmask)
-        self.speakers.join(nick, address, self._room_key(line.params[0]), ts)
+        self.speakers.join(nick, address, room := self._room_key(line.params[0]), ts)
         if not is_listener(address):
             self.rooms.in_use(line.params[0])
+        if host := line.hostmask.hostname:
+            id_, tag = self._id_of(line, room, "\0JOIN", ts), f"host:{readable(host).lower()}"
+            user = self._joiner(line, nick, address)
+            self.records.append({"id": id_, "ts": ts, "room": room, "user": user, "kind": "join", "tags": [tag]})
+
+    def _joiner(self, line: Line, nick: str, address: str) -> str:
+        """The name that their messages' aliases would lead to, so that somebody who never speaks needs none."""
+        if account := (line.tags or {}).get("account"):
+            return f"account:{account}"
+        return f"{nick}!{address}" if self.speakers.is_shared(address) else address
 
     def _names(self, line: Line, ts: float) -> None:
         for name in line.params[3].split():

@@ -33,7 +33,7 @@ _SHARED_ADDRESSES = (
     "their nicks tell them apart, so one may be counted as several people, or be taken for another at that address"
 )
 
-Record = dict[str, str | float]
+Record = dict[str, str | float | list[str]]
 Leaving = Literal["quit", "part", "split"]
 
 

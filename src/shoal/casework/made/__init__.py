@@ -1,0 +1,1 @@
+"""Groups that analysts make. See journal/made-groups.md."""

@@ -1,0 +1,1 @@
+"""The search by facts, for accounts whose words all differ. It starts at search.py."""

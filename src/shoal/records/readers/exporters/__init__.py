@@ -1,0 +1,1 @@
+"""What each known program's rows mean: who spoke, what people were shown, and which rows are notices."""

@@ -1,0 +1,157 @@
+"""Searches on a live cluster whose refresh does not end. Whole nodes are simulated, so the times are exact."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from shoal.reading.snapshots import SETTLING_S
+from shoal.reading.steps import MOST_IN_THREAD, MOST_UNHELD, StepRunner, Steps
+from shoal.refresh.twin_keys import TwinKeys
+from shoal.refresh.work.precedence import LONGEST_WAIT_S
+from shoal.search import indexing
+from shoal.windows.settings import Settings
+from tests.simulation.test_overload import starved
+from tests.simulation.weather import Storm, in_force
+from tests.simulation.whole.checker import label
+from tests.simulation.whole.world import World
+
+SETTINGS = Settings(lanes=3, window_s=20, every_s=20, horizon_s=40, grace_s=0.5)
+READS = "search?q=okapi", "search?room=zoo", "search?user=ann", "account?name=ann", "account/leads?name=ann"
+
+
+def perform(script):
+    async def play(world):
+        await asyncio.sleep(60 + 5 - world.wall() % SETTINGS.every_s)
+        await script(world)
+
+    World(0, SETTINGS, 3, reducers=3).run(play)
+
+
+async def say(world, count=1, ago_s=0):
+    ts, ids = round(world.wall()) - ago_s, [label("msg", len(world.promises.sent) + number) for number in range(count)]
+    said = [{"id": id, "ts": ts, "relay": "r0", "room": "zoo", "user": "ann", "text": "an okapi"} for id in ids]
+    world.promises.sent.update(zip(ids, said, strict=True))
+    assert (await world.insist("POST", "records", b"\n".join(map(msgspec.json.encode, said)))).status == 200
+    return ts
+
+
+async def until(condition, within_s=120):
+    async with asyncio.timeout(within_s):
+        while not condition():
+            await asyncio.sleep(0.1)
+
+
+async def until_searched(world, ts):
+    """Until the default range has this time."""
+    await until(lambda: world.wall() > SETTINGS.end_after(ts) + SETTINGS.grace_s + SETTLING_S)
+
+
+def loads(world):
+    return [node.keeper.load for node in world.ready()]
+
+
+@pytest.fixture
+def hold(monkeypatch):
+    """While it `is_on`, no keys are read for the search for twins, as when a refresh leaves that no core."""
+    hold, keys_of = SimpleNamespace(is_on=False), TwinKeys.of
+
+    async def held(self, source):
+        await until(lambda: not hold.is_on, None)
+        return await keys_of(self, source)
+
+    monkeypatch.setattr(TwinKeys, "of", held)
+    return hold
+
+
+def freeze(world, is_on=True):
+    for machine in world.machines.values():
+        machine.frozen_children = int(is_on)
+
+
+@pytest.mark.parametrize("is_starved", [False, True])
+def test_a_message_that_was_just_sealed_is_found_and_the_answer_says_what_it_lacks(hold, is_starved):
+    async def script(world):
+        ts = await say(world)
+        freeze(world)
+        hold.is_on = True
+        with starved(world) if is_starved else contextlib.nullcontext():
+            await until_searched(world, ts)
+            await until(lambda: all(each.is_refreshing and each.is_shedding == is_starved for each in loads(world)))
+            for path in *READS, f"conversation?room=zoo&ts={ts}":
+                answer = await world.call("GET", path, patience_s=10)
+                assert answer and answer.status == 200, path
+                assert answer.json()["coverage"]["clocks_capped"], path
+                assert b"an okapi" in answer.body or "leads" in path
+            assert not await world.call("POST", "made-groups/preview", {"q": "okapi"}, patience_s=10)
+            assert all(each.is_refreshing for each in loads(world))
+        freeze(world, False)
+        hold.is_on = False
+        await until(lambda: world.promises.history.head.reviewed > ts and not any(e.is_swamped for e in loads(world)))
+        found = (await world.insist("GET", READS[0])).json()
+        assert (found["total"], found["coverage"]["clocks_capped"]) == (1, False)
+
+    perform(script)
+
+
+def test_a_search_beside_a_refresh_has_the_findings_that_come_in_time():
+    async def script(world):
+        ts = await say(world)
+        freeze(world)
+        await until_searched(world, ts)
+        assert all(each.is_refreshing for each in loads(world))
+        found = (await world.call("GET", READS[0])).json()
+        assert (found["total"], found["coverage"]["clocks_capped"]) == (1, False)
+
+    perform(script)
+
+
+@pytest.mark.parametrize("state", ["is_refreshing", "is_shedding"])
+def test_the_row_index_gives_way_but_not_for_good(state, monkeypatch):
+    """A node that sheds work makes it only once somebody searches."""
+    monkeypatch.setattr(indexing, "LEAST_RECORDS", 2)
+
+    async def script(world):
+        def is_indexed():
+            return any(node.keeper.derived.held(indexing.KIND) for node in world.ready())
+
+        await say(world, 3)
+        monkeypatch.setattr(type(loads(world)[0]), state, property(lambda _: True, lambda *_: None))
+        await asyncio.sleep(LONGEST_WAIT_S - 5)
+        assert not is_indexed()
+        if state == "is_shedding":
+            await asyncio.sleep(3 * LONGEST_WAIT_S)
+            assert not is_indexed()
+            await world.call("GET", READS[0])
+        await until(is_indexed, LONGEST_WAIT_S)
+
+    perform(script)
+
+
+def test_searches_share_a_round_of_asking_for_late_records_but_only_one_that_began_after_them():
+    async def script(world):
+        await say(world, ago_s=10)
+        with in_force(world.weather.replies, Storm(None, ("Peek",), shortest_s=0.9, longest_s=0.9)):
+            first = asyncio.create_task(world.call("GET", READS[0]))
+            await asyncio.sleep(0.3)
+            await say(world, ago_s=10)
+            assert not first.done()
+            answers = await asyncio.gather(*(world.call("GET", READS[0], patience_s=3) for _ in range(8)))
+            assert [each and each.json()["total"] for each in (await first, *answers)] == [1] + [2] * 8
+
+    perform(script)
+
+
+async def test_a_long_read_that_stands_still_keeps_no_other_from_its_core():
+    async def step(work):
+        async with Steps(runner).turn(work):
+            done.append(work)
+
+    runner, done = StepRunner(load := SimpleNamespace(is_refreshing=True), None, cores=1), []
+    long = asyncio.create_task(step(MOST_UNHELD + 1))
+    await asyncio.create_task(step(MOST_IN_THREAD + 1))
+    load.is_refreshing = False
+    await long
+    assert done == [MOST_IN_THREAD + 1, MOST_UNHELD + 1]
