@@ -1,10 +1,12 @@
 """Finds the command and runs it. Each command is a module with `add_arguments` and `run`."""
 
 import argparse
+import gc
 import importlib
 import io
 import os
 import sys
+from types import ModuleType
 
 from shoal import __version__
 from shoal.runtime import numerics
@@ -72,12 +74,21 @@ def main() -> None:
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)
         if sys.argv[1:2] == [name]:  # importing only the chosen command keeps start-up short
-            module = importlib.import_module(f"shoal.cli.commands.{name}")
+            module = _import_command(name)
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args()
     with printing_harmlessly():
         sys.exit(_run(arguments))
+
+
+def _import_command(name: str) -> ModuleType:
+    """Modules live as long as the process, so the collector is spared searching them, now and later."""
+    gc.disable()
+    module = importlib.import_module(f"shoal.cli.commands.{name}")
+    gc.freeze()
+    gc.enable()
+    return module
 
 
 def _run(arguments: argparse.Namespace) -> int:
