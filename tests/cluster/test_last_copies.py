@@ -1,7 +1,9 @@
 """What is left when every copy of something is damaged or gone."""
 
+import contextlib
 import json
 import shutil
+import sqlite3
 
 import pytest
 import zstandard
@@ -181,6 +183,23 @@ def test_the_messages_of_a_window_that_cannot_be_sealed_expire_before_its_aliase
         until_expired(cluster, START, END, 3 * HOUR)
         wait_for(lambda: not files_with(node, "xylograph"), "the messages to go")
         assert files_with(node, "zebulon")
+
+
+@pytest.mark.parametrize("damage", ["slot = slot + 1024", "slot = slot - 64", "lane = lane + 4"])
+def test_a_node_catches_up_although_damage_lists_its_batches_under_a_window_that_never_was(damage):
+    with rig(3, lanes=1, clock=START) as cluster:
+        lines = [sighting(f"m{n}", START + 1, f"user{n}", "xylograph " * 99) for n in range(900)]
+        cluster.save(lines)
+        wait_for(lambda: any((cluster.directory / "n1").glob("appends-logs-1/*")), "a file of batches")
+        until_healthy(cluster)
+        cluster.kill("n1")
+        with contextlib.closing(sqlite3.connect(cluster.directory / "n1" / "appends-1.db")) as db, db:
+            assert db.execute(f"UPDATE logs SET {damage}").rowcount
+        cluster.local.start("n1")
+        until_healthy(cluster)
+        cluster.kill("n0")
+        cluster.close_through(END)
+        assert len(cluster.messages(START, END, node="n1")) == len(lines)
 
 
 def test_the_audit_log_does_not_pass_for_whole_once_its_key_is_lost():

@@ -125,6 +125,21 @@ async def test_a_batch_filed_under_the_wrong_window_is_not_believed(restart):
     assert await read(restart(run_sql("UPDATE batches SET lane = 4")), OTHER) == ([], False)
 
 
+@pytest.mark.parametrize("which", [bytes.index, bytes.rindex], ids=["table", "index"])
+async def test_a_flipped_bit_in_a_batchs_slot_makes_no_new_window_and_no_short_one(restart, which):
+    def flip(path):
+        content = path.read_bytes()
+        at = which(content, window.slot.to_bytes(4)) + 2
+        path.write_bytes(content[:at] + bytes([content[at] ^ 4]) + content[at + 1 :])
+
+    store, window = restart(), Window(3, 899_804_000)
+    await store.set_life(1000)
+    await asyncio.gather(store.append(window, b"one"), store.append(window, b"two"))
+    store = restart(flip)
+    assert store.windows() == [window]
+    assert await read(store, window) == ([b"one", b"two"], True) or await store.life() == 0
+
+
 @pytest.mark.parametrize("keep", [0, 100, 16384])
 async def test_a_file_damaged_past_reading_is_set_aside(tmp_path, restart, keep):
     await restart().append(WINDOW, b"one" * 50_000)

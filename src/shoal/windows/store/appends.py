@@ -182,6 +182,13 @@ class Appends:
         return self._request(close)
 
     async def adopt(self, windows: Collection[Window]) -> None:
+        def unlist_misfiled() -> list[Window]:
+            gone = [window for window in self._logs.unlist_misfiled(windows) if not self._written[window]]
+            self.damaged = self.damaged.difference(gone)
+            return gone
+
+        for window in await self._request(unlist_misfiled):
+            self.sizes.pop(window, None)
         self.sizes.update(await self._request(partial(self._logs.adopt, windows)))
         self._has_adopted = True
         self._scrub_soon()

@@ -58,10 +58,13 @@ class BatchListing(NamedTuple):
 
 def listing_of(db: sqlite3.Connection) -> BatchListing:
     listing = BatchListing(life_in(db), Counter(), Counter(), _logs_in(db))
-    query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
-    for lane, slot, batches, size in db.execute(query).fetchall():
-        listing.batches[window := Window(int(lane), int(slot))] = batches
-        listing.sizes[window] = int(size)
+    rows = db.execute("SELECT rowid, lane, slot, LENGTH(batch) FROM batches NOT INDEXED").fetchall()
+    indexed = db.execute("SELECT rowid, lane, slot FROM batches ORDER BY lane, slot").fetchall()
+    if Counter(row[:3] for row in rows) != Counter(indexed):  # SQLite would believe either
+        raise sqlite3.DatabaseError("its index and its table disagree")
+    for _, lane, slot, size in rows:
+        listing.batches[window := Window(int(lane), int(slot))] += 1
+        listing.sizes[window] += size or 0
     return listing
 
 

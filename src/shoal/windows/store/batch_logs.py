@@ -123,7 +123,7 @@ class BatchLogs:
         self._folder, self._connection, self.nbytes, self._last_number = folder / FOLDER_NAME, connection, 0, 0
         self._of_window = defaultdict[Window, list[_Log]](list)
         self._unsynced: dict[_Log, tuple[int, int]] = {}  # its descriptor, and how many of its bounds are synced
-        self._has_table = False
+        self._has_table, self._found = False, set[Window]()
 
     def __contains__(self, window: Window) -> bool:
         return window in self._of_window
@@ -138,7 +138,20 @@ class BatchLogs:
                 log.scan()
             sizes[log.window] += max(log.bounds[-1] - log.count * _HEAD.size, 0)
         self._count_bytes()
+        self._found = set(sizes)
         return sizes
+
+    def unlist_misfiled(self, possible: Collection[Window]) -> list[Window]:
+        """A row has no checksum, so damage can list a file under a window that never was. Gives such windows.
+
+        They are from before this start, are not `possible`, and have no sound batch. `adopt` then finds their files.
+        """
+        self.commit()
+        suspects = [each for each in self._found if each in self and each not in possible]
+        misfiled = [each for each in suspects if not any(self.batches(each, 0))]
+        for window in misfiled:
+            self._unlist(window)
+        return misfiled
 
     def adopt(self, windows: Collection[Window]) -> Counter[Window]:
         """Lists the files of these windows that the database has lost, and gives their bytes.
@@ -234,11 +247,14 @@ class BatchLogs:
     def discard(self, window: Window) -> None:
         if window in self:
             self.commit()
-            with (db := self._database()):
-                db.execute("DELETE FROM logs WHERE lane = ? AND slot = ?", window)
-            for log in self._of_window.pop(window):
+            for log in self._unlist(window):
                 log.path.unlink(missing_ok=True)
             self._count_bytes()
+
+    def _unlist(self, window: Window) -> list[_Log]:
+        with (db := self._database()):
+            db.execute("DELETE FROM logs WHERE lane = ? AND slot = ?", window)
+        return self._of_window.pop(window)
 
     def rewrite_one(self, change: Callable[[bytes], bytes], only: Window | None, after: int) -> int | None:
         """Changes the batches of the next file after the one with this number, and gives its own, if there is one."""
