@@ -8,7 +8,7 @@ import pytest
 from tests.support.cluster import json_lines, rig, wait_for
 
 FAULTS = """
-import os, sys, time
+import asyncio, os, sys, time
 from shoal.node.rpc.links import Links
 from shoal.runtime.network import RetryLater
 from shoal.windows.store.appends import Appends
@@ -19,6 +19,8 @@ def has(fault, name=os.path.basename(sys.orig_argv[-1]).removesuffix(".json")):
 async def call(self, node, request, call=Links.call):
     if has("cut") != has("cut", node):
         raise RetryLater(f"{node} is silent")
+    if has("late", node) and type(request).__name__ == "AskStatus":
+        await asyncio.sleep(0.5)
     return await call(self, node, request)
 
 def connection(self, connection=Appends._connection):
@@ -75,6 +77,8 @@ def test_the_smaller_side_of_a_split_says_so_and_sends_its_clients_to_the_larger
             assert f"{name} is cut off from 3 of 5" in cluster.call("GET", "/v1/status", node=name).json()["summary"]
         assert b'"saved":200' in cluster.request("POST", "/v1/records", body=json_lines(lines()).encode(), prefer=1)
         assert b"2 of 5 nodes are down (n1, n2)" in cluster.request("GET", "/v1/status", prefer=1)
+        with struck(tmp_path, "late", ["n2"]):
+            assert "n1 is cut off from 3 of 5" in cluster.call("GET", "/v1/status", node="n1").json()["summary"]
         assert "lanes_stuck" not in causes(cluster.status())
     wait_for(lambda: post(cluster, "n1").status == 200, "it to come back")
     wait_for(lambda: cluster.status()["healthy"], "the cluster to be whole")

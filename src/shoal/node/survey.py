@@ -120,7 +120,7 @@ def own_status(parts: Parts, lack: Lack) -> NodeStatus:
 def handlers(parts: Parts) -> Handlers:
     async def answer(call: AskStatus) -> list[_Answer]:
         keeper, slots = parts.keeper, (call.first_slot, call.stop_slot)
-        away = keeper.calendar.page.away
+        away = () if keeper.view.is_aside else keeper.calendar.page.away  # those on its own side are listed as away
         rest = ask_the_rest(keeper.network, call.route, lambda route: AskStatus(route, *slots, call.marks), away)
         lack, others = await asyncio.gather(own_lack(parts, call.marks), rest)
         sealed = list(filter(keeper.seals.is_sealed, keeper.calendar.crewed_by(keeper.name, *slots)))
