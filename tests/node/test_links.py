@@ -276,6 +276,17 @@ async def test_notes_lost_on_a_link_are_sent_again_through_a_third_node(connect,
     assert await peer.notes.get() == b"after" and not lost.done()
 
 
+async def test_asking_a_third_node_after_a_silent_one_is_not_counted_as_analysis(connect, peer, third):
+    network = connect(third=third)
+    await network.call("b", Echo(b""))
+    peer.flowing.clear()
+    waiting = asyncio.create_task(network.call("b", Wait("wait")))
+    while not third.dispatcher.messages_received:
+        await asyncio.sleep(0.01)
+    waiting.cancel()
+    assert set(third.dispatcher.messages_received) == {"control"}
+
+
 async def test_a_note_is_kept_only_until_it_is_known_to_have_arrived_even_on_a_busy_link(connect, peer):
     network = connect()
     network.tell("b", bytes(3 * PIECE_BYTES), future())

@@ -14,15 +14,20 @@ MOST_GO_BETWEENS = 3
 PATIENCE_S = 0.25  # so that all are asked before a silent link is given up
 
 
+def _traffic_of(call: "Deliver | PassOn") -> str:
+    """A call with no notes only asks whether the target is alive."""
+    return "analysis" if call.notes else Call.traffic
+
+
 class Deliver(Call[bool]):
-    traffic = "analysis"
+    traffic = property(_traffic_of)  # type: ignore[assignment]
     notes: list[bytes]
 
 
 class PassOn(Call[bool]):
     """Answered once the target has the notes."""
 
-    traffic = "analysis"
+    traffic = property(_traffic_of)  # type: ignore[assignment]
     target: str
     notes: list[bytes]
 
