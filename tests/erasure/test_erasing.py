@@ -266,7 +266,7 @@ def test_it_reaches_packed_audit_events_and_a_case_whose_messages_have_expired()
 
 
 def test_on_the_wall_clock_refreshes_go_on_and_the_hashes_expire():
-    with rig(3, window_s=1, every_s=2, horizon_s=2, retain_s=6, grace_s=0.5) as cluster:
+    with rig(3, window_s=1, every_s=2, horizon_s=2, grace_s=0.5) as cluster:
         now = time.time()
         cluster.save([sighting("theirs", now, NAME, MARKER), sighting("other", now)])
         assert cluster.call("POST", "/v1/erasures", {"name": NAME}).json()["messages"] == 1
@@ -278,6 +278,7 @@ def test_on_the_wall_clock_refreshes_go_on_and_the_hashes_expire():
             return any(key.startswith("erasure/") for key in cluster.call("GET", "/v1/backup").json()["entries"])
 
         assert keeps_hashes()
+        cluster.request("PATCH", "/v1/settings", json={"retain_s": 6})  # only now, or it would race the erasure
         wait_for(lambda: not keeps_hashes(), "the hashes to expire")
 
 
