@@ -19,6 +19,7 @@ from shoal.client.cluster import Cluster
 from shoal.client.manifest import write_private
 from shoal.deploy.local import cluster as local
 from shoal.deploy.local.layout import url_of
+from tests.support.costs import note_wait
 
 SHOAL = [sys.executable, "-m", "shoal"]
 PATIENCE_S = 120
@@ -60,6 +61,7 @@ def wait_for(condition, what, patience_s=PATIENCE_S):
         if time.monotonic() >= deadline:
             raise GaveUp(f"waited {patience_s} s for {what}")
         time.sleep(0.05)
+    note_wait(1 - (deadline - time.monotonic()) / patience_s, what)
     return value
 
 
