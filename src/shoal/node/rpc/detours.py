@@ -20,14 +20,14 @@ def _traffic_of(call: "Deliver | PassOn") -> str:
 
 
 class Deliver(Call[bool]):
-    traffic = property(_traffic_of)  # type: ignore[assignment]
+    traffic = property(_traffic_of)
     notes: list[bytes]
 
 
 class PassOn(Call[bool]):
     """Answered once the target has the notes."""
 
-    traffic = property(_traffic_of)  # type: ignore[assignment]
+    traffic = property(_traffic_of)
     target: str
     notes: list[bytes]
 
