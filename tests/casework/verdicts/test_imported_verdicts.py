@@ -104,3 +104,19 @@ def test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant():
     assert not is_one(first, [Label("pat", 1800, since=1200.0)])
     assert not is_one(former, [Label("pat", 1800, since=1200.0)])
     assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 200_000, since=5000.0)])
+    assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 1800, since=600.0)])
+
+
+@pytest.mark.parametrize(
+    ("label", "ids"),
+    [
+        (Label("pat", 1800), ["pat"]),
+        (Label("pat", 1800, other_names=("pat_away",)), ["pat", "pat_away"]),
+        (Label("guest (until 1970-01-01T00:01:40Z)", 1800, other_names=("pat",)), ["pat"]),
+        (Label("guest (until 1970-01-01T00:20:00Z)", 1800), ["guest"]),
+    ],
+)
+def test_a_ban_tool_gets_the_names_that_were_spoken_under_and_none_that_was_left_for_another(label, ids):
+    listed = MemberList.having("g-a", [ShownPerson((label,))])
+    (book := Book()).apply(writes_for([RuledBefore("g-a", [(Ruling("coordinated", "", "", 1), listed)], 1)], 0))
+    assert sorted(book.people[0].ids) == sorted(listed.people[0].sent_as) == ids

@@ -26,7 +26,7 @@ class Naming(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def ids(self) -> tuple[str, ...]:
-        return self.sent_as or (founding_name(self.label.name),)
+        return self.sent_as or self.label.likely_ids
 
 
 class NamedPerson(msgspec.Struct, frozen=True, array_like=True, gc=False):

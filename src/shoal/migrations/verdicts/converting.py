@@ -80,17 +80,20 @@ def _numbered(people: Sequence[ShownPerson], draft: TableDraft) -> dict[ShownPer
             )
 
     def is_later_own(name: str, end: int) -> bool:
-        """Whether some list knows the name as a person's own only after that time, as once an alias has expired."""
-        return first_seen.get(name, 0) > end
+        """Whether some list knows the name as a person's own only after that time, as once an alias has expired.
+
+        That is not so if the list knows when the name was freed, since a later alias would have been known too.
+        """
+        return name in first_seen and first_seen[name].end > end and not first_seen[name].since
 
     def leader_of(each: object) -> object:
         while (onward := leaders.get(each, each)) != each:
             leaders[each], each = leaders.get(onward, onward), onward
         return each
 
-    first_seen = dict[str, int]()
+    first_seen = dict[str, Label]()
     for label in sorted((label for person in people for label in person.labels), key=lambda each: -each.end):
-        first_seen[founding_name(label.name)] = label.end
+        first_seen[founding_name(label.name)] = label
     for person in people:
         for tenure in tenures(person):
             leaders[leader_of(tenure)] = leader_of(person)

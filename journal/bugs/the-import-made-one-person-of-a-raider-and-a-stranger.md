@@ -1,0 +1,11 @@
+# The import of verdicts made one person of a raider and a stranger
+
+**Found by** a model that tested the migrations. A raider passed through the nick `guest7` and took their own back. A stranger then began as `guest7`, and was ruled benign. After the upgrade both had one number,
+so the ban covered the stranger, and erasing the stranger released the raider.
+
+**Cause.** The import joins a person to a later holder of one of their other names, for the case that the alias between the two has expired. It took the other name's holder to be whoever had it at the range's end.
+But the raider had freed it inside the range.
+
+**Fix.** They are joined only if the later list knows of no freeing of that name. If it remembers the freeing, it would also have remembered any later alias, so expiry cannot be why it shows two people. The log of decisions uses the same rule.
+
+**Test.** The last line of `test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant` in `tests/casework/verdicts/test_imported_verdicts.py`.
