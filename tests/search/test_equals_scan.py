@@ -12,7 +12,7 @@ import shoal as library
 from shoal.records.keywords import keyword_hash, keywords
 from shoal.search.indexing import KIND
 from tests.support.cluster import rig, wait_for
-from tests.support.scripted import START
+from tests.support.scripted import START, sighting
 
 PERIOD_S, WINDOW_S = 900, 150
 WORDS = ["free", "FR3E", "nitro", "n1tr0", "nitrogen", "scam", "scamper", "gift", "card", "hello", "there", "friend"]
@@ -180,6 +180,25 @@ def wait_for_index(cluster, end):
     """Until some lane has a block with the slot before this time. The others may be at any stage."""
     last = f"-{end // WINDOW_S - 1}-"
     wait_for(lambda: any(last in each.name for each in cluster.directory.rglob(f"{KIND}-*")), "the row index")
+
+
+@pytest.mark.parametrize("summed_from", [2, 1 << 16])
+def test_with_ids_that_others_use_again_far_apart(summed_from, tmp_path, monkeypatch):
+    """Each hour's log numbers its lines anew. In the last, one line also has a copy under another name."""
+    index_everything(tmp_path, monkeypatch, f"indexed.MOST_ROWS = {summed_from}")
+    hours = range(START, START + 3 * 3600, 3600)
+    said = [sighting(n, hour + 1 + 60 * n, f"user{hour}-{n}", "nitro") for hour in hours for n in range(59)]
+    renamed = [{"user": f"away{n}", "same_as": said[-1]["user"], "ts": said[-1]["ts"] - 5} for n in range(3)]
+    copies = [said[-1] | {"user": f"away{n}", "relay": f"other{n}"} for n in range(3)]
+    with rig(1, clock=float(START), lanes=3) as cluster:
+        for end in range(START + PERIOD_S, hours.stop + 1, PERIOD_S):
+            cluster.save(each for each in (*said, *renamed, *copies) if end - PERIOD_S <= each["ts"] < end)
+            cluster.close_through(end)
+        wait_for_review(cluster, hours.stop)
+        wait_for_index(cluster, hours.stop)
+        listed = cluster.messages(START, hours.stop)
+        for given in {"limit": 20}, {"limit": 1000}, {"limit": 20, "q": "nitro"}:
+            assert check_search(cluster, "n0", listed, given) == len(said)
 
 
 def test_a_node_makes_its_index_only_once_it_has_the_memory(tmp_path, monkeypatch):

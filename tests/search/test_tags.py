@@ -5,9 +5,10 @@ import random
 import pytest
 
 import shoal as api
+from shoal.search.indexing import KIND
 from tests.search.test_equals_scan import ask, index_everything, wait_for_index
-from tests.support.cluster import call, rig, shoal
-from tests.support.scripted import END, START, chatter
+from tests.support.cluster import call, rig, shoal, wait_for
+from tests.support.scripted import END, START, chatter, sighting
 
 TAGS = "net:quincunx", "image:Xylograph", "image:xylograph"
 
@@ -57,3 +58,18 @@ def test_whichever_copy_has_the_tag_and_however_late_it_comes(is_indexed, tmp_pa
         refused = call(cluster.url("n0"), "GET", f"/v1/search?tag={TAGS[0]}", token=cluster.local.tokens["analyst"])
         audit = shoal("audit", "--json", *where).stdout
         assert refused.status == 403 and "/v1/search?" in audit and "quincunx" not in audit
+
+
+@pytest.mark.parametrize("summed_from", [2, 1 << 16])
+def test_the_tagged_copy_is_in_a_block_and_the_counted_one_in_a_slot_with_none(summed_from, tmp_path, monkeypatch):
+    index_everything(tmp_path, monkeypatch, f"indexing.LEAST_RECORDS = 100\nindexed.MOST_ROWS = {summed_from}")
+    said = [sighting(f"p{n}", END - 0.3, f"raider{n}", relay="r1") for n in range(12)]
+    tagged = [each | {"relay": "r2", "ts": END + 0.2, "tags": [TAGS[0]]} for each in said]
+    later = [each | {"tags": [TAGS[0]]} for each in chatter(120, END + 10, END + 900)]
+    with rig(1, clock=float(START), lanes=1) as cluster:
+        cluster.save(said)
+        cluster.close_through(END)
+        cluster.save([*tagged, *later])
+        cluster.close_through(END + 1800)
+        wait_for(lambda: any(cluster.directory.rglob(f"{KIND}-*")), "the row index")
+        assert ask(cluster, "search", tag=TAGS[0], limit=1)["total"] == len(said) + len(later)

@@ -47,7 +47,7 @@ FREQUENT, MOST_BUSIEST, SUMMED_BIN_S = 32, 32, 60
 
 COUNTED = np.uint64(1 << 63)
 ODD = np.uint64(1 << 62)
-"""Its copies differ, or only wrong clocks saw it. So it may count otherwise, if its name has an alias."""
+"""Its copies differ, one of them is not counted here, or only wrong clocks saw it. So it may count otherwise."""
 KEY_BITS = np.uint64((1 << 48) - 1)
 
 HEADER, _NAMES, _NICKS, _ROOMS, _FIRST_KEYS, _PAGES = range(6)
@@ -307,7 +307,8 @@ class _Rows:
         order, self.keys = in_order(keys[chosen := np.append(real, others)])
         self.places, self.ts = chosen[order], np.append(table.ts, saved.ts[others])[order]
         self.keys[order < len(real)] |= COUNTED
-        self.keys[self._are_odd(keys, texts, KnownClocks(scope.clocks))[self.places]] |= ODD
+        is_odd = self._are_odd(keys, texts, KnownClocks(scope.clocks)) | np.isin(keys, keys[others])
+        self.keys[is_odd[self.places]] |= ODD
         speakers, rooms = dict[tuple[str, str], int](), dict[str, int]()
         theirs = list(map(messages.__getitem__, self.places.tolist()))
         self.speaker = np.array([speakers.setdefault((e.user, e.nick), len(speakers)) for e in theirs], np.int64)

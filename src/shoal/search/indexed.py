@@ -162,8 +162,10 @@ def rows_tally(
     names: RangeNames,
     summed: Sequence[BlockMatches],
 ) -> tuple[MatchTally, Mask]:
-    """Of the rows that need no recount, and which rows do. Those under the keys that are `recounted` have one already.
+    """Of the rows that need no recount, and which rows do.
 
+    A recount takes every record under a key in the slots that it reads, and a key may be used again at any distance.
+    So all the rows under a key need one if any does, or if the key is `recounted` for records outside the blocks.
     The sides of its page are empty, and end where its rows, or the blocks that are `summed`, begin.
     """
     keys, is_counted = rows.keys, rows.flagged >= COUNTED
@@ -173,9 +175,10 @@ def rows_tally(
     is_doubtful = is_aliased & (rows.flagged & ODD > 0)
     is_doubtful[names.near_guesses(hashes := rows.hits().names, rows.ts, is_aliased)] = True
     is_doubtful[np.flatnonzero(is_counted)[sharing((keys + hashes)[is_counted])[0]]] = True
-    is_left = is_counted & (rows.ts >= asked.start) & (rows.ts < asked.end)
-    is_left &= ~WantedKeys(np.append(recounted, keys[is_doubtful])).has(keys)
-    left = np.flatnonzero(is_left)
+    if not is_counted.all():  # the copy that counts may lie outside the blocks, and lack the tag or the word
+        is_doubtful[~is_counted] |= ~np.isin(keys[~is_counted], keys[is_counted])
+    is_doubtful |= WantedKeys(np.append(recounted, keys[is_doubtful])).has(keys)
+    left = np.flatnonzero(is_counted & ~is_doubtful & (rows.ts >= asked.start) & (rows.ts < asked.end))
     speakers, speaker_of = names.speakers(rows.names, rows.name[left], rows.ts[left])
     if asked.people is not None:
         aliased = [each for each in speakers if each.spell]
@@ -186,9 +189,8 @@ def rows_tally(
     newer = min((math.nextafter(each.start, 0) for each in summed if each.end > asked.since.ts), default=math.inf)
     before, is_before = _nearest(-rows.ts[left], -asked.before.ts, asked.pages[0], older)
     after, is_after = _nearest(rows.ts[left], asked.since.ts, asked.pages[1], newer)
-    is_doubtful[paged := left[is_before | is_after]] = True
-    is_paged = WantedKeys(keys[paged]).has(keys[left])
-    left, speaker_of = left[~is_paged], speaker_of[~is_paged]
+    is_doubtful |= WantedKeys(keys[left[is_before | is_after]]).has(keys)
+    left, speaker_of = left[is_kept := ~is_doubtful[left]], speaker_of[is_kept]
 
     def by_string(strings: Sequence[str], numbers: Array) -> dict[str, int]:
         return {strings[at]: n for at, n in zip(*(each.tolist() for each in counts_of(numbers)), strict=True)}

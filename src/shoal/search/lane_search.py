@@ -183,16 +183,10 @@ class LaneSearch:
         return await self._with_sound_blocks(read) if self._may_match else Hits().keys
 
     async def recount(self, keys: list[KeysAt]) -> tuple[bytes, MatchTally]:
-        """The records under these keys, and their part of the tally."""
-
-        async def read() -> tuple[bytes, MatchTally]:
-            spans, wanted = self.scan.around(keys), WantedKeys(all_keys(keys))
-            rows, hits, _ = await self._matches(self._blocks_in(spans), within(self._fresh, spans), may_sum=False)
-            hits = {source: each.take(wanted.has(each.keys)) for source, each in hits.items()}
-            tally = await self._tally(_Matches(rows.take(wanted.has(rows.keys)), hits, []))
-            return b"".join([each async for each in self.scan.records_under(keys, self.scan.windows.stretches)]), tally
-
-        return await self._with_sound_blocks(read)
+        """The records under these keys, and their part of this lane's tally."""
+        blob = b"".join([each async for each in self.scan.records_under(keys, self.scan.windows.stretches)])
+        step = partial(tally_of, blob, self._asked, self._plan.scope, self._names)
+        return blob, await self.scan.steps.run_in_turn(step, COUNTED_RECORD * len(blob) // USUAL_RECORD_BYTES)
 
     def _blocks_in(self, spans: list[range]) -> list[BlockMatches]:
         window_s = self._settings.window_s

@@ -16,7 +16,7 @@ from shoal.casework.survey import Survey
 from shoal.identity.clock_table import is_capped
 from shoal.identity.twins import are_capped
 from shoal.reading.objects import Sought
-from shoal.reading.scan import USUAL_RECORD_BYTES, all_keys
+from shoal.reading.scan import USUAL_RECORD_BYTES
 from shoal.reading.steps import COUNTED_RECORD
 from shoal.reading.windows import Covered, runs_of
 from shoal.records.phrases import Phrase
@@ -41,7 +41,6 @@ from shoal.search.searchers import LanesChanged, LanesSearched, Searchers
 from shoal.search.tally import MatchTally, NameInUse, PageEntry, PagePlace, busiest
 from shoal.windows.calendar import Page
 from shoal.windows.keeper import Keeper
-from shoal.windows.segments.terms import Numbers
 
 USUAL_PAGE, LONGEST_PAGE = 100, 1000
 SPARE = 8  # a sum has twice a page and so many more, since some may turn out to be copies of others
@@ -248,7 +247,7 @@ class MessageSearch:
             answers = await searchers.records_under(plan, gathered, keys, lanes)
             blob = b"".join(records for records, _ in answers)
             names = await people.including(set((await in_thread_if_large(len(blob), partial(Columns.of, blob))).names))
-            work = partial(_recounted, found.tally, [tally for _, tally in answers], all_keys(keys), blob, plan, names)
+            work = partial(_recounted, found.tally, [tally for _, tally in answers], blob, plan, names)
             found.tally = await steps.run_in_turn(work, COUNTED_RECORD * len(blob) // USUAL_RECORD_BYTES)
         if found.covered.missing and not allow_missing:
             awaited = await self._refresher.reader.seals.awaited(found.covered.missing)
@@ -299,10 +298,10 @@ async def _for_people(plan: SearchPlan, wanted: frozenset[str], people: Searched
 
 
 def _recounted(
-    whole: MatchTally, wrong: list[MatchTally], keys: Numbers, blob: bytes, plan: SearchPlan, names: RangeNames
+    whole: MatchTally, wrong: list[MatchTally], blob: bytes, plan: SearchPlan, names: RangeNames
 ) -> MatchTally:
-    gone = set(keys.tolist())
-    rest = replace(whole, before=whole.before.without(gone), after=whole.after.without(gone))
+    before, after = whole.before.without(e.before for e in wrong), whole.after.without(e.after for e in wrong)
+    rest = replace(whole, before=before, after=after)
     right = tally_of(blob, plan.asked, plan.scope, names)
     return MatchTally.merged([rest, *(each.negated() for each in wrong), right], plan.asked.pages)
 

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
@@ -79,8 +79,9 @@ class PageSide(msgspec.Struct, array_like=True):
         edge = max(edges) if is_back else min(edges)
         return cls([e for e in entries[:most] if (e.place >= edge if is_back else e.place <= edge)], edge)
 
-    def without(self, keys: Set[int]) -> "PageSide":
-        return PageSide([each for each in self.entries if each.key not in keys], self.edge)
+    def without(self, parts: Iterable["PageSide"]) -> "PageSide":
+        gone = {each.place for part in parts for each in part.entries}
+        return PageSide([each for each in self.entries if each.place not in gone], self.edge)
 
     def lacks(self, wanted: int, enough_characters: float = math.inf) -> bool:
         is_full = sum(len(each.message.text) for each in self.entries) >= enough_characters
