@@ -160,6 +160,7 @@ class Ranges:
         settings, end = self._calendar.settings, job.question.end
         opened = list(self._calendar.page.opened_in(settings.slot(settings.start_of(end)), settings.slot(end)))
         is_empty = result and not (last or opened or result.messages or result.coverage.unread)
+        is_empty = is_empty and result and not (result.groups or result.surges)  # joins alone can make these
         is_empty = is_empty and result and result.coverage.clock_findings == job.clocks  # a version shows a new table
         if result is None or is_empty or not (await self._calendar.refresh()).retains(end):
             return await self._pass_over(head, after, end, is_sound=bool(result is None and last and not last.failure))

@@ -58,7 +58,7 @@ class StretchLoader:
             for late in (late for reading in shared for late in reading.late):
                 memory.hold(blobs.count([late.blob]) + len(late.aliases), len(late.blob))
                 aliases = sorted((each.ts, each.user, each.same_as) for each in late.aliases)
-                survey.inputs += xxhash.xxh3_64_intdigest(late.blob + msgspec.json.encode(aliases))
+                survey.inputs += xxhash.xxh3_64_intdigest(late.blob + late.presences + msgspec.json.encode(aliases))
                 survey.unmeasured.update((times_of(late.blob) // QUARTER_S).astype(int).tolist())
                 survey.unmeasured.update(int(ts // QUARTER_S) for ts, *_ in aliases)
             self.survey = _decode(team.agree(_encode(RangeSurvey.merged([survey])), _merged))
