@@ -8,7 +8,7 @@ import pytest
 
 from shoal.client.cluster import Refused
 from shoal.deploy.local.ports import Ports
-from tests.migrations.asking import answer, holds
+from tests.migrations.asking import answer, holds, migrated
 from tests.support import site as sites
 from tests.support.cluster import json_lines, shoal, shoal_json, up, wait_for
 from tests.support.release import RELEASE_0_1, RELEASE_0_2, release_environment
@@ -47,6 +47,22 @@ def test_a_released_version_keeps_the_evidence_of_a_member_who_freed_their_name(
 )
 def test_a_look_up_finds_that_member_in_the_released_version(renamed_member):
     assert renamed_member[1]["matches"]
+
+
+def test_a_verdict_that_names_no_version_covers_nobody_who_may_have_joined_since(tmp_path, released):
+    folder, joiner = tmp_path / "site", bot_names(0)[0]
+    with up(folder, "--nodes", 1, "--clock", START, env=released) as (_, old):
+        for start in START, END:
+            said = [each for each in bots(1, start) if start == END or each["user"] != joiner]
+            answer(old, "POST", "/v1/records", json_lines([*chatter(200, start, start + 900), *said]).encode())
+            answer(old, "POST", "/v1/clock", {"now": start + 903})
+            (group,) = answer(old, "GET", f"/v1/results/{1 + (start == END)}").json()["groups"]
+            if start == START:
+                answer(old, "PUT", f"/v1/verdicts/{group['id']}", {"verdict": "coordinated", "reason": "a", "by": "b"})
+        assert joiner in group["members"]
+    with up(folder) as (_, new):
+        migrated(new)
+        assert sorted(each["name"] for each in answer(new, "GET", "/v1/bans").json()["people"]) == bot_names(0)[1:]
 
 
 @pytest.mark.parametrize("flags", [["--merge", "once"], ["--etcd"]], ids=["sqlite", "etcd"])

@@ -14,6 +14,7 @@ from shoal.casework.events.bodies import Overruled, VerdictEvent
 from shoal.casework.events.log import Logged, entries_for
 from shoal.casework.member_list import MemberList
 from shoal.casework.service import Casework
+from shoal.casework.term import Term
 from shoal.casework.verdicts.book import BanChanges, Book
 from shoal.casework.verdicts.entries import LogWrite
 from shoal.casework.verdicts.events import verdict_event
@@ -46,6 +47,7 @@ from shoal.windows.keeper import Keeper
 
 IMPORT = "log-verdicts"
 READS_AT_ONCE = 4
+PUBLISHED_WITHIN_S = 60
 
 
 class StoredVerdicts:
@@ -138,9 +140,31 @@ class StoredVerdicts:
             finding = keeping.in_version(basis.version or 0, group) if basis else keeping.newest(group, by=ruling.at)
             if found := await finding:
                 ruling = replace(ruling, basis=basis or Basis.of(*found))
-                shown = replace(found[1], members=members_shown(*found, await self._casework.decisions.allowlist()))
-                member_list = MemberList.of(found[0], shown) if self._lists.may_have_shown(ruling) else None
+                members = members_shown(*found, await self._casework.decisions.allowlist())
+                if not basis:
+                    members = await self._in_every_version_shown(group, ruling.at, members)
+                if members and self._lists.may_have_shown(ruling):
+                    member_list = MemberList.of(found[0], replace(found[1], members=members))
         return await self._with_links(ruling, stored) if is_standing else ruling, member_list
+
+    async def _in_every_version_shown(self, group: str, at: float, members: list[str]) -> list[str]:
+        """Those who are in each version that the analyst may have had, since no version says when it was published.
+
+        Those are of the last range that was surely out, and of any that had ended since. In a replay they are all.
+        """
+        look_up = partial(self._casework.history.look_up, Term("group", group))
+        matches = (page := await look_up()).matches
+        while page.next:
+            matches += (page := await look_up(page.next)).matches
+        versions = {each.result.version: each.result.end for each in matches}
+        if self._calendar.settings.clock is None:
+            oldest = max((end for end in versions.values() if end <= at - PUBLISHED_WITHIN_S), default=0)
+            versions = {version: end for version, end in versions.items() if oldest <= end <= at}
+        left = set(members)
+        for version in sorted(versions):
+            if found := await self._casework.keeping.in_version(version, group):
+                left.intersection_update(found[1].members)
+        return [name for name in members if name in left]
 
     async def _with_links(self, ruling: Ruling, stored: list[Pointed]) -> Ruling:
         """A benign verdict covers the links in its case that its keywords do not show, which 0.5.0 did not note."""
