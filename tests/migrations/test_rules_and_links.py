@@ -5,6 +5,7 @@ from urllib.parse import quote
 
 import psutil
 
+from shoal.casework.order_book import LANE
 from tests.migrations.asking import answer
 from tests.migrations.test_rolling import stop
 from tests.support.campaigns import crew_of
@@ -15,12 +16,15 @@ from tests.support.release import RELEASE_0_6, release_environment
 from tests.support.scripted import START, chatter
 
 QUIZ, WRAPPED = "daily quiz answer submitted https://quiz.example/play", 40
+FIRST, SECOND, LAST = ((LANE + turn) % 3 for turn in range(3))
+"""The order in which the nodes look after the watches. One of 0.6.0 would read each link in one way only."""
 FANS, ROGUES = crew_of("fan", 15), crew_of("rogue", 15)
 
 
 def test_rules_searches_watches_and_look_ups_are_right_through_an_upgrade(tmp_path):
     def ask(path, body=None):
-        return answer(manifest, "POST" if body else "GET", f"/v1/{path}", body).json()
+        first_upgraded = manifest | {"nodes": manifest["nodes"][FIRST:]}
+        return answer(first_upgraded, "POST" if body else "GET", f"/v1/{path}", body).json()
 
     def period(number, added=""):
         talk = list(chatter(200, start_of(number), start_of(number + 1), number))
@@ -42,6 +46,13 @@ def test_rules_searches_watches_and_look_ups_are_right_through_an_upgrade(tmp_pa
     def hidden():
         return {row["members"][0]: bool(row["rule"]) for row in ask("queue?full=true")["groups"] if row["size"] == 15}
 
+    def watches_through(end):
+        def look():
+            listed = ask("watches")
+            return listed["searched_through"] == end and not listed["unsearched"] and listed["watches"]
+
+        return wait_for(look, "the watch")
+
     def check(periods):
         wait_for(lambda: hidden() == {min(FANS): True, min(ROGUES): False}, "only the fans to be hidden")
         assert ask("search?q=evil.example")["total"] == periods * WRAPPED
@@ -56,16 +67,15 @@ def test_rules_searches_watches_and_look_ups_are_right_through_an_upgrade(tmp_pa
             ask("rules", {"scripts": [script], "rooms": ROOMS, "reason": "ours"})
         period(0, PHISH)
         assert ask("search?q=evil.example")["total"] == 0
-        upgrade(0)
+        upgrade(FIRST)
         check(1)
         ask("watches", {"text": "evil[.]example", "reason": "phishing"})
-        upgrade(1)
+        upgrade(SECOND)
         period(1)
-        wait_for(lambda: ask("watches")["searched_through"] == start_of(2), "the watch")
+        assert watches_through(start_of(2))[0]["total"] == WRAPPED
         check(2)
-        upgrade(2)
+        upgrade(LAST)
         shoal_json("upgrade", "--finish", "--cluster", site)
         period(2)
         check(3)
-        wait_for(lambda: ask("watches")["searched_through"] == start_of(3), "the watch")
-        assert ask("watches")["watches"][0]["total"] == 2 * WRAPPED
+        assert watches_through(start_of(3))[0]["total"] == 2 * WRAPPED
