@@ -8,4 +8,7 @@ But the raider had freed it inside the range.
 
 **Fix.** They are joined only if the later list knows of no freeing of that name. If it remembers the freeing, it would also have remembered any later alias, so expiry cannot be why it shows two people. The log of decisions uses the same rule.
 
-**Test.** The last line of `test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant` in `tests/casework/verdicts/test_imported_verdicts.py`.
+**A second cause.** Somebody who took their first name back was also given the number of the stranger who had it meanwhile, since a label's own name went by its holder at the range's end too.
+It now goes by the label's `since`. A label with none is of the first holder that its range still knew of, which we judge by the present `--retain`.
+
+**Test.** The last lines of `test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant` in `tests/casework/verdicts/test_imported_verdicts.py`.

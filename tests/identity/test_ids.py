@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pytest
 
 import shoal
@@ -63,6 +64,13 @@ def test_a_member_has_every_id_that_spoke_and_no_other():
     result = shoal.analyze([*rename(START - 5, "Bot0X1", "Later"), *map(under_two_ids, crew_with_capitals())])
     ids = {name.partition(" ")[0]: result.ids_of(name) for name in result.groups[0].members}
     assert ids == {name.lower(): [name] for name in CREW} | {"bot0x1": ["Later"], "bot0x2": ["Bot0X2", "bot0x2"]}
+
+
+def test_a_result_that_kept_no_ids_gives_no_name_that_was_left_inside_its_range():
+    crew = [each | {"user": "later"} if each["user"] == "Bot0X1" else each for each in crew_with_capitals()]
+    result = shoal.analyze([*rename(START + 0.001, "Bot0X1", "later"), *crew])
+    (member,) = (name for name in result.groups[0].members if name.startswith("bot0x1 "))
+    assert msgspec.structs.replace(result, sent_as=msgspec.UNSET, start=START).ids_of(member) == ["later"]
 
 
 def test_periods_queries_and_long_results_have_the_ids_until_their_owner_is_erased():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
-from shoal.identity.names import founding_name, held_until
+from shoal.identity.names import founding_name, likely_ids
 from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote, notes_on
 from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.result import Result
@@ -34,9 +34,8 @@ class Label(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def likely_ids(self) -> tuple[str, ...]:
-        """For a verdict of an earlier release, which kept no ids. A name that was left for another may be anybody's."""
-        has_left = self.other_names and held_until(self.name)
-        return self.other_names if has_left else (founding_name(self.name), *self.other_names)
+        """For a verdict of an earlier release, which kept no ids."""
+        return likely_ids(self.name, self.other_names)
 
     def adds_to(self, earlier: "Label") -> bool:
         return self.name != earlier.name or not {*self.other_names, *self.taken} <= {

@@ -1,6 +1,7 @@
 """What results call a person: the name that they began under, and until when, if that name has since been freed."""
 
 import contextlib
+from collections.abc import Sequence
 from datetime import UTC, datetime
 
 from shoal.records.folding import FORMER_HOLDER, exact, fold
@@ -37,3 +38,9 @@ def as_shown(typed: str, exact_ids: bool) -> str:
 
 
 SAME_EVENT_S = 1.0  # as whole-second stamps may differ; a later one may well be a new holder's, and so is kept
+
+
+def likely_ids(shown: str, other_names: Sequence[str]) -> tuple[str, ...]:
+    """For a person whose ids were not kept. A first name that they have left for another may be anybody's by now."""
+    has_left = other_names and held_until(shown)
+    return tuple(other_names) if has_left else (founding_name(shown), *other_names)

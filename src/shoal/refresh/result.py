@@ -9,7 +9,7 @@ from msgspec import UNSET, UnsetType
 from shoal.detector.findings import Capped, Group, Rejected, Surge
 from shoal.detector.skipped import Skipped
 from shoal.identity.doubts import Doubts
-from shoal.identity.names import as_shown, founding_name, held_until, name_key
+from shoal.identity.names import as_shown, founding_name, held_until, likely_ids, name_key
 from shoal.identity.wrong_clock import Clocks, from_errors
 from shoal.refresh.delivery import RelayDelivery
 from shoal.windows.outage import Outage
@@ -335,8 +335,7 @@ class Result(msgspec.Struct, kw_only=True):
         """
         if self.sent_as is not UNSET:
             return self.sent_as.get(member, [member])
-        later, had_left = self.spoken_names(member), (held_until(member) or self.start) < self.start
-        return later if had_left and later else sorted([founding_name(member), *later])
+        return sorted(likely_ids(member, self.spoken_names(member)))
 
     @property
     def merges_holders(self) -> bool:

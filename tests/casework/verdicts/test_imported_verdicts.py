@@ -9,6 +9,7 @@ import pytest
 from shoal import Refused
 from shoal.casework.decisions import Ruling
 from shoal.casework.member_list import Label, MemberList, ShownPerson
+from shoal.casework.orders import DAY_S
 from shoal.casework.verdicts.book import Book
 from shoal.migrations.verdicts.converting import RuledBefore, writes_for
 from tests.support.campaigns import crew_of, line_of
@@ -95,7 +96,7 @@ def test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant():
         return RuledBefore(group, [(Ruling("coordinated", "", "", 1), listed)], 1)
 
     def is_one(ours, theirs):
-        (book := Book()).apply(writes_for([ruled("g-a", *ours), ruled("g-b", *theirs, is_excepted=True)], 0))
+        (book := Book()).apply(writes_for([ruled("g-a", *ours), ruled("g-b", *theirs, is_excepted=True)], 0, DAY_S))
         return bool(book.undecided)
 
     first, former = [Label("pat", 900)], [Label("pat (until 1970-01-01T00:20:00Z)", 1800)]
@@ -105,6 +106,9 @@ def test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant():
     assert not is_one(former, [Label("pat", 1800, since=1200.0)])
     assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 200_000, since=5000.0)])
     assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 1800, since=600.0)])
+    stranger = [Label("pat", 1800, since=1200.0)]
+    assert not is_one(stranger, [Label("pat", 2700)])  # the first holder has taken the name back
+    assert is_one(stranger, [Label("pat", 200_000)])  # the freeing has expired
 
 
 @pytest.mark.parametrize(
@@ -118,5 +122,5 @@ def test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant():
 )
 def test_a_ban_tool_gets_the_names_that_were_spoken_under_and_none_that_was_left_for_another(label, ids):
     listed = MemberList.having("g-a", [ShownPerson((label,))])
-    (book := Book()).apply(writes_for([RuledBefore("g-a", [(Ruling("coordinated", "", "", 1), listed)], 1)], 0))
+    (book := Book()).apply(writes_for([RuledBefore("g-a", [(Ruling("coordinated", "", "", 1), listed)], 1)], 0, DAY_S))
     assert sorted(book.people[0].ids) == sorted(listed.people[0].sent_as) == ids

@@ -10,7 +10,7 @@ from shoal.casework.member_list import Label, MemberList, ShownPerson
 from shoal.casework.verdicts.entries import EarlierRuling, LogWrite, VerdictsImported
 from shoal.casework.verdicts.numbers import NOBODY, Numbers
 from shoal.casework.verdicts.people import NamedPerson, PeopleTable, TableDraft
-from shoal.identity.names import SAME_EVENT_S, SHOWN_S, founding_name, held_until
+from shoal.identity.names import SAME_EVENT_S, founding_name, held_until
 
 
 class RuledBefore(NamedTuple):
@@ -22,11 +22,11 @@ class RuledBefore(NamedTuple):
     calls: Sequence[str] = ()
 
 
-def writes_for(groups: Sequence[RuledBefore], sequence: int) -> list[LogWrite]:
+def writes_for(groups: Sequence[RuledBefore], sequence: int, retain_s: float) -> list[LogWrite]:
     """The first has every person. The entries' sequences follow the given one."""
     lists = {each.id: each for group in groups for _, each in group.rulings if each}
     draft, listed = TableDraft(PeopleTable()), dict[str, dict[int, tuple[ShownPerson, int]]]()
-    numbers = _numbered([person for each in lists.values() for person in each.people], draft)
+    numbers = _numbered([person for each in lists.values() for person in each.people], draft, retain_s)
     for id, member_list in lists.items():
         listed[id] = {}
         for person in member_list.people:
@@ -61,7 +61,7 @@ def _entry(before: RuledBefore, listed: Mapping[str, Mapping[int, tuple[ShownPer
     )
 
 
-def _numbered(people: Sequence[ShownPerson], draft: TableDraft) -> dict[ShownPerson, int]:
+def _numbered(people: Sequence[ShownPerson], draft: TableDraft, retain_s: float) -> dict[ShownPerson, int]:
     """Those of different lists are one person if they have held the same name for the same stretch of time."""
     people = list(dict.fromkeys(people))
     freeings, leaders = dict[str, set[float]](), dict[object, object]()
@@ -70,11 +70,14 @@ def _numbered(people: Sequence[ShownPerson], draft: TableDraft) -> dict[ShownPer
         freeings.setdefault(founding_name(label.name), set()).update({label.since, until or 0.0} - {0.0})
 
     def tenures(person: ShownPerson) -> Iterator[tuple[str, int]]:
-        """Each is a name, and how often it had been freed before."""
+        """Each is a name, and how often it had been freed before they first had it. They may have taken it back since.
+
+        A label with no `since` is of the first holder that its range still knew of.
+        """
         for label in person.labels:
             name, until = founding_name(label.name), held_until(label.name)
-            last = until - SAME_EVENT_S if until else label.end - SHOWN_S
-            yield name, _times_freed(freeings[name], last)
+            began = label.since + SAME_EVENT_S if label.since else label.end - retain_s
+            yield name, _times_freed(freeings[name], until - SAME_EVENT_S if until else began)
             yield from (
                 (it, _times_freed(freeings[it], label.end)) for it in label.other_names if is_later_own(it, label.end)
             )

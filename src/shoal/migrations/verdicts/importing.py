@@ -127,7 +127,8 @@ class StoredVerdicts:
         found = [each for some in await few_at_a_time(read, groups, READS_AT_ONCE) for each in some]
         values = (each.value for key, each in entries.items() if key.startswith(VERDICTS))
         last = max((decode_rulings(value).sequence or 0 for value in values), default=0)
-        return await asyncio.to_thread(writes_for, sorted(found, key=lambda each: (each.revision, each.group)), last)
+        found.sort(key=lambda each: (each.revision, each.group))
+        return await asyncio.to_thread(writes_for, found, last, self._calendar.settings.retain_s)
 
     async def _with_list(
         self, group: str, stored: list[Pointed], ruling: Ruling, *, is_standing: bool
