@@ -28,7 +28,7 @@ else
 endif
 
 trials: .venv/.installed-dev etcd
-	$(PYTEST) --numprocesses $(TRIAL_WORKERS) --costs=.costs/trials.tsv $(TRIALS)
+	$(BIN)/pytest --dist load --maxschedchunk 1 --numprocesses $(TRIAL_WORKERS) --costs=.costs/trials.tsv $(TRIALS)
 
 computing-tests: .venv/.installed-dev
 	$(PYTEST) --numprocesses $(CORES) --costs=.costs/computing-tests.tsv $(COMPUTING)

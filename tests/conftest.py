@@ -14,9 +14,10 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("seeded")
 
-LONGEST = "[short-of-cpu-", "tests/promises/test_siege.py"
+LONG_TRIALS = "short-of-cpu overload long-backlog long-results folding- mates-lose hubs-fail region- lead-killed"
+LONGEST = "tests/promises/test_siege.py", *(f"test_the_promises_hold[{name}" for name in LONG_TRIALS.split())
 
 
 def pytest_collection_modifyitems(items):
     """The longest tests go first, so that a run does not end with one worker still at them."""
-    items.sort(key=lambda item: not any(each in item.nodeid for each in LONGEST))
+    items.sort(key=lambda item: [each not in item.nodeid for each in LONGEST])
