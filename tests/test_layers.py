@@ -67,3 +67,9 @@ def test_only_migrations_and_decoders_name_a_release_or_a_level():
     files = (path for ending in ("py", "c", "h", "js") for path in ROOT.rglob(f"*.{ending}"))
     naming = {str(path.relative_to(ROOT)) for path in files if named.search(path.read_text())}
     assert {each for each in naming if not each.startswith(MAY_NAME_RELEASES)} == set()
+
+
+def test_no_pattern_repeats_a_group_possessively():
+    """Before Python 3.11.5, `re` keeps what a failed turn of such a repeat has read. An atomic group is safe."""
+    sources = Path(shoal.__file__).parent.rglob("*.py")
+    assert not [path for path in sources if re.search(r"(?<!\\)\)([*+?]|\{[{}\d,]+\})\+", path.read_text())]

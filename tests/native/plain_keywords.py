@@ -40,13 +40,13 @@ LEAST_ART = 12
 ADDRESS = 1 << 32
 """The bit of a keyword's hash that says that it has the form of a link or a host's name."""
 
-_PART = f"(?=[{SPACED}])(?:(?!{SCHEME})[{SPACED}{MARK}])++"
+_PART = f"(?=[{SPACED}])(?>(?:(?!{SCHEME})[{SPACED}{MARK}])+)"
 _EMOJI = f"{PICTURE}{TONE}?"
 _TAGS = "b|i|u|s|em|strong|del|ins|mark|small|big|sub|sup|span|font|code|color|size|spoiler"
 
 _UNSEEN = re.compile(
     rf"""
-      (?P<emoji> {PICTURE}{TAG}{{4,6}}{TAG_END} | {_EMOJI} (?:{JOINER}{_EMOJI})++ )  # kept whole
+      (?P<emoji> {PICTURE}{TAG}{{4,6}}{TAG_END} | {_EMOJI} (?>(?:{JOINER}{_EMOJI})+) )  # kept whole
     | [{JOINER}{TAG}{TAG_END}]
     | \x03 (?:[0-9]{{1,2}} (?:,[0-9]{{1,2}})?)?  # IRC colours
     | \x04 (?:[0-9a-fA-F]{{6}} (?:,[0-9a-fA-F]{{6}})?)?
@@ -64,12 +64,12 @@ _TOKEN = re.compile(
       (?P<link> {LINK_START} )  # plain_links.py finds its end
     | (?P<spaced> [{LATIN}] (?P<gap>[\ .,_/+\-{SYMBOL}]) [{LATIN}] (?:(?P=gap)[{LATIN}])+ (?![.']?[{SPACED}]) )
     | (?P<before_host> {LETTER}[{LETTER}{MARK}]*+ (?={BARE_HOST}) )
-    | (?P<word> \#?{_PART} (?: (?: (?:[*~`]|__|\|\|){{1,8}}+ | [.'_@$] ) {_PART} )*+
+    | (?P<word> \#?{_PART} (?>(?: (?: (?>(?:[*~`]|__|\|\|){{1,8}}) | [.'_@$] ) {_PART} )*)
               | \#[{UNSPACED}][{SPACED}{UNSPACED}{MARK}_]*+
               | {KATAKANA}[{KATAKANA}{MARK}]*+ )
     | (?P<ideographs> {IDEOGRAPH}[{IDEOGRAPH}{MARK}]*+ )
     | (?P<syllables> {SYLLABLE}[{SYLLABLE}{MARK}]*+ )
-    | (?P<emoji> {PICTURE}{TAG}++{TAG_END} | {REGION}{{2}} | {_EMOJI} (?:{JOINER}{_EMOJI})*+ )
+    | (?P<emoji> {PICTURE}{TAG}++{TAG_END} | {REGION}{{2}} | {_EMOJI} (?>(?:{JOINER}{_EMOJI})*) )
     """,
     re.VERBOSE | re.ASCII,
 )

@@ -34,7 +34,7 @@ _LABELS = rf"(?:[{_LABEL}]{{1,63}}+\.){{1,5}}"
 _LAST_LABEL = rf"(?>(?i:xn--)(?!-)[{_LABEL}]{{1,63}}(?<!-)|[{LATIN}]{{2,24}})"
 _NOT_A_SCHEME = r"(?!(?i:(?<=http|ircs)|(?<=ftp|irc)|(?<=https)):[/\\])"
 BARE_HOST = rf"{_LABELS}{_LAST_LABEL}(?!\.[{SPACED}]|[{LATIN}0-9]){_NOT_A_SCHEME}"
-_PORT = rf"(?::(?=[0-9])0*+[0-9]{{0,5}}+(?![{LATIN}0-9]))?+"
+_PORT = rf"(?>(?::(?=[0-9])0*+[0-9]{{0,5}}+(?![{LATIN}0-9]))?)"
 _HOST_WITH_PATH = rf"{_LABELS}{_LAST_LABEL}(?={_PORT}(?:[/\\]|\?\w{{1,64}}=))"
 LINK_START = rf"(?i:www)\.|{_HOST_WITH_PATH}|{SCHEME}"
 
@@ -44,7 +44,7 @@ _PAGE_PARAMETERS = frozenset({"v", "id", "p", "q", "title", "topic", "article", 
 
 
 def _label_of(kinds):
-    return rf"(?:(?!{SCHEME})[{kinds}]|%(?=[0-9a-fA-F]{{2}}))*+"
+    return rf"(?>(?:(?!{SCHEME})[{kinds}]|%(?=[0-9a-fA-F]{{2}}))*)"
 
 
 class SeenText:

@@ -22,10 +22,10 @@ LONGEST_LINK = 2048  # characters that are read from a place where one may start
 MOST_NESTED = 4  # redirectors inside each other
 
 _SCHEME = r"(?i:https?|ftp|ircs?):"
-_MARKDOWN = rf"\[(?P<label>[^\[\]]*+)\]\((?P<target>\s*+<?{_SCHEME}(?:[^()]|\([^()]*+\))*+)\)"
+_MARKDOWN = rf"\[(?P<label>[^\[\]]*+)\]\((?P<target>\s*+<?{_SCHEME}(?>(?:[^()]|\([^()]*+\))*))\)"
 _SLACK = rf"<(?P<target>{_SCHEME}[^\s<>|]*+)\|(?P<label>[^<>]*+)>"
-_HTML = r"(?is)(?P<target><a\s[^<>]*+>)(?P<label>(?:(?!</?a\b).)*+)</a>"
-_BBCODE = r"(?is)(?P<target>\[url=[^\[\]]*+\])(?P<label>(?:(?!\[/?url\b).)*+)\[/url\]"
+_HTML = r"(?is)(?P<target><a\s[^<>]*+>)(?P<label>(?>(?:(?!</?a\b).)*))</a>"
+_BBCODE = r"(?is)(?P<target>\[url=[^\[\]]*+\])(?P<label>(?>(?:(?!\[/?url\b).)*))\[/url\]"
 _CHAT_MASKS, _MARKUP_MASKS = (tuple(map(re.compile, it)) for it in ((_MARKDOWN, _SLACK), (_HTML, _BBCODE)))
 _ENCLOSED = re.compile(r"""<[^<>]*+>|\]\([^()]*+\)""")
 _NO_BREAKS = dict.fromkeys(b"\t\r\n")
@@ -36,16 +36,16 @@ _DEFANGED_MARK = re.compile(r"(?<=\S)\[(:|://|/)\](?=\S)")
 _DEFANGED_SCHEME = re.compile(r"(?i)\b(?:h(?:xx|\[tt\])p|(f)xp)(?=s?:)")
 
 _DOTS_AND_COLON, _SPACES = frozenset(".。．｡:"), dict.fromkeys(b"\t\r\n", " ")
-_STYLE = r"""\x03(?:\d\d?(?:,\d\d?)?)?+ | \x04(?:[\da-fA-F]{6}(?:,[\da-fA-F]{6})?)?+ | \x1b\[[\d;]*+m
+_STYLE = r"""\x03(?>(?:\d\d?(?:,\d\d?)?)?) | \x04(?>(?:[\da-fA-F]{6}(?:,[\da-fA-F]{6})?)?) | \x1b\[[\d;]*+m
            | [\x02\x0f\x11\x16\x1d-\x1f] | </?[a-zA-Z]++> | \[/?[a-zA-Z]++(?:=\#?\w*+)?\]"""
-_STYLES = re.compile(rf"(?:{_STYLE})++", re.VERBOSE)
+_STYLES = re.compile(rf"(?>(?:{_STYLE})+)", re.VERBOSE)
 _ALPHABETS = "\u00c0-\u02af\u0370-\u052f\u1e00-\u1fff"  # Latin, Greek and Cyrillic, which go on in a link's keyword
 _EARLY_END = re.compile(rf"(?<=[a-zA-Z0-9])(?=[{_ALPHABETS}][^/.]{{0,63}}+(?!\.[a-zA-Z]))|(?<!_)(?=_++(?![\w/-]))")
 _BEFORE_HOST = re.compile(r"(?i)(?<![a-z])(?:https?|ftp):(?:[/\\]*+[^/\\?#]{0,512}@|(?![/\\]))")
 _WITH_PATH = re.compile(rf"""(?:{_SCHEME}[/\\]++[^/\\?#<>"|]++|\w\.\w[\w:-]*+)(?P<rest>[/\\?#][^<>"|]*+)""")
 _HELD = re.compile(  # one with no scheme is a value, or has a path of its own
     r"""(?i) (?<=[/=?\#&]) (?: (?:https?|ftp):[/\\]*+ | // ) (?=[\w\[%])
-           | (?<=[=?\#]) (?=[\w-]++\.[\w-]) | (?<=/) (?=[\w-]++(?:\.[\w-]++)++/)""",
+           | (?<=[=?\#]) (?=[\w-]++\.[\w-]) | (?<=/) (?=[\w-]++(?>(?:\.[\w-]++)+)/)""",
     re.VERBOSE,
 )
 _TRACKING = re.compile(r"(?<=[?&;])utm_\w++=[^&#:/%]*+(?![:/%])")

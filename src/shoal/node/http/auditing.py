@@ -38,7 +38,7 @@ EXPORTS = (
 OF_THE_CLUSTER = ("/v1/expiry", "/v1/upgrade", "/v1/tokens", "/v1/sso")  # they show no user
 ERASING = "/v1/erasures"  # whatever its caller adds to the address may be the name
 REFUSED = (401, 403)
-_TAG = re.compile(rb'("tag"\s*:\s*")(?:[^"\\]|\\.)*+')
+_TAG = re.compile(rb'("tag"\s*:\s*")(?>(?:[^"\\]++|\\.)*)')
 
 
 @web.middleware

@@ -2,7 +2,7 @@
 
 import re
 
-_QUOTED_ROW = re.compile(r'(?:(?: *"(?:[^"]|"")*+"|[^"\t]*+)(?:\t|\Z))*+')
+_QUOTED_ROW = re.compile(r'(?>(?:(?: *"(?>(?:[^"]++|"")*)"|[^"\t]*+)(?:\t|\Z))*)')
 _NEEDS_QUOTES = re.compile(r'["\t\r\n]')
 
 

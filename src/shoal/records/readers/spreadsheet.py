@@ -145,7 +145,7 @@ class _Header:
 def _time_name(mapped: str) -> re.Pattern[str]:
     """Finds a cell that names a time, as `plain` compares names. It spares most rows a closer look."""
     names = {plain(name) for name in (*TIME_NAMES, mapped, *mapped.split("+"), mapped.split(".")[0]) if name}
-    mark = rf"(?:[^\w{_DELIMITERS}]|_)*+"
+    mark = rf"(?>(?:[^\w{_DELIMITERS}]|_)*)"
     spellings = "|".join(mark.join(map(re.escape, name)) for name in sorted(names))
     return re.compile(f"[{_DELIMITERS}]{mark}(?:{spellings}){mark}(?![^{_DELIMITERS}])")
 
