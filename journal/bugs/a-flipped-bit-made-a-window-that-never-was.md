@@ -9,8 +9,10 @@ the index of the batches, and the table that lists the files of large windows. A
 that slot expired. With a flipped lane, the duty that mends windows failed again and again instead. Putting such a row on a real node's disk gave the trial's symptom every time.
 In 39 of the copies the true window also read as whole although it was short. That alone loses nothing, since a restarted disk is trusted no more than an old image.
 
-**Fix.** A start compares the index with the table, and treats a difference as any other damage to the file. A listed file whose window is not one of the node's unsealed windows, and which has no sound batch
+**Fix.** A start compares the index with the table, and makes the index anew if the rows that it lacks are sound. A listed file whose window is not one of the node's unsealed windows, and which has no sound batch
 under that window, is struck from the list. The search for stray files then finds its true window by its checksums. After that, none of the 1,181 copies lists a false window.
+
+Our first fix treated any difference between the two as damage to the whole file. A model that tested it showed that one flipped bit then made all the open windows of a lone node missing, where before none had been.
 
 A full `PRAGMA integrity_check` at each start was not chosen. It reads every page, so one unreadable sector among free pages would keep a node from starting.
 

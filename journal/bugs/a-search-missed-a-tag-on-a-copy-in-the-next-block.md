@@ -4,7 +4,7 @@
 
 **Cause.** The tagged copy has a row that does not count, since its message counts before the block. Such rows were dropped, and the earlier slot was scanned only for records that have the tag themselves.
 
-**Fix.** A matching row that does not count is counted again from its records, unless a row under its key does count. All rows under such a key are kept out of a block's ready sums.
+**Fix.** A matching row that does not count is counted again from its records, always in a search for a tag, and otherwise unless a row under its key and name does count. All rows under such a key are kept out of a block's ready sums.
 The same rule serves a word that only the longer of two copies has.
 
 **Test.** `test_the_tagged_copy_is_in_a_block_and_the_counted_one_in_a_slot_with_none` in `tests/search/test_tags.py`.

@@ -10,5 +10,6 @@ But the raider had freed it inside the range.
 
 **A second cause.** Somebody who took their first name back was also given the number of the stranger who had it meanwhile, since a label's own name went by its holder at the range's end too.
 It now goes by the label's `since`. A label with none is of the first holder that its range still knew of, which we judge by the present `--retain`.
+A model that tested that showed it to join two holders in lists from before release 0.4.0, which have no `since` at all. So it applies only from the first list that has one.
 
 **Test.** The last lines of `test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant` in `tests/casework/verdicts/test_imported_verdicts.py`.

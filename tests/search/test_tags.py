@@ -66,6 +66,7 @@ def test_the_tagged_copy_is_in_a_block_and_the_counted_one_in_a_slot_with_none(s
     said = [sighting(f"p{n}", END - 0.3, f"raider{n}", relay="r1") for n in range(12)]
     tagged = [each | {"relay": "r2", "ts": END + 0.2, "tags": [TAGS[0]]} for each in said]
     later = [each | {"tags": [TAGS[0]]} for each in chatter(120, END + 10, END + 900)]
+    later += (sighting(f"p{n}", END + 500, f"other{n}") | {"tags": [TAGS[0]]} for n in range(6))  # ids used again
     with rig(1, clock=float(START), lanes=1) as cluster:
         cluster.save(said)
         cluster.close_through(END)

@@ -137,7 +137,7 @@ async def test_a_flipped_bit_in_a_batchs_slot_makes_no_new_window_and_no_short_o
     await asyncio.gather(store.append(window, b"one"), store.append(window, b"two"))
     store = restart(flip)
     assert store.windows() == [window]
-    assert await read(store, window) == ([b"one", b"two"], True) or await store.life() == 0
+    assert await read(store, window) == ([b"one", b"two"], True) and await store.life() == 1000
 
 
 @pytest.mark.parametrize("keep", [0, 100, 16384])

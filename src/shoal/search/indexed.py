@@ -176,7 +176,8 @@ def rows_tally(
     is_doubtful[names.near_guesses(hashes := rows.hits().names, rows.ts, is_aliased)] = True
     is_doubtful[np.flatnonzero(is_counted)[sharing((keys + hashes)[is_counted])[0]]] = True
     if not is_counted.all():  # the copy that counts may lie outside the blocks, and lack the tag or the word
-        is_doubtful[~is_counted] |= ~np.isin(keys[~is_counted], keys[is_counted])
+        named = keys + hashes
+        is_doubtful[~is_counted] |= asked.tag is not None or ~np.isin(named[~is_counted], named[is_counted])
     is_doubtful |= WantedKeys(np.append(recounted, keys[is_doubtful])).has(keys)
     left = np.flatnonzero(is_counted & ~is_doubtful & (rows.ts >= asked.start) & (rows.ts < asked.end))
     speakers, speaker_of = names.speakers(rows.names, rows.name[left], rows.ts[left])

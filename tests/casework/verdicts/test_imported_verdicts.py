@@ -106,6 +106,7 @@ def test_lists_share_a_person_only_where_the_same_holder_of_a_name_is_meant():
     assert not is_one(former, [Label("pat", 1800, since=1200.0)])
     assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 200_000, since=5000.0)])
     assert not is_one([Label("pat", 900, other_names=("sam",))], [Label("sam", 1800, since=600.0)])
+    assert not is_one(former, [Label("pat", 2700)])  # the first releases gave no `since`
     stranger = [Label("pat", 1800, since=1200.0)]
     assert not is_one(stranger, [Label("pat", 2700)])  # the first holder has taken the name back
     assert is_one(stranger, [Label("pat", 200_000)])  # the freeing has expired

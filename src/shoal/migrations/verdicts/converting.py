@@ -1,5 +1,6 @@
 """Turns rulings and their member lists into writes of the log of decisions, with every list as it was. No I/O."""
 
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from shoal.casework.member_list import Label, MemberList, ShownPerson
 from shoal.casework.verdicts.entries import EarlierRuling, LogWrite, VerdictsImported
 from shoal.casework.verdicts.numbers import NOBODY, Numbers
 from shoal.casework.verdicts.people import NamedPerson, PeopleTable, TableDraft
-from shoal.identity.names import SAME_EVENT_S, founding_name, held_until
+from shoal.identity.names import SAME_EVENT_S, SHOWN_S, founding_name, held_until
 
 
 class RuledBefore(NamedTuple):
@@ -69,14 +70,17 @@ def _numbered(people: Sequence[ShownPerson], draft: TableDraft, retain_s: float)
         until = held_until(label.name)
         freeings.setdefault(founding_name(label.name), set()).update({label.since, until or 0.0} - {0.0})
 
+    gives_since_from = min((each.end for person in people for each in person.labels if each.since), default=math.inf)
+
     def tenures(person: ShownPerson) -> Iterator[tuple[str, int]]:
         """Each is a name, and how often it had been freed before they first had it. They may have taken it back since.
 
-        A label with no `since` is of the first holder that its range still knew of.
+        A label with no `since` is of the first holder that its range still knew of, unless its release gave none.
         """
         for label in person.labels:
             name, until = founding_name(label.name), held_until(label.name)
-            began = label.since + SAME_EVENT_S if label.since else label.end - retain_s
+            unknown_before = label.end - (retain_s if label.end >= gives_since_from else SHOWN_S)
+            began = label.since + SAME_EVENT_S if label.since else unknown_before
             yield name, _times_freed(freeings[name], until - SAME_EVENT_S if until else began)
             yield from (
                 (it, _times_freed(freeings[it], label.end)) for it in label.other_names if is_later_own(it, label.end)

@@ -30,6 +30,7 @@ from shoal.windows.store.batch_database import (
     life_in,
     listing_of,
     may_be_damage,
+    mend_index,
 )
 from shoal.windows.store.batch_logs import BatchLogs, checksum
 from shoal.windows.store.interface import Batches, Bookmark
@@ -333,6 +334,7 @@ class Appends:
     def _list(self) -> Counter[Window]:
         """Gives each window's bytes. Until this has worked, every request tries it first."""
         try:
+            mend_index(self._connection())
             listing = listing_of(self._connection())
         except Exception as error:
             if not self._replace_unlisted(error):

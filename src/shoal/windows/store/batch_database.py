@@ -58,14 +58,24 @@ class BatchListing(NamedTuple):
 
 def listing_of(db: sqlite3.Connection) -> BatchListing:
     listing = BatchListing(life_in(db), Counter(), Counter(), _logs_in(db))
-    rows = db.execute("SELECT rowid, lane, slot, LENGTH(batch) FROM batches NOT INDEXED").fetchall()
-    indexed = db.execute("SELECT rowid, lane, slot FROM batches ORDER BY lane, slot").fetchall()
-    if Counter(row[:3] for row in rows) != Counter(indexed):  # SQLite would believe either
-        raise sqlite3.DatabaseError("its index and its table disagree")
-    for _, lane, slot, size in rows:
-        listing.batches[window := Window(int(lane), int(slot))] += 1
-        listing.sizes[window] += size or 0
+    query = "SELECT lane, slot, COUNT(*), TOTAL(LENGTH(batch)) FROM batches GROUP BY lane, slot"
+    for lane, slot, batches, size in db.execute(query).fetchall():
+        listing.batches[window := Window(int(lane), int(slot))] = batches
+        listing.sizes[window] = int(size)
     return listing
+
+
+def mend_index(db: sqlite3.Connection) -> None:
+    """Batches are read by the index, which has no checksum. It is made anew if it lacks only batches that are sound."""
+
+    def is_sound(row: int, lane: int, slot: int) -> bool:
+        ((*_, stored, batch),) = db.execute(NEXT_ROW, (row - 1,)).fetchall()
+        return bool(batch) and stored == checksum(Window(lane, slot), batch)
+
+    lacking = set(db.execute("SELECT rowid, lane, slot FROM batches NOT INDEXED").fetchall())
+    lacking.difference_update(db.execute("SELECT rowid, lane, slot FROM batches ORDER BY lane, slot").fetchall())
+    if lacking and all(is_sound(*each) for each in lacking):
+        db.executescript("REINDEX by_window")
 
 
 def life_in(db: sqlite3.Connection) -> int:
