@@ -39,6 +39,14 @@ def test_just_a_quorum_resumes_and_it_holds_the_longest_log():
                 assert max(reports[name].position for name in steps) == max(present)
 
 
+def test_a_member_whose_machine_is_at_fault_gives_way_only_to_a_log_that_is_as_long():
+    for disks in itertools.product(DISKS[3:], repeat=3):
+        reports = {"a": Waiting(disks[0]), "b": Waiting(disks[1]), "c": Waiting(disks[2], obstacle="it has no room")}
+        for steps in outcomes(reports):
+            assert max(reports[name].position for name in steps) == max(disks)
+            assert ("c" in steps) == (disks[2] > min(disks[:2]))
+
+
 def test_blank_disks_found_a_ledger_together():
     for disks in itertools.product([None, Position(1, 3)], repeat=3):
         for steps in outcomes({f"m{index}": Waiting(disk) for index, disk in enumerate(disks)}):

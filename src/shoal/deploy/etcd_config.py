@@ -70,14 +70,27 @@ def etcd_program() -> str:
     program = shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS)
     if program is None:
         raise CommandError(f"there is no etcd on PATH; {advice}")
-    said = subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout
-    if version := re.search(r"(\d+)\.(\d+)\.(\d+)", said):
-        numbers = tuple(map(int, version.groups()))
+    if numbers := version_of(program):
+        version = ".".join(map(str, numbers))
         if numbers < OLDEST_ETCD:
-            raise CommandError(f"{program} is etcd {version[0]}, which fails on large answers; {advice}")
+            raise CommandError(f"{program} is etcd {version}, which fails on large answers; {advice}")
         if UNSAFE_ETCD[0] <= numbers < UNSAFE_ETCD[1]:
-            raise CommandError(f"{program} is etcd {version[0]}, which its makers call unsafe for production; {advice}")
+            raise CommandError(f"{program} is etcd {version}, which its makers call unsafe for production; {advice}")
     return program
+
+
+def version_of(program: str) -> tuple[int, ...]:
+    return version_in(subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout)
+
+
+def version_in(text: str) -> tuple[int, ...]:
+    """Empty if the text names none."""
+    return tuple(map(int, found.groups())) if (found := re.search(r"(\d+)\.(\d+)\.(\d+)", text)) else ()
+
+
+def may_run_beside(own: tuple[int, ...], cluster: tuple[int, ...], other: tuple[int, ...]) -> bool:
+    """etcd refuses a cluster of a later minor version, and one that skips a minor version crashes the other members."""
+    return not (own and other) or cluster[:2] <= own[:2] <= (other[0], other[1] + 1)
 
 
 def _usage() -> bytes:

@@ -50,6 +50,17 @@ class _Values(msgspec.Struct):
     kvs: list[_Value] = []
 
 
+class _Status(msgspec.Struct, rename="camel"):
+    raft_index: str
+
+
+class Versions(msgspec.Struct):
+    """Of one member's etcd, and the oldest that its cluster takes."""
+
+    server: str = msgspec.field(name="etcdserver")
+    cluster: str = msgspec.field(name="etcdcluster")
+
+
 class LogSyncs(NamedTuple):
     """How often a member has synced its log since it started, and the time that all of those took."""
 
@@ -148,6 +159,15 @@ class Peers:
     async def commit_nothing(self, through: EtcdMember) -> None:
         """Logs an entry that changes no key. The quorum that takes it then holds every earlier write."""
         await self.call(through, "kv/deleterange", {"key": b"/"}, Listing)
+
+    async def last_committed(self, member: EtcdMember) -> int:
+        """As far as that member knows."""
+        return int((await self.call(member, "maintenance/status", {}, _Status)).raft_index)
+
+    async def versions(self, member: EtcdMember) -> Versions:
+        async with self.session.get(f"{member.peer_url}/version") as response:
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=Versions)
 
     async def members(self, through: EtcdMember) -> list[Listed]:
         return (await self.call(through, "cluster/member/list", {}, Listing)).members

@@ -38,6 +38,14 @@ STOP_GRACE_S = 10.0
 PATIENCE_S = 300.0  # for etcd to read a large log
 
 
+class EtcdEnded(CommandError):
+    """A private etcd has stopped by itself. `said` is its output."""
+
+    def __init__(self, said: str) -> None:
+        super().__init__(f"etcd cannot run on this member's disk; try another survivor, or restore a backup: {said}")
+        self.said = said
+
+
 class StoredLedger(NamedTuple):
     """A member's entries, in the order of their last writes."""
 
@@ -47,11 +55,11 @@ class StoredLedger(NamedTuple):
 
 async def read_ledger(config: EtcdConfig, folder: Path) -> StoredLedger:
     """From a copy of a stopped member's folder. The end of its log counts too, since it may have been acknowledged."""
-    with _working_in(folder) as work:
+    with working_in(folder) as work:
         shutil.copytree(folder / MEMBER, work / MEMBER)
         if position := wal.log_position(work):
             wal.commit_through(work, position)
-        async with _private_etcd(config, work, "--force-new-cluster") as (ledger, url):
+        async with private_etcd(config, work, "--force-new-cluster") as (ledger, url):
             found = await _scan(ledger, "", "\U0010ffff")
             cluster_id = (await ledger.status(url)).header.cluster_id
     return StoredLedger(
@@ -61,8 +69,8 @@ async def read_ledger(config: EtcdConfig, folder: Path) -> StoredLedger:
 
 async def replace_ledger(config: EtcdConfig, entries: Mapping[str, bytes], recovery: Recovery) -> None:
     """Makes the stopped member the only one of a new ledger. Its old one is set aside."""
-    with _working_in(folder := Path(config.dir)) as work:
-        async with _private_etcd(config, work, f"--initial-cluster-token=shoal-{recovery.number}") as (ledger, _):
+    with working_in(folder := Path(config.dir)) as work:
+        async with private_etcd(config, work, f"--initial-cluster-token=shoal-{recovery.number}") as (ledger, _):
             for batch in (*batches_of(entries.items()), {RECOVERY: msgspec.json.encode(recovery)}):
                 await _write(ledger, batch)
         recovery.keep_in(work)
@@ -102,7 +110,7 @@ def forget_recovery(folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def _working_in(folder: Path) -> Iterator[Path]:
+def working_in(folder: Path) -> Iterator[Path]:
     shutil.rmtree(work := folder / WORKING, ignore_errors=True)
     make_folder(work)
     try:
@@ -112,7 +120,7 @@ def _working_in(folder: Path) -> Iterator[Path]:
 
 
 @contextlib.asynccontextmanager
-async def _private_etcd(config: EtcdConfig, work: Path, flag: str) -> AsyncIterator[tuple[EtcdLedger, str]]:
+async def private_etcd(config: EtcdConfig, work: Path, *flags: str) -> AsyncIterator[tuple[EtcdLedger, str]]:
     """The member alone, on loopback ports that no node or other member knows. It is given with its address."""
     with Ports() as ports:
         url, peer_url = (f"https://{HOST}:{port}" for port in ports.take_free(2))
@@ -121,19 +129,17 @@ async def _private_etcd(config: EtcdConfig, work: Path, flag: str) -> AsyncItera
         argv = etcd_argv(alone, "new", {me.name: me.peer_url}, 2 * config.quota_bytes)
         argv = [each for each in argv if not each.startswith(("--listen-peer-urls", "--client-crl", "--peer-crl"))]
         (context := client_context(config.tls)).check_hostname = False
-        children, log = Children(), work / "etcd.log"
+        (log := work / "etcd.log").touch()
+        children = Children()
         process, ledger = (
-            children.start([*argv, f"--listen-peer-urls={peer_url}", flag], log),
+            children.start([*argv, f"--listen-peer-urls={peer_url}", *flags], log),
             EtcdLedger([url], context),
         )
 
         async def until_it_ends() -> NoReturn:
             while process.poll() is None:
                 await asyncio.sleep(POLL_S)
-            said = log.read_text(errors="replace").strip()[:500]
-            raise CommandError(
-                f"etcd cannot run on this member's disk; try another survivor, or restore a backup: {said}"
-            )
+            raise EtcdEnded(log.read_text(errors="replace").strip()[:500])
 
         try:
             await first_done(_scan(ledger, RECOVERY, RECOVERY + "\0"), until_it_ends())

@@ -38,7 +38,12 @@ class EtcdRevocations:
         self.retired = KeptSet(Path(config.dir, "retired-members"))
         self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
         self._has_waited, self.answered_at = False, -math.inf  # when the ledger last did
-        self._write(_read(config.revocation_list))
+        self._barred.update(_read(config.revocation_list) or ())
+
+    def write_list(self) -> None:
+        """etcd refuses everybody without it. A sound one is left alone, since the disk may be full."""
+        if _read(self._config.revocation_list) != self._barred:
+            self._write(self._barred)
 
     async def follow(self) -> None:
         """Ends once this member's own certificate is revoked. It keeps its connections, since each is a handshake."""
@@ -104,9 +109,9 @@ class EtcdRevocations:
         self._barred.update(serials)
 
 
-def _read(path: Path) -> set[str]:
+def _read(path: Path) -> set[str] | None:
     """A list that is lost or damaged is learnt again from the ledger."""
     try:
         return {f"{entry.serial_number:x}" for entry in x509.load_der_x509_crl(path.read_bytes())}
     except (FileNotFoundError, ValueError, x509.InvalidVersion):
-        return set()
+        return None

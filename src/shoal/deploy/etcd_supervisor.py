@@ -4,23 +4,34 @@ import asyncio
 import contextlib
 import logging
 import os
-import shutil
 import subprocess
 import time
 from pathlib import Path
 from typing import Literal, NoReturn
 
-from shoal.deploy.etcd_config import EtcdConfig, EtcdMember, corruption_check, etcd_argv, etcd_program
+from msgspec.structs import replace
+
+from shoal.deploy.etcd_config import (
+    EtcdConfig,
+    EtcdMember,
+    corruption_check,
+    etcd_argv,
+    etcd_program,
+    may_run_beside,
+    version_in,
+    version_of,
+)
+from shoal.deploy.etcd_disk import GIVEN_UP, discard, give_up, obstacle_to_etcd
 from shoal.deploy.etcd_history import keep_dropping_history
 from shoal.deploy.etcd_integrity import Integrity
 from shoal.deploy.etcd_last_copy import LastCopy
 from shoal.deploy.etcd_leadership import Leadership
 from shoal.deploy.etcd_peers import ANSWER_S, TROUBLE, Peers, reporting
-from shoal.deploy.etcd_recovery import ALONE_FILE, finish_replacing, follow_recovery, forget_recovery
+from shoal.deploy.etcd_recovery import ALONE_FILE, MEMBER, finish_replacing, follow_recovery, forget_recovery
 from shoal.deploy.etcd_revocations import EtcdRevocations
 from shoal.deploy.etcd_space import Space
 from shoal.ledger.etcd.restart import Report, Step, Waiting, all_blank, without_quorum
-from shoal.ledger.etcd.wal import Position, commit_through, log_position
+from shoal.ledger.etcd.wal import Position, commit_through, last_committed, log_position
 from shoal.ledger.recovery import LedgerRecovered, Recovery
 from shoal.node.locks import sole_use
 from shoal.runtime.children import Children, raise_open_file_limit
@@ -119,19 +130,40 @@ class Supervisor:
         self._peers.recovery, self._stalls = recovery, 0
 
     async def _keep_running(self) -> None:
-        failures, pause_s = 0, 0.0
+        failures, has_failed, pause_s = 0, False, 0.0
         while True:
             self._state = Waiting(await self._position(), failures, recovery=self._peers.recovery.number)
             async with reporting(self._config, lambda: self._state) as self._called:
+                if has_failed:
+                    await self._find_the_fault()
                 await asyncio.sleep(pause_s)  # long enough for the others to hear of a failure
+                await self._write_revocations()
                 while not (argv := await self._prepare()):
                     await asyncio.sleep(POLL_S)
             self._trust_disk = False
             self._has_served.clear()
             process, served = await first_value(self._run(argv), self._drop_history(), self._watch_leader())
-            failures = 0 if served else failures + (process.returncode >= 0)  # a signal says nothing of the disk
+            failures = 0 if served else self._state.failures
+            has_failed = not served and process.returncode >= 0  # a signal says nothing of the disk
             self._say(f"etcd stopped with status {process.returncode}")
             pause_s = RESTART_S
+
+    async def _find_the_fault(self) -> None:
+        """This only ever lowers the member's rank, so two that wait never both take themselves for the first."""
+        if obstacle := await obstacle_to_etcd(self._config):
+            self._state = replace(self._state, obstacle=obstacle)
+            self._say(f"waiting: {obstacle}")
+        else:
+            self._state = replace(self._state, failures=self._state.failures + 1)
+
+    async def _write_revocations(self) -> None:
+        while True:
+            try:
+                return self._revocations.write_list()
+            except OSError as error:
+                self._state = replace(self._state, obstacle=f"{self._config.dir} takes no writes: {error.strerror}")
+                self._say(f"waiting: {self._state.obstacle}")
+            await asyncio.sleep(RESTART_S)
 
     async def _position(self) -> Position | None:
         """A log that cannot be read may be the longest. So the member stays silent, unless the others do without it."""
@@ -150,6 +182,8 @@ class Supervisor:
         while process not in self._children.reap():
             if not served and await self._peers.has_quorum(self._config.me):
                 served, self._stalls = True, 0
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(discard, Path(self._config.dir), GIVEN_UP)
                 self._has_served.set()
                 self._say(f"serving at {self._config.me.client_url}")
             if not served and await self._has_stalled():
@@ -221,6 +255,9 @@ class Supervisor:
         if not self._state.saw_all_blank and (through := await self._member_with_quorum(reports)):
             return await self._join(through)
         if all_blank(reports):
+            if (aside := Path(self._config.dir, GIVEN_UP)).exists():
+                self._say(f"waiting: every disk is blank, but this member's last ledger is set aside in {aside}")
+                return None
             reports[self._config.name] = self._state = Waiting(self._state.position, saw_all_blank=True)
         step, reason = without_quorum(self._config.name, reports)
         if self._alone.exists() and not self._state.blank:
@@ -257,10 +294,16 @@ class Supervisor:
             if await self._may_run_elsewhere(through):
                 self._say("waiting: the others have not called this machine, so its address may lead to another")
                 return None
+            if reason := await self._mismatch_with(through):
+                await self._wait_because(reason)
+                return None
             await self._peers.commit_nothing(through)
             if await self._may_keep_disk(through):
                 self._say("starting: the others have a quorum and every write, so this member catches up on its disk")
                 return [*self._argv("existing"), corruption_check()]
+            if (self._state.obstacle or not self._state.blank) and (obstacle := await obstacle_to_etcd(self._config)):
+                await self._wait_because(obstacle)
+                return None
             self._say("starting: the others have a quorum, so this member joins them afresh, with an empty disk")
             await self._peers.remove(self._config.me, through)
             self._wipe()
@@ -268,6 +311,20 @@ class Supervisor:
         except TROUBLE as error:
             self._say(f"could not join through {through.name}: {str(error) or 'no answer in time'}")
             return None
+
+    async def _wait_because(self, reason: str) -> None:
+        self._say(f"waiting: {reason}")
+        await asyncio.sleep(RESTART_S)
+
+    async def _mismatch_with(self, through: EtcdMember) -> str:
+        """Why this member must not join that one, which has just answered a linearizable read. It is "" if it may."""
+        theirs, own = await self._peers.versions(through), await asyncio.to_thread(lambda: version_of(etcd_program()))
+        if not may_run_beside(own, version_in(theirs.cluster), version_in(theirs.server)):
+            return f"this machine's etcd cannot run beside {through.name}'s, which is {theirs.server}"
+        logged, reached = self._state.position or Position(0, 0), await self._peers.last_committed(through)
+        if logged.entry > reached and await asyncio.to_thread(last_committed, Path(self._config.dir)) > reached:
+            return "this member has writes that the others have lost; see 'The ledger' in docs/deploying.md"
+        return ""
 
     async def _may_run_elsewhere(self, through: EtcdMember) -> bool:
         """A listed member is the machine that the others reach at its address. Its own name may resolve to itself."""
@@ -285,12 +342,12 @@ class Supervisor:
         return any(each.name and self._config.me.peer_url in each.peer_urls for each in listed)
 
     def _wipe(self) -> None:
-        """The rename makes it all or nothing."""
+        """A disk that has anything on it is set aside, until this member has served again."""
+        if self._state.blank:
+            discard(Path(self._config.dir), MEMBER)
+        else:
+            give_up(Path(self._config.dir))
         self._state = Waiting(None, saw_all_blank=self._state.saw_all_blank)
-        member, discarded = Path(self._config.dir, "member"), Path(self._config.dir, "discarded")
-        shutil.rmtree(discarded, ignore_errors=True)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(member.rename(discarded))
 
     def _say(self, sentence: str) -> None:
         if sentence != self._said:

@@ -6,6 +6,8 @@ acknowledged write, and so erase it. It cannot tell an old disk by looking, so i
 - If the others have a quorum, it has them commit an entry without it. Every acknowledged write is then on a quorum of
   the others, so whatever this disk forgot is harmless, and the member catches up like one that lags. Only if the disk
   is blank, or etcd fails on it, does the member give up its identity and join as a new one.
+- A failure counts against a disk only if etcd runs on a blank one beside it. Otherwise the machine is at fault, and the
+  member keeps its disk and its rank. It also waits if its log has committed entries that a quorum lacks.
 - If they have none, it waits to hear from every member. Then the longest waiting log starts, one at a time, until
   just a quorum runs. That quorum holds the longest log of all, and an election needs every vote in it. With at most
   one bad disk, that log has every acknowledged write. The rest then join as above.
@@ -34,6 +36,7 @@ class Waiting(msgspec.Struct, frozen=True):
     failures: int = 0
     saw_all_blank: bool = False
     recovery: int = 0  # the number of the one that its ledger is from
+    obstacle: str = ""  # what stopped its last start, if its disk did not
 
     @property
     def blank(self) -> bool:
@@ -85,9 +88,10 @@ def without_quorum(name: str, reports: Mapping[str, Report]) -> tuple[Step, str]
         return Step.WAIT, "the other members have yet to see that every disk is blank"
     if len(reports) - len(waiting) >= quorum(len(reports)):
         return Step.WAIT, "enough members run to form a quorum, and this one will then join them"
-    ranks = [(-report.failures, report.position, other) for other, report in waiting.items() if report.position]
+    ranks = [(-it.failures, it.position, not it.obstacle, other) for other, it in waiting.items() if it.position]
     if not ranks:
         return Step.WAIT, "too few members have a disk to form a quorum"
     if (first := max(ranks)[-1]) != name:
-        return Step.WAIT, f"{first} starts first: no waiting member has a newer disk"
+        trouble = f", but {waiting[first].obstacle}" if waiting[first].obstacle else ""
+        return Step.WAIT, f"{first} starts first: no waiting member has a newer disk{trouble}"
     return Step.RESUME, "there is no quorum, and no waiting member has a newer disk"

@@ -55,6 +55,14 @@ def log_position(data_dir: Path) -> Position | None:
     return reached if segments else None
 
 
+def last_committed(data_dir: Path) -> int:
+    """The last entry that the log marks as committed. Raises OSError if it cannot tell."""
+    for segment in _segments(data_dir)[::-1]:
+        if states := [data for kind, data, *_ in _records(segment) if kind == STATE]:
+            return _fields(states[-1])[0].get(3, 0)
+    return 0
+
+
 def may_have(data_dir: Path, index: int) -> bool:
     """Whether the log has this entry or an earlier one. That of a member which joined later starts from a snapshot."""
     segments = (segment for segment in _segments(data_dir) if _index_in(segment) <= index)
