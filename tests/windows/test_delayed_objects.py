@@ -15,6 +15,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import or_none
 from shoal.windows.erasures import STEPS
 from shoal.windows.settings import Settings
+from shoal.windows.standing import Standings
 from shoal.windows.store.interface import Copy
 from shoal.windows.store.objects import Objects, Put
 from shoal.windows.store.repair import Repair
@@ -25,6 +26,7 @@ COPY = Copy("groups", 1, 39, "digest")
 def node_at(erasure_step):
     """Every call that it makes comes back to itself."""
     page = SimpleNamespace(erasure_step=erasure_step, closed=0, avoided=(), is_interim=lambda _: False)
+    page.standings = Standings()
     calendar, disk = SimpleNamespace(require=AsyncMock(), page=page, settings=Settings(lanes=1)), AsyncMock()
     objects = Objects("n0", calendar, SimpleNamespace(call=lambda _, call: objects.handlers[Put](call)), disk)
     return SimpleNamespace(calendar=calendar, page=page, disk=disk, objects=objects, put=objects.handlers[Put])

@@ -242,11 +242,13 @@ class FoldedRepair:
             return
         where = manifest.holders, manifest.lane
         if not self._disk.has(manifest.digest):
-            await self._disk.put(manifest.copy, await self._objects.fetch(manifest.digest, *where))
+            fetched = await self._objects.fetch(manifest.digest, *where)
+            with self._objects.reserve.sparing(len(fetched)):
+                await self._disk.put(manifest.copy, fetched)
         lacked = {copy.digest: copy for copy in await self._wanted(manifest) if not self._disk.has(copy.digest)}
         async with contextlib.aclosing(self._objects.fetch_many(list(lacked), *where)) as answers:
             async for blobs in answers:
-                with self._objects.writing(step):
+                with self._objects.writing(step), self._objects.reserve.sparing(sum(map(len, blobs.values()))):
                     await self._objects.packer.add([(lacked[digest], blob) for digest, blob in blobs.items()])
                 if loop.time() > until or self._disk.is_full() or self._calendar.page.erasure_step != step:
                     return

@@ -16,6 +16,7 @@ from shoal.windows.seal.contents import digest_of
 from shoal.windows.store.interface import Copy, Disk
 from shoal.windows.store.packing import Packer, sound_among
 from shoal.windows.store.packs import PACK
+from shoal.windows.store.reserve import DiskReserve
 
 LAST_COPY_WAIT_S = 0.5
 FETCH_PATIENCE_S = 0.5
@@ -64,6 +65,7 @@ class Objects:
         self._name, self._calendar, self._network, self._disk = name, calendar, network, disk
         self.slowness: Callable[[], float] = lambda: 1  # by which its waits for other nodes are stretched
         self.found_damage, self.packer = Signal(), Packer(disk)
+        self.reserve = DiskReserve(name, calendar, disk)
         self._letting_go, self._borrowed = list[set[str]](), ChainMap[str, bytes]()
         self._writes, self._written = list[int](), Signal()  # the erasure step of each that is under way
         self.handlers: Handlers = {
@@ -85,6 +87,7 @@ class Objects:
         is_ahead = any(copy.kind == "late" and copy.serial > call.closed for copy, _ in call.objects)
         if is_ahead and call.erasure_step < page.erasure_step:
             raise RetryLater("the parts were made before an erasure")
+        self.reserve.admit(call.objects)
         with self.writing(call.erasure_step):
             for first in range(0, len(call.objects), PUTS_AT_ONCE):
                 await together(self._disk.put(*each) for each in call.objects[first : first + PUTS_AT_ONCE])

@@ -24,6 +24,7 @@ from shoal.windows.store.changes import Changes, Slice
 from shoal.windows.store.holders import Change, OtherHolders, changing
 from shoal.windows.store.interface import Copy, Disk
 from shoal.windows.store.objects import Objects
+from shoal.windows.store.reserve import NoRoom
 
 HOLDS_AT_ONCE, SMALL_AT_ONCE = 8, 32
 
@@ -188,10 +189,10 @@ class Repair:
 
     async def _put(self, copy: Copy, blob: bytes, step: int) -> None:
         try:
-            with self._objects.writing(step):
+            with self._objects.writing(step), self._objects.reserve.sparing(len(blob)):
                 await self._disk.put(copy, blob)
-        except RetryLater:
-            self._is_out_of_room = self._disk.is_full()  # or each pass would fetch all that it lacks, only to drop it
+        except RetryLater as error:  # without room, each pass would fetch all that it lacks, only to drop it
+            self._is_out_of_room = isinstance(error, NoRoom) or self._disk.is_full()
             raise
 
     async def _list_as_holder(self, catalog: Catalog, item: Stored, copies: list[Copy], was_fetched: bool) -> bool:
