@@ -13,6 +13,7 @@ from shoal.backup.places import WITHDRAWN
 from shoal.backup.records import keep, surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
+from shoal.deploy.etcd_config import read_etcd_config
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
 from shoal.records.record import stable_hash
@@ -112,6 +113,9 @@ def test_certificates_that_were_issued_after_the_backup_are_revoked(tmp_path):
         shoal("backup", "--out", (folder := BackupFolder(tmp_path / "backup")).path, "--cluster", old.directory)
     first = restore("site")
     assert len(first) == 6 and first < restore("again")
+    for member in (members := list(tmp_path.glob("again/hosts/*/etcd.json"))):
+        assert first <= {*read_etcd_config(member).revoked}
+    assert len(members) == 3
     (added := tmp_path / "site" / "hosts" / "added").mkdir()
     Authority.load(tmp_path / "site").issue(added, "127.0.0.4")
     backup = replace(folder.read(), origin=(tmp_path / "site").as_uri())

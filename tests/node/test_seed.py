@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from shoal.erasure.keyring import Keyring
@@ -10,7 +11,9 @@ from shoal.ledger.key_file import KeyFile
 from shoal.ledger.mark import MarkedLedger
 from shoal.ledger.opening import open_ledger
 from shoal.node import seed
+from shoal.runtime.errors import CommandError
 from shoal.windows.calendar.stored import KEY, StoredPage
+from shoal.windows.restores import RESTORES, Restore
 
 
 @pytest.fixture
@@ -35,6 +38,19 @@ async def test_every_entry_is_planted_whatever_the_ledger_has_already(tmp_path, 
     planted = await EncryptedLedger(ledger, keyring).scan("", "~")
     assert {key: each.value for key, each in planted.items() if key != KEY_IN_USE} == entries
     assert not list(folder.iterdir())
+
+
+@pytest.mark.parametrize("number", [0, 1], ids=["the first node", "another"])
+@pytest.mark.parametrize("restores", [[], [Restore(5.0, 1.0)]], ids=["founded", "restored before"])
+async def test_a_seed_is_kept_and_refused_if_the_ledger_holds_another_cluster(tmp_path, ledger, restores, number):
+    await ledger.swap(KEY, 0, b"{}", {RESTORES: msgspec.json.encode(restores)})
+    for folder in (folders := [tmp_path / "seed0", tmp_path / "seed1"]):
+        folder.mkdir()
+    seed.write_ledger(folders, {KEY: b"{}", RESTORES: msgspec.json.encode([*restores, Restore(9.5, 8.0)])})
+    before = sorted(tmp_path.glob("seed*/*"))
+    with pytest.raises(CommandError, match="another cluster"):
+        await seed.plant(folders[number], ledger, None, KeyFile(tmp_path))
+    assert sorted(tmp_path.glob("seed*/*")) == before
 
 
 async def test_no_flipped_bit_in_a_nodes_mark_passes_for_an_old_ledger(tmp_path, ledger):

@@ -37,7 +37,7 @@ def refusing(context: ssl.SSLContext, serials: Container[str]) -> ssl.SSLContext
             if self._serial in serials:
                 raise ssl.SSLError(ssl.SSL_ERROR_SSL, "its certificate has been revoked")
 
-    context.sslobject_class = Checked
+    context.sslobject_class = type("Checked", (Checked, context.sslobject_class), {})  # with the checks that it has
     return context
 
 

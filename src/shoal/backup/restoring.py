@@ -67,11 +67,11 @@ def restore_on_hosts(
         is_same = list(hosts) == old_hosts(backup) and len(set(were)) == len(were)
         members, data = members or (were if is_same else []), data or old.data
     with drafting(directory) as draft:
-        authority = _authority(backup, draft)
-        etcd = write_cluster(draft, hosts, members, data or "data", backup.page.settings, backup.secrets, authority)
+        authority, settings, revoked = _authority(backup, draft), backup.page.settings, sorted(known.certificates)
+        etcd = write_cluster(draft, hosts, members, data or "data", settings, backup.secrets, authority, revoked)
         _write_renewed(latest, draft)
         note_origin(draft, directory)
-        list_revoked(draft, sorted(known.certificates))
+        list_revoked(draft, revoked)
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}
         _write_seeds(latest, folder, nodes, seeds)

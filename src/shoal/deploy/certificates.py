@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from shoal.node.config import Tls
+from shoal.node.tls import CLUSTER_PREFIX
 from shoal.runtime.errors import CommandError
 
 FILES = Tls(ca="ca.pem", cert="cert.pem", key="key.pem")
@@ -25,8 +26,11 @@ PEM = serialization.Encoding.PEM
 
 @dataclass(frozen=True)
 class Authority:
+    """A restored cluster keeps the old one's authority, so each certificate also names its `cluster`."""
+
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    cluster: str = ""
 
     @classmethod
     def create(cls) -> "Authority":
@@ -57,7 +61,7 @@ class Authority:
         key = ec.generate_private_key(ec.SECP256R1())
         uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         certificate = (
-            _draft(_name(host[:64]), self.certificate.subject, key, signs_others=False)
+            _draft(_name(host[:64], self.cluster), self.certificate.subject, key, signs_others=False)
             .add_extension(x509.SubjectAlternativeName([_address(host)]), critical=False)
             .add_extension(uses, critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False)
@@ -102,8 +106,9 @@ def _draft(
     )
 
 
-def _name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _name(common_name: str, cluster: str = "") -> x509.Name:
+    unit = [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, CLUSTER_PREFIX + cluster)] if cluster else []
+    return x509.Name([*unit, x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
 def _address(host: str) -> x509.GeneralName:

@@ -1,9 +1,10 @@
 """The operator's folder for a cluster on real machines: its secrets, and a folder to copy to each host."""
 
 import contextlib
+import dataclasses
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -32,10 +33,11 @@ ORIGIN_FILE = "origin.json"
 class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """All that a new host's folder is made from. `nodes` are today's, and `names_used` counts every one ever made.
 
-    An old file has `tokens` and `peer_token` in place of `first_tokens`.
+    `cluster` is its identity. An old file has none, and has `tokens` and `peer_token` in place of `first_tokens`.
     """
 
     format: Literal[1] = 1
+    cluster: str | UnsetType = UNSET
     data: str
     first_tokens: list[Token] = []
     tokens: dict[Role, str] | UnsetType = UNSET
@@ -80,10 +82,14 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         )
         _write_unsynced(_host_folder(directory, host, authority, FILES) / NODE_FILE, config)
 
-    def write_member(self, directory: Path, name: str, host: Host, authority: Authority) -> None:
+    def write_member(
+        self, directory: Path, name: str, host: Host, authority: Authority, revoked: Sequence[str] = ()
+    ) -> None:
         """A member has a certificate of its own, so that its host's node can lose the other."""
         data = f"{self.data}/{name}"
-        config = EtcdConfig(name=name, dir=data, listen=host.listen, tls=MEMBER_FILES, members=self.etcd)
+        config = EtcdConfig(
+            name=name, dir=data, listen=host.listen, tls=MEMBER_FILES, members=self.etcd, revoked=[*revoked] or UNSET
+        )
         _write_unsynced(_host_folder(directory, host, authority, MEMBER_FILES) / ETCD_FILE, config)
 
 
@@ -93,7 +99,7 @@ def editing(directory: Path) -> Iterator[tuple[Deployment, Authority]]:
     with (directory / FILES.ca).open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         deployment, authority = Deployment.read(directory), Authority.load(directory)
-        yield deployment, authority
+        yield deployment, dataclasses.replace(authority, cluster=deployment.cluster or "")
         note_origin(directory, directory)
         sync_tree(directory / HOSTS, "*", "*/*")
         deployment.write(directory)

@@ -12,6 +12,7 @@ from yarl import URL
 
 from shoal.deploy.certificates import located
 from shoal.node.config import Tls
+from shoal.node.tls import cluster_of
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 
@@ -32,7 +33,10 @@ class EtcdMember(msgspec.Struct, frozen=True):
 
 
 class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`listen` is the IP address to bind. Relative paths start at the file's folder."""
+    """`listen` is the IP address to bind. Relative paths start at the file's folder.
+
+    `revoked` has the serial numbers of the certificates that were revoked before the ledger was made.
+    """
 
     format: Literal[1] = 1
     name: str
@@ -41,6 +45,7 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     tls: Tls
     members: list[EtcdMember]
     quota_bytes: int = QUOTA_BYTES
+    revoked: list[str] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if [member.name for member in self.members].count(self.name) != 1:
@@ -133,6 +138,8 @@ def etcd_argv(
         "logger": "zap",
         "log-level": "error",
     }
+    if cluster := cluster_of(config.tls.cert):
+        flags["initial-cluster-token"] = cluster
     for side in ("", "peer-"):
         flags[f"{side}cert-file"] = config.tls.cert
         flags[f"{side}key-file"] = config.tls.key

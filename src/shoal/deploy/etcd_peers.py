@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import re
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -19,7 +20,7 @@ from shoal.ledger.etcd.checksums import without_checksum
 from shoal.ledger.etcd.gateway import HEADERS, RECOVERY_KEY
 from shoal.ledger.etcd.restart import Report, Waiting
 from shoal.ledger.recovery import LedgerRecovered, Recovery
-from shoal.node.tls import client_context, server_context
+from shoal.node.tls import Stranger, client_context, server_context
 from shoal.runtime.tasks import together
 
 T = TypeVar("T")
@@ -28,6 +29,8 @@ REPORT_PATH = "/shoal/1/waiting"
 ANSWER_S = 2.0
 TROUBLE = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 _SYNCS = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) ([-+.e\d]+)")
+
+log = logging.getLogger("shoal.etcd")
 
 
 class Listed(msgspec.Struct):
@@ -112,7 +115,7 @@ class Peers:
     """
 
     def __init__(self, config: EtcdConfig) -> None:
-        self._config, self.barred = config, set[str]()
+        self._config, self.barred, self._strangers = config, set[str](), set[str]()
         self.recovery = Recovery.kept_in(Path(config.dir))
         self.context = refusing(client_context(config.tls), self.barred)
         self.session = aiohttp.ClientSession(
@@ -201,7 +204,10 @@ class Peers:
                 if response.status == 404:  # etcd's own answer
                     return Waiting(None) if await self._runs_replaced_ledger(member) else "running"
                 report = msgspec.json.decode(await response.read(), type=Waiting)
-        except TROUBLE:
+        except TROUBLE as error:
+            if isinstance(error.__cause__, Stranger) and member.name not in self._strangers:
+                self._strangers.add(member.name)
+                log.warning("refusing the machine at %s: %s", member.peer_url, error.__cause__.strerror)
             return "silent"
         return report if report.blank or report.recovery >= self.recovery.number else Waiting(None)
 

@@ -1,9 +1,11 @@
 """Writes the folders of a new cluster on real machines."""
 
 import contextlib
+import dataclasses
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from secrets import token_hex
 from typing import NamedTuple
 
 from shoal.access.leaving_members import member_name
@@ -45,14 +47,20 @@ def write_cluster(
     settings: Settings,
     secrets: Mapping[Role, str],
     authority: Authority,
+    revoked: Sequence[str] = (),
 ) -> list[Placed]:
-    """`members` are the hosts of etcd; with none, three are chosen. `data` is where each host keeps its data."""
+    """`members` are the hosts of etcd; with none, three are chosen. `data` is where each host keeps its data.
+
+    The members refuse the `revoked` certificates from their first start, when the ledger is still blank.
+    """
     require_distinct(hosts)
     if not data or data.startswith("~"):
         raise CommandError("--data takes an absolute path, or one that starts at each host's folder")
     etcd = _place_etcd(members or _spread(hosts), hosts)
     nodes = [Member(f"n{index}", host.url(), host.zone) for index, host in enumerate(hosts)]
+    authority = dataclasses.replace(authority, cluster=token_hex(8))
     deployment = Deployment(
+        cluster=authority.cluster,
         data=data,
         first_tokens=first_tokens(secrets),
         settings=settings,
@@ -67,7 +75,7 @@ def write_cluster(
     for node, host in zip(nodes, hosts, strict=True):
         deployment.write_node(draft, node.name, host, authority)
     for member, host in etcd:
-        deployment.write_member(draft, member.name, host, authority)
+        deployment.write_member(draft, member.name, host, authority, revoked)
     return etcd
 
 

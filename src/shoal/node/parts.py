@@ -57,6 +57,7 @@ class Readiness:
     for_peers: Parts | None = None
     waiting_for: str = "the ledger"
     guard: Guard = field(default_factory=Guard)
+    cluster: str = ""  # the identity in its certificate
 
 
 READINESS = web.AppKey("readiness", Readiness)

@@ -36,7 +36,7 @@ from shoal.node.rpc.detours import go_betweens
 from shoal.node.rpc.dialler import Dialler
 from shoal.node.rpc.dispatcher import Dispatcher
 from shoal.node.rpc.links import Links
-from shoal.node.tls import client_context, serial_of, server_context
+from shoal.node.tls import client_context, cluster_of, serial_of, server_context
 from shoal.runtime.duties import Duties, supervised
 from shoal.runtime.processes.forker import Forker
 from shoal.runtime.processes.pool import Pool
@@ -70,6 +70,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker, peer_token: Callab
         calendar = Calendar(ledger, defers_erasures=True)
         stack.push_async_callback(ledger.close)
         readiness, connections = Readiness(guard=guard), Connections(server_context(config.tls) if config.tls else None)
+        readiness.cluster = cluster_of(config.tls.cert) if config.tls else ""
         fronts = Fronts(config.tls, connections)
         runner = runner_of(application(peer_token, readiness, connections.in_use, fronts.moving_senders))
         await runner.setup()

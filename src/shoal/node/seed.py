@@ -2,7 +2,8 @@
 
 Each node's folder has the objects that it is to hold, and the ledger's new key. So the key is never on one disk only.
 One node's also has the ledger's entries, which it writes with the calendar last. The others wait for the calendar, so
-none serves from half a ledger, or makes a new cluster.
+none serves from half a ledger, or makes a new cluster. Every folder also has the time of the restore, by which its node
+tells the restored ledger from any other.
 """
 
 import asyncio
@@ -19,11 +20,14 @@ from shoal.ledger.encrypted import KEY_IN_USE, PLAIN_HISTORY, KeyInUse, encrypte
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
 from shoal.migrations import seeds
+from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar.stored import KEY, StoredPage
+from shoal.windows.restores import RESTORES, LastRestore, restores_in
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
+RESTORED_AT_FILE = "restored-at"
 OBJECTS = "objects"
 POLL_S = 0.5
 
@@ -34,6 +38,8 @@ def write_ledger(folders: Sequence[Path], entries: dict[str, bytes]) -> None:
     key = LedgerKey.random()
     for folder in folders:
         KeyFile(folder).write({key.id: key})
+        if restores := restores_in(entries.get(RESTORES)):
+            (folder / RESTORED_AT_FILE).write_text(repr(restores[-1].at))
 
 
 def _read_entries(file: Path) -> dict[str, bytes]:
@@ -42,7 +48,8 @@ def _read_entries(file: Path) -> dict[str, bytes]:
 
 async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None:
     """Returns once the ledger is whole. It empties the folder as it goes, and can be stopped and run again."""
-    seeded = KeyFile(folder)
+    seeded, check = KeyFile(folder), partial(_refuse_other_cluster, folder, ledger)
+    await keep_trying(check, "read the ledger")
     await keep_trying(partial(_take_key, seeded, keys), "store the ledger's key")
     for path in sorted(folder.glob(f"{OBJECTS}/*")):
         kind, lane, serial, digest = path.name.split("-")
@@ -61,8 +68,19 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None
             await keep_trying(partial(seeds.give_a_key, seeded, keys), "store the ledger's key")
         stored = _encrypted(entries, next(iter(seeded.keys.values())), is_upgraded)
         await keep_trying(partial(_fill, stored, calendar, ledger), "restore the ledger")
-    for path in file, folder / seeds.OVERLAY_FILE, seeded.path:
+    await keep_trying(check, "read the ledger")
+    for path in file, folder / seeds.OVERLAY_FILE, seeded.path, folder / RESTORED_AT_FILE:
         path.unlink(missing_ok=True)
+
+
+async def _refuse_other_cluster(folder: Path, ledger: Ledger) -> None:
+    if not (note := folder / RESTORED_AT_FILE).exists() or await ledger.get(KEY) is None:
+        return
+    if repr((await LastRestore(ledger).read()).at) != note.read_text():
+        raise CommandError(
+            "the ledger holds another cluster, and not the restored one; stop the old hosts and the new ones, "
+            "empty the new ones' data folders, and copy their folders to them again"
+        )
 
 
 async def _take_key(seeded: KeyFile, keys: KeyFile) -> None:

@@ -55,7 +55,9 @@ def _credentials(request: web.Request) -> Shown | None:
         certificate = tunnel.certificate if isinstance(tunnel, Tunnelled) else request.get_extra_info("peercert")
         if not certificate:
             raise Refusal(403, "a node must show a certificate from the cluster's authority")
-        return Shown.of(certificate)
+        if (shown := Shown.of(certificate)).cluster != request.app[READINESS].cluster:
+            raise Refusal(403, "that certificate is of another cluster")
+        return shown
     if not (secret := bearer_of(request)) or not hmac.compare_digest(secret, request.app[PEER_TOKEN]()):
         raise Refusal(401, "a node must send the cluster's peer token", {"WWW-Authenticate": "Bearer"})
     return None

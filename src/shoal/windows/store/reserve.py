@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 from shoal.runtime.network import RetryLater
 from shoal.windows.calendar import Calendar
-from shoal.windows.placement import QUORUM
+from shoal.windows.placement import quorum
 from shoal.windows.seal.manifests import MANIFEST
 from shoal.windows.settings import Window
 from shoal.windows.store.interface import Copy, Disk
@@ -44,7 +44,8 @@ class DiskReserve:
         page = self._calendar.page
         if self._name not in page.standings.full or page.is_erasing or all(self._frees_room(it) for it, _ in objects):
             return
-        if len(set(self._calendar.urls).difference(page.unusable, self._calendar.roster.draining)) >= QUORUM:
+        nodes, passed_over = list(self._calendar.urls), {*page.unusable, *self._calendar.roster.draining}
+        if sum(name not in passed_over for name in nodes) >= quorum(nodes):
             self._require(sum(len(blob) for _, blob in objects))
 
     def _require(self, size: int) -> None:
