@@ -4,13 +4,14 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token, sha256_of
 from shoal.backup.catching_up import caught_up
 from shoal.backup.folder import BackupFolder
 from shoal.backup.places import WITHDRAWN
-from shoal.backup.records import keep, surviving
+from shoal.backup.records import keep, keep_in, surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
 from shoal.deploy.etcd_config import read_etcd_config
@@ -245,11 +246,12 @@ def test_a_damaged_record_is_never_believed_stops_no_other_and_goes_at_an_update
     assert "is damaged" in shoal("restore", stranded, "--dir", tmp_path / "new", status=1).stderr
 
 
-def test_commands_that_record_the_same_at_once_all_succeed(tmp_path, capsys):
+@pytest.mark.parametrize("record", [keep, lambda same, at: keep_in(at, same)], ids=["a cluster", "a backup"])
+def test_commands_that_record_the_same_at_once_all_succeed(tmp_path, capsys, record):
     revoked = [f"{number:064x}" for number in range(30)]
     with ThreadPoolExecutor(4) as writers:
         for each in revoked:
             same = Withdrawals(tokens={"a": "admin"}, revoked=frozenset([each]))
-            list(writers.map(keep, [same] * 4, [tmp_path] * 4))
+            list(writers.map(record, [same] * 4, [tmp_path] * 4))
     assert capsys.readouterr().err == ""
     assert len(list((tmp_path / WITHDRAWN).iterdir())) == len(revoked)

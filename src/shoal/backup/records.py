@@ -90,7 +90,7 @@ def keep(withdrawals: Withdrawals, directory: Path) -> None:
             withdrawals = _with_issued(withdrawals, directory).with_all(_kept_in(directory))
             for backup in set(_backups_of(directory)):
                 keep_in(backup / OBJECTS, withdrawals)
-        keep_in(directory, withdrawals)
+        _keep_in(directory, withdrawals)
 
 
 def follow_nodes(directory: Path, data: Path | None = None) -> NoReturn:
@@ -121,12 +121,17 @@ def _noted_in(files: Iterable[Path]) -> Iterator[Withdrawals]:
 
 
 def keep_in(folder: Path, withdrawals: Withdrawals) -> None:
-    with _or_say_so(folder):
-        keep_late_keys(folder, withdrawals.keys)
-        _seal_records(folder, withdrawals)
-        known = Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))
-        if new := withdrawals.as_stored(withdrawals.keys).with_all(()).beyond(known):
-            record_files.add(folder / WITHDRAWN, new.as_stored(withdrawals.keys))
+    """In a backup's objects or a new cluster's folder. Writers take turns, since they may be of several clusters."""
+    with _or_say_so(folder), record_files.in_turn(folder):
+        _keep_in(folder, withdrawals)
+
+
+def _keep_in(folder: Path, withdrawals: Withdrawals) -> None:
+    keep_late_keys(folder, withdrawals.keys)
+    _seal_records(folder, withdrawals)
+    known = Withdrawals(tokens=withdrawals.tokens).with_all(_kept_in(folder))
+    if new := withdrawals.as_stored(withdrawals.keys).with_all(()).beyond(known):
+        record_files.add(folder / WITHDRAWN, new.as_stored(withdrawals.keys))
 
 
 def _seal_records(folder: Path, own: Withdrawals) -> None:
@@ -139,7 +144,7 @@ def _seal_records(folder: Path, own: Withdrawals) -> None:
 
 def remember_backup(directory: Path, backup: Path) -> None:
     manifest.read_manifest(directory)  # a mistyped folder is not to be made
-    with _or_say_so(directory):
+    with _or_say_so(directory), record_files.in_turn(directory / WITHDRAWN):
         record_files.add(directory / WITHDRAWN / BACKUPS, backup.resolve().as_uri())
 
 
