@@ -1,11 +1,13 @@
 """A restored node's first start."""
 
+import shutil
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from shoal.erasure.keyring import Keyring
+from shoal.ledger.calls import MOST_BYTES
 from shoal.ledger.encrypted import KEY_IN_USE, EncryptedLedger
 from shoal.ledger.key_file import KeyFile
 from shoal.ledger.mark import MarkedLedger
@@ -38,6 +40,26 @@ async def test_every_entry_is_planted_whatever_the_ledger_has_already(tmp_path, 
     planted = await EncryptedLedger(ledger, keyring).scan("", "~")
     assert {key: each.value for key, each in planted.items() if key != KEY_IN_USE} == entries
     assert not list(folder.iterdir())
+
+
+async def test_another_node_reads_the_restored_ledger_although_the_first_has_lost_its_disk(
+    tmp_path, ledger, monkeypatch
+):
+    monkeypatch.setattr(StoredPage, "read", lambda _: SimpleNamespace(is_upgrading=False))
+    for folder in (folders := [tmp_path / name for name in ("seed0", "seed1", "n0", "n1")]):
+        folder.mkdir()
+    seed.write_ledger(folders[:2], {"erasure-key/1": b"opens the erasures", KEY: b"{}"})
+    await seed.plant(folders[0], ledger, None, KeyFile(folders[2]))
+    shutil.rmtree(folders[2])
+    await seed.plant(folders[1], ledger, None, KeyFile(folders[3]))
+    (keyring := Keyring(ledger, KeyFile(folders[3]))).join("n1", None, None)
+    assert (await ledger.get("erasure-key/1")).value != b"opens the erasures"
+    assert (await EncryptedLedger(ledger, keyring).get("erasure-key/1")).value == b"opens the erasures"
+
+
+def test_no_seed_is_written_that_no_ledger_would_take(tmp_path):
+    with pytest.raises(CommandError, match="verdict/large"):
+        seed.write_ledger([tmp_path], {"verdict/large": bytes(MOST_BYTES), KEY: b"{}"})
 
 
 @pytest.mark.parametrize("number", [0, 1], ids=["the first node", "another"])

@@ -51,7 +51,7 @@ def _lacks_decisions(backup: Backup, earlier: Backup) -> bool:
     """Analysts change their minds, so a difference is a loss only in a cluster that never had the earlier's state."""
     ours, theirs, digest = backup.restores, earlier.restores, earlier.decisions_digest
     had_it = (each.taken_at >= earlier.taken_at > 0 or each.decisions == digest for each in ours[len(theirs) :])
-    if ours[: len(theirs)] == theirs and all(had_it):
+    if [each.at for each in ours[: len(theirs)]] == [each.at for each in theirs] and all(had_it):
         return False
     return not earlier.decisions.items() <= backup.decisions.items()
 

@@ -16,9 +16,9 @@ from shoal.windows.calendar import Outage, Page, entries_of, roster_key
 from shoal.windows.calendar.absence_notes import AbsenceNotes
 from shoal.windows.calendar.openings import Openings, Span
 from shoal.windows.calendar.stretches import Stretches
-from shoal.windows.erasures import DUE, Erasure, number_at
+from shoal.windows.erasures import DUE, STEPS, Erasure, number_at
 from shoal.windows.placement import Placement, Roster
-from shoal.windows.restores import RESTORES, Restore
+from shoal.windows.restores import Restore, entries_for
 from shoal.windows.seal.manifests import MANIFESTS, ManifestList
 from shoal.windows.settings import Member
 from shoal.windows.standing import Standings
@@ -36,7 +36,10 @@ def placement_of(backup: Backup, nodes: Sequence[Member]) -> Placement:
 def restored_entries(
     backup: Backup, placement: Placement, erasures: Sequence[Erasure], wall: float
 ) -> dict[str, bytes]:
-    """`erasures` are from after the backup. The new cluster makes them before it shows anything."""
+    """`erasures` are from after the backup. The new cluster makes them before it shows anything.
+
+    So it does with one that was under way when the backup was taken.
+    """
     old, page = backup.snapshot.entries, _page(backup, placement)
     dropped = keys_that_are("dropped")
     entries = {key: value for key, value in old.items() if not key.startswith(dropped)}
@@ -56,17 +59,16 @@ def restored_entries(
             fields["has_verdicts"] = False
         entries[holding.key] = msgspec.json.encode(fields)
     entries |= {each.key: each.encoded for each in erasures}
-    if erasures:
-        entries[DUE] = b"%d" % erasures[-1].last_step
+    if erasures or page.is_erasing:
+        entries[DUE] = b"%d" % (erasures[-1].last_step if erasures else number_at(page.erasure_step) * STEPS)
     long = msgspec.json.decode(old.get(LONG_HEAD, b"{}"), type=LongHead)  # the old cluster may have begun them since
     restore = Restore(wall, backup.taken_at, _lacked_slots(backup), backup.decisions_digest, backup.page.closed_through)
-    earlier = (replace(each, sources=()) for each in backup.restores)
     return entries | {
         **entries_of(page),
         roster_key(0): msgspec.json.encode(placement.roster),
         HEAD: msgspec.json.encode(skipping(_head(backup), wall)),
         LONG_HEAD: msgspec.json.encode(skipping(long, wall, FIRST_LONG)),
-        RESTORES: msgspec.json.encode([*earlier, replace(restore, sources=backup.sources)]),
+        **entries_for([*backup.restores, replace(restore, sources=backup.sources)]),
     }
 
 

@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from shoal.ledger.calls import batches_of
-from shoal.ledger.cipher import LedgerKey
+from shoal.ledger.calls import MOST_BYTES, batches_of
+from shoal.ledger.cipher import LedgerKey, is_private
 from shoal.ledger.encrypted import KEY_IN_USE, PLAIN_HISTORY, KeyInUse, encrypted
 from shoal.ledger.interface import Ledger
 from shoal.ledger.key_file import KeyFile
@@ -23,7 +23,7 @@ from shoal.migrations import seeds
 from shoal.runtime.errors import CommandError
 from shoal.runtime.tasks import keep_trying
 from shoal.windows.calendar.stored import KEY, StoredPage
-from shoal.windows.restores import RESTORES, LastRestore, restores_in
+from shoal.windows.restores import RESTORES, restores_in
 from shoal.windows.store.interface import Copy, Disk
 
 ENTRIES_FILE = "ledger.zst"
@@ -34,8 +34,11 @@ POLL_S = 0.5
 
 def write_ledger(folders: Sequence[Path], entries: dict[str, bytes]) -> None:
     """The first of the folders gets the entries, and all get the key."""
+    sealing_bytes = len((key := LedgerKey.random()).encrypt(b"", 0))
+    for name, value in entries.items():
+        if len(name.encode()) + len(value) + is_private(name) * sealing_bytes > MOST_BYTES:
+            raise CommandError(f"this backup cannot be restored: no ledger takes the {len(value):,} bytes of {name}")
     (folders[0] / ENTRIES_FILE).write_bytes(zstandard.compress(msgspec.msgpack.encode(entries)))
-    key = LedgerKey.random()
     for folder in folders:
         KeyFile(folder).write({key.id: key})
         if restores := restores_in(entries.get(RESTORES)):
@@ -76,7 +79,8 @@ async def plant(folder: Path, ledger: Ledger, disk: Disk, keys: KeyFile) -> None
 async def _refuse_other_cluster(folder: Path, ledger: Ledger) -> None:
     if not (note := folder / RESTORED_AT_FILE).exists() or await ledger.get(KEY) is None:
         return
-    if repr((await LastRestore(ledger).read()).at) != note.read_text():
+    restores = restores_in(entry.value if (entry := await ledger.get(RESTORES)) else None)
+    if not restores or repr(restores[-1].at) != note.read_text():
         raise CommandError(
             "the ledger holds another cluster, and not the restored one; stop the old hosts and the new ones, "
             "empty the new ones' data folders, and copy their folders to them again"

@@ -24,7 +24,7 @@ KEYS = (
     Stock("roster/* past/*", "dropped", "names nobody", "when no retained slot needs it"),
     Stock("life/* roll* mark/* wrote/* history access/certificate/*", "dropped", "names nobody", "a few for a node"),
     Stock("access/leaving/*", "dropped", "names nobody", "once its node has left"),
-    Stock("recovery", "dropped", "names nobody", "bounded"),
+    Stock("recovery restored-sources/*", "dropped", "names nobody", "bounded"),
     Stock("heartbeat", "kept", "names nobody", "bounded"),
     Stock("seal/* manifests/* folded/*", "rewritten", "names nobody", "at the aliases' floor"),
     Stock("result/* range/* casualties/*", "rewritten", "names nobody", "with its version"),
