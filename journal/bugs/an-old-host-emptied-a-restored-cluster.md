@@ -9,8 +9,9 @@ any calendar for its own, and deleted the backup's entries. The new etcd also ha
 
 **Fix.** Each founding and restore on hosts has a random identity. It is in every host's certificate, so one check in
 `client_context` covers each call to a node, to etcd and between members, and a node checks it on each link that it
-takes. It is also etcd's cluster token. A host of an earlier release checks nothing, so the members' configuration has
-the revoked certificates too. A seeded node stops, and keeps its seed, unless the ledger's last restore is its own.
+takes. It is also etcd's cluster token. A host of an earlier release checks nothing, so the members' folders have
+the revoked certificates too. They were first put in `etcd.json`, but 0.6.0 refuses a field that it does not know, and it must
+be able to run a cluster that is restored at level 6. For the same reason such a cluster gets no identity. A seeded node stops, and keeps its seed, unless the ledger's last restore is its own.
 
 We tried to have etcd check the identity, with `--client-cert-allowed-hostname`. In 3.4.23 its JSON gateway then fails
 its own handshake, and answers every call with 503. An intermediate authority for each cluster would do, but the

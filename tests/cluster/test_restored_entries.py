@@ -1,12 +1,19 @@
 """The ledger that a restore makes from a backup."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
+from shoal.backup.catching_up import caught_up
 from shoal.backup.comparing import why_worse
 from shoal.backup.entries import placement_of, restored_entries
 from shoal.backup.folder import BackupFolder
+from shoal.backup.restoring import restore_on_hosts
+from shoal.backup.withdrawals import Withdrawals
+from shoal.deploy.hosts import parse_host
 from shoal.ledger.opening import open_ledger
+from shoal.node.tls import cluster_of
 from shoal.records.watermark import Watermark
 from shoal.windows.calendar import entries_of
 from shoal.windows.erasures import DUE, STEPS
@@ -60,3 +67,14 @@ def test_a_cluster_that_was_restored_twice_may_update_the_backup_that_it_came_fr
     earlier = with_entries(first, {RESTORES: entries_from(first)[RESTORES], "allowlist": b'{"entries": []}'})
     later = with_entries(earlier, {RESTORES: entries_from(earlier, START + 9)[RESTORES], "allowlist": b"{}"})
     assert why_worse(later, earlier, folder) is None
+
+
+@pytest.mark.parametrize("levels_back", [0, 1])
+def test_hosts_get_an_identity_unless_the_last_release_may_run_them(folder, tmp_path, levels_back):
+    backup = with_entries(
+        backup := folder.read(), entries_of(replace(backup.page, level=backup.page.level - levels_back))
+    )
+    latest = caught_up(backup, Withdrawals.in_ledger(backup.snapshot.entries))
+    restore_on_hosts(latest, folder, tmp_path, [parse_host(name) for name in "abc"], [], "")
+    has_identity = {bool(cluster_of(path)) for path in tmp_path.glob("hosts/*/*cert.pem")}
+    assert has_identity == {not levels_back} == {"cluster" in json.loads((tmp_path / "deployment.json").read_text())}

@@ -9,7 +9,7 @@ from yarl import URL
 
 from shoal.access.table import first_secrets
 from shoal.deploy.certificates import FILES, Authority, located
-from shoal.deploy.deployment import editing
+from shoal.deploy.deployment import bar_from_members, editing
 from shoal.deploy.etcd_config import read_etcd_config
 from shoal.deploy.etcd_peers import Peers
 from shoal.deploy.founding import write_cluster
@@ -21,7 +21,8 @@ from tests.support import site as sites
 
 def write(folder, hosts, authority, revoked=()):
     folder.mkdir()
-    write_cluster(folder, hosts, hosts[:1], "data", Settings(lanes=1), first_secrets(), authority, revoked)
+    write_cluster(folder, hosts, hosts[:1], "data", Settings(lanes=1), first_secrets(), authority.for_new_cluster())
+    bar_from_members(folder, revoked)
     return [folder / "hosts" / host.folder for host in hosts]
 
 

@@ -14,6 +14,7 @@ from shoal.backup.places import WITHDRAWN
 from shoal.backup.records import keep, keep_in, surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
+from shoal.deploy.deployment import Deployment
 from shoal.deploy.etcd_config import read_etcd_config
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
@@ -115,8 +116,9 @@ def test_certificates_that_were_issued_after_the_backup_are_revoked(tmp_path):
     first = restore("site")
     assert len(first) == 6 and first < restore("again")
     for member in (members := list(tmp_path.glob("again/hosts/*/etcd.json"))):
-        assert first <= {*read_etcd_config(member).revoked}
+        assert first <= {*read_etcd_config(member).revoked_at_first}
     assert len(members) == 3
+    assert Deployment.read(tmp_path / "site").cluster != Deployment.read(tmp_path / "again").cluster
     (added := tmp_path / "site" / "hosts" / "added").mkdir()
     Authority.load(tmp_path / "site").issue(added, "127.0.0.4")
     backup = replace(folder.read(), origin=(tmp_path / "site").as_uri())

@@ -18,7 +18,7 @@ from shoal.backup.withdrawals import Withdrawals
 from shoal.client.manifest import write_private
 from shoal.deploy.certificates import AUTHORITY_KEY, FILES, Authority
 from shoal.deploy.clients import list_revoked
-from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, note_origin
+from shoal.deploy.deployment import DEPLOYMENT_FILE, HOSTS, NODE_FILE, Deployment, bar_from_members, note_origin
 from shoal.deploy.founding import Placed, drafting, write_cluster
 from shoal.deploy.hosts import Host
 from shoal.deploy.local.cluster import make
@@ -67,11 +67,14 @@ def restore_on_hosts(
         is_same = list(hosts) == old_hosts(backup) and len(set(were)) == len(were)
         members, data = members or (were if is_same else []), data or old.data
     with drafting(directory) as draft:
-        authority, settings, revoked = _authority(backup, draft), backup.page.settings, sorted(known.certificates)
-        etcd = write_cluster(draft, hosts, members, data or "data", settings, backup.secrets, authority, revoked)
+        authority = _authority(backup, draft)
+        if not backup.page.is_upgrading:  # or the last release may run the cluster, and issue its certificates
+            authority = authority.for_new_cluster()
+        etcd = write_cluster(draft, hosts, members, data or "data", backup.page.settings, backup.secrets, authority)
         _write_renewed(latest, draft)
         note_origin(draft, directory)
-        list_revoked(draft, revoked)
+        list_revoked(draft, sorted(known.certificates))
+        bar_from_members(draft, sorted(known.certificates))
         nodes = Deployment.read(draft).nodes
         seeds = {node.name: (draft / HOSTS / host_of(node).folder / NODE_FILE, SEED) for node in nodes}
         _write_seeds(latest, folder, nodes, seeds)

@@ -3,7 +3,7 @@
 import ipaddress
 import os
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -48,6 +48,9 @@ class Authority:
         if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
             raise CommandError(f"{folder / AUTHORITY_KEY} is not the key of {FILES.ca}")
         return cls(certificate, key)
+
+    def for_new_cluster(self) -> "Authority":
+        return replace(self, cluster=secrets.token_hex(8))
 
     def save(self, folder: Path) -> None:
         self.publish(folder)

@@ -16,7 +16,7 @@ from shoal.client.manifest import DEPLOYMENT_FILE as DEPLOYMENT_FILE
 from shoal.client.manifest import ListedNode, write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_nodes
-from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
+from shoal.deploy.etcd_config import REVOKED_FILE, EtcdConfig, EtcdMember
 from shoal.deploy.hosts import NODE_PORT, Host
 from shoal.node.config import NodeConfig, Tls
 from shoal.runtime.configs import read_config
@@ -82,14 +82,10 @@ class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         )
         _write_unsynced(_host_folder(directory, host, authority, FILES) / NODE_FILE, config)
 
-    def write_member(
-        self, directory: Path, name: str, host: Host, authority: Authority, revoked: Sequence[str] = ()
-    ) -> None:
+    def write_member(self, directory: Path, name: str, host: Host, authority: Authority) -> None:
         """A member has a certificate of its own, so that its host's node can lose the other."""
         data = f"{self.data}/{name}"
-        config = EtcdConfig(
-            name=name, dir=data, listen=host.listen, tls=MEMBER_FILES, members=self.etcd, revoked=[*revoked] or UNSET
-        )
+        config = EtcdConfig(name=name, dir=data, listen=host.listen, tls=MEMBER_FILES, members=self.etcd)
         _write_unsynced(_host_folder(directory, host, authority, MEMBER_FILES) / ETCD_FILE, config)
 
 
@@ -113,6 +109,12 @@ def note_origin(draft: Path, directory: Path) -> None:
             _write_unsynced(file, directory.resolve().as_uri())
 
 
+def bar_from_members(draft: Path, serials: Sequence[str]) -> None:
+    """They then refuse these certificates from their first start, when the ledger is still blank."""
+    for etcd_file in draft.glob(f"{HOSTS}/*/{ETCD_FILE}"):
+        _write_unsynced(etcd_file.with_name(REVOKED_FILE), serials)
+
+
 def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) -> Path:
     """Made, with that certificate, if it is not there yet."""
     folder = directory / HOSTS / host.folder
@@ -122,7 +124,7 @@ def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) 
     return folder
 
 
-def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig | str) -> None:
+def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig | Sequence[str]) -> None:
     """A thousand hosts' syncs would take most of the time in turn, so they are made together afterwards."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(msgspec.json.format(msgspec.json.encode(config), indent=1) + b"\n")

@@ -17,6 +17,7 @@ from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 
 CHECKOUT_TOOLS = Path(__file__).parents[3] / ".tools"  # where scripts/get-etcd puts it
+REVOKED_FILE = "etcd-revoked.json"  # beside the certificate of a restored cluster's member
 HISTORY = "5m"
 QUOTA_BYTES = 8 << 30
 """The most that etcd recommends. Two days of seals from 1,000 lanes take about a twentieth of it."""
@@ -33,10 +34,7 @@ class EtcdMember(msgspec.Struct, frozen=True):
 
 
 class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`listen` is the IP address to bind. Relative paths start at the file's folder.
-
-    `revoked` has the serial numbers of the certificates that were revoked before the ledger was made.
-    """
+    """`listen` is the IP address to bind. Relative paths start at the file's folder."""
 
     format: Literal[1] = 1
     name: str
@@ -45,7 +43,6 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     tls: Tls
     members: list[EtcdMember]
     quota_bytes: int = QUOTA_BYTES
-    revoked: list[str] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if [member.name for member in self.members].count(self.name) != 1:
@@ -58,6 +55,12 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def revocation_list(self) -> Path:
         return Path(self.dir, "revoked.crl")
+
+    @property
+    def revoked_at_first(self) -> list[str]:
+        """The serial numbers of the certificates that were revoked before the ledger was made."""
+        file = Path(self.tls.cert).with_name(REVOKED_FILE)
+        return read_config(file, list[str], "a list of revoked certificates") if file.exists() else []
 
     @property
     def others(self) -> list[EtcdMember]:

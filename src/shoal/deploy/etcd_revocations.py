@@ -38,7 +38,7 @@ class EtcdRevocations:
         self.retired = KeptSet(Path(config.dir, "retired-members"))
         self._serial, self._restart_at = serial_of(config.tls.cert), math.inf
         self._has_waited, self.answered_at = False, -math.inf  # when the ledger last did
-        self._barred.update(_read(config.revocation_list) or (), config.revoked or ())
+        self._barred.update(_read(config.revocation_list) or (), config.revoked_at_first)
 
     def write_list(self) -> None:
         """etcd refuses everybody without it. A sound one is left alone, since the disk may be full."""

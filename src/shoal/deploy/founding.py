@@ -1,12 +1,12 @@
 """Writes the folders of a new cluster on real machines."""
 
 import contextlib
-import dataclasses
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from secrets import token_hex
 from typing import NamedTuple
+
+from msgspec import UNSET
 
 from shoal.access.leaving_members import member_name
 from shoal.access.table import Role, first_secrets, first_tokens
@@ -34,7 +34,8 @@ def found(
     directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str, settings: Settings
 ) -> list[Placed]:
     with drafting(directory) as draft:
-        etcd = write_cluster(draft, hosts, members, data, settings, first_secrets(), Authority.create())
+        authority = Authority.create().for_new_cluster()
+        etcd = write_cluster(draft, hosts, members, data, settings, first_secrets(), authority)
         note_origin(draft, directory)
         return etcd
 
@@ -47,20 +48,15 @@ def write_cluster(
     settings: Settings,
     secrets: Mapping[Role, str],
     authority: Authority,
-    revoked: Sequence[str] = (),
 ) -> list[Placed]:
-    """`members` are the hosts of etcd; with none, three are chosen. `data` is where each host keeps its data.
-
-    The members refuse the `revoked` certificates from their first start, when the ledger is still blank.
-    """
+    """`members` are the hosts of etcd; with none, three are chosen. `data` is where each host keeps its data."""
     require_distinct(hosts)
     if not data or data.startswith("~"):
         raise CommandError("--data takes an absolute path, or one that starts at each host's folder")
     etcd = _place_etcd(members or _spread(hosts), hosts)
     nodes = [Member(f"n{index}", host.url(), host.zone) for index, host in enumerate(hosts)]
-    authority = dataclasses.replace(authority, cluster=token_hex(8))
     deployment = Deployment(
-        cluster=authority.cluster,
+        cluster=authority.cluster or UNSET,
         data=data,
         first_tokens=first_tokens(secrets),
         settings=settings,
@@ -75,7 +71,7 @@ def write_cluster(
     for node, host in zip(nodes, hosts, strict=True):
         deployment.write_node(draft, node.name, host, authority)
     for member, host in etcd:
-        deployment.write_member(draft, member.name, host, authority, revoked)
+        deployment.write_member(draft, member.name, host, authority)
     return etcd
 
 
