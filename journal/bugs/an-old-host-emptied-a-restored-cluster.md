@@ -23,3 +23,6 @@ keeps the identity and has its own number, and receipts and spools carry none.
 
 **Test.** `tests/cluster/test_strangers.py`, and `test_a_seed_is_kept_and_refused_if_the_ledger_holds_another_cluster` in
 `tests/node/test_seed.py`.
+
+The finder's script reads the restored cluster with the old admin's token, which a restore now replaces if it cannot read
+the old ledger. It was therefore run with `--keep-tokens` added to its restore, and passed. Nobody else has checked that change.
