@@ -4,15 +4,18 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from shoal.access.table import MOST_REVOKED_TOKENS, TABLE, AccessTable, Token, sha256_of
 from shoal.backup.catching_up import caught_up
 from shoal.backup.folder import BackupFolder
 from shoal.backup.places import WITHDRAWN
-from shoal.backup.records import keep, surviving
+from shoal.backup.records import keep, keep_in, surviving
 from shoal.backup.withdrawals import Withdrawals
 from shoal.deploy.certificates import Authority
+from shoal.deploy.deployment import Deployment
+from shoal.deploy.etcd_config import read_etcd_config
 from shoal.deploy.local import cluster as local
 from shoal.deploy.revoking import issued_in
 from shoal.records.record import stable_hash
@@ -112,6 +115,10 @@ def test_certificates_that_were_issued_after_the_backup_are_revoked(tmp_path):
         shoal("backup", "--out", (folder := BackupFolder(tmp_path / "backup")).path, "--cluster", old.directory)
     first = restore("site")
     assert len(first) == 6 and first < restore("again")
+    for member in (members := list(tmp_path.glob("again/hosts/*/etcd.json"))):
+        assert first <= {*read_etcd_config(member).revoked_at_first}
+    assert len(members) == 3
+    assert Deployment.read(tmp_path / "site").cluster != Deployment.read(tmp_path / "again").cluster
     (added := tmp_path / "site" / "hosts" / "added").mkdir()
     Authority.load(tmp_path / "site").issue(added, "127.0.0.4")
     backup = replace(folder.read(), origin=(tmp_path / "site").as_uri())
@@ -241,11 +248,12 @@ def test_a_damaged_record_is_never_believed_stops_no_other_and_goes_at_an_update
     assert "is damaged" in shoal("restore", stranded, "--dir", tmp_path / "new", status=1).stderr
 
 
-def test_commands_that_record_the_same_at_once_all_succeed(tmp_path, capsys):
+@pytest.mark.parametrize("record", [keep, lambda same, at: keep_in(at, same)], ids=["a cluster", "a backup"])
+def test_commands_that_record_the_same_at_once_all_succeed(tmp_path, capsys, record):
     revoked = [f"{number:064x}" for number in range(30)]
     with ThreadPoolExecutor(4) as writers:
         for each in revoked:
             same = Withdrawals(tokens={"a": "admin"}, revoked=frozenset([each]))
-            list(writers.map(keep, [same] * 4, [tmp_path] * 4))
+            list(writers.map(record, [same] * 4, [tmp_path] * 4))
     assert capsys.readouterr().err == ""
     assert len(list((tmp_path / WITHDRAWN).iterdir())) == len(revoked)

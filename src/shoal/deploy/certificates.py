@@ -3,7 +3,7 @@
 import ipaddress
 import os
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from shoal.node.config import Tls
+from shoal.node.tls import CLUSTER_PREFIX
 from shoal.runtime.errors import CommandError
 
 FILES = Tls(ca="ca.pem", cert="cert.pem", key="key.pem")
@@ -25,8 +26,11 @@ PEM = serialization.Encoding.PEM
 
 @dataclass(frozen=True)
 class Authority:
+    """A restored cluster keeps the old one's authority, so each certificate also names its `cluster`."""
+
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    cluster: str = ""
 
     @classmethod
     def create(cls) -> "Authority":
@@ -45,6 +49,9 @@ class Authority:
             raise CommandError(f"{folder / AUTHORITY_KEY} is not the key of {FILES.ca}")
         return cls(certificate, key)
 
+    def for_new_cluster(self) -> "Authority":
+        return replace(self, cluster=secrets.token_hex(8))
+
     def save(self, folder: Path) -> None:
         self.publish(folder)
         _write_key(folder / AUTHORITY_KEY, self.key)
@@ -57,7 +64,7 @@ class Authority:
         key = ec.generate_private_key(ec.SECP256R1())
         uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         certificate = (
-            _draft(_name(host[:64]), self.certificate.subject, key, signs_others=False)
+            _draft(_name(host[:64], self.cluster), self.certificate.subject, key, signs_others=False)
             .add_extension(x509.SubjectAlternativeName([_address(host)]), critical=False)
             .add_extension(uses, critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False)
@@ -102,8 +109,9 @@ def _draft(
     )
 
 
-def _name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _name(common_name: str, cluster: str = "") -> x509.Name:
+    unit = [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, CLUSTER_PREFIX + cluster)] if cluster else []
+    return x509.Name([*unit, x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
 def _address(host: str) -> x509.GeneralName:

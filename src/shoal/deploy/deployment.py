@@ -1,9 +1,10 @@
 """The operator's folder for a cluster on real machines: its secrets, and a folder to copy to each host."""
 
 import contextlib
+import dataclasses
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -15,7 +16,7 @@ from shoal.client.manifest import DEPLOYMENT_FILE as DEPLOYMENT_FILE
 from shoal.client.manifest import ListedNode, write_private
 from shoal.deploy.certificates import FILES, MEMBER_FILES, Authority
 from shoal.deploy.clients import list_nodes
-from shoal.deploy.etcd_config import EtcdConfig, EtcdMember
+from shoal.deploy.etcd_config import REVOKED_FILE, EtcdConfig, EtcdMember
 from shoal.deploy.hosts import NODE_PORT, Host
 from shoal.node.config import NodeConfig, Tls
 from shoal.runtime.configs import read_config
@@ -32,10 +33,11 @@ ORIGIN_FILE = "origin.json"
 class Deployment(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """All that a new host's folder is made from. `nodes` are today's, and `names_used` counts every one ever made.
 
-    An old file has `tokens` and `peer_token` in place of `first_tokens`.
+    `cluster` is its identity. An old file has none, and has `tokens` and `peer_token` in place of `first_tokens`.
     """
 
     format: Literal[1] = 1
+    cluster: str | UnsetType = UNSET
     data: str
     first_tokens: list[Token] = []
     tokens: dict[Role, str] | UnsetType = UNSET
@@ -93,7 +95,7 @@ def editing(directory: Path) -> Iterator[tuple[Deployment, Authority]]:
     with (directory / FILES.ca).open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         deployment, authority = Deployment.read(directory), Authority.load(directory)
-        yield deployment, authority
+        yield deployment, dataclasses.replace(authority, cluster=deployment.cluster or "")
         note_origin(directory, directory)
         sync_tree(directory / HOSTS, "*", "*/*")
         deployment.write(directory)
@@ -107,6 +109,12 @@ def note_origin(draft: Path, directory: Path) -> None:
             _write_unsynced(file, directory.resolve().as_uri())
 
 
+def bar_from_members(draft: Path, serials: Sequence[str]) -> None:
+    """They then refuse these certificates from their first start, when the ledger is still blank."""
+    for etcd_file in draft.glob(f"{HOSTS}/*/{ETCD_FILE}"):
+        _write_unsynced(etcd_file.with_name(REVOKED_FILE), serials)
+
+
 def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) -> Path:
     """Made, with that certificate, if it is not there yet."""
     folder = directory / HOSTS / host.folder
@@ -116,7 +124,7 @@ def _host_folder(directory: Path, host: Host, authority: Authority, files: Tls) 
     return folder
 
 
-def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig | str) -> None:
+def _write_unsynced(path: Path, config: NodeConfig | EtcdConfig | Sequence[str]) -> None:
     """A thousand hosts' syncs would take most of the time in turn, so they are made together afterwards."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(msgspec.json.format(msgspec.json.encode(config), indent=1) + b"\n")

@@ -12,10 +12,12 @@ from yarl import URL
 
 from shoal.deploy.certificates import located
 from shoal.node.config import Tls
+from shoal.node.tls import cluster_of
 from shoal.runtime.configs import read_config
 from shoal.runtime.errors import CommandError
 
 CHECKOUT_TOOLS = Path(__file__).parents[3] / ".tools"  # where scripts/get-etcd puts it
+REVOKED_FILE = "etcd-revoked.json"  # beside the certificate of a restored cluster's member
 HISTORY = "5m"
 QUOTA_BYTES = 8 << 30
 """The most that etcd recommends. Two days of seals from 1,000 lanes take about a twentieth of it."""
@@ -55,6 +57,12 @@ class EtcdConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return Path(self.dir, "revoked.crl")
 
     @property
+    def revoked_at_first(self) -> list[str]:
+        """The serial numbers of the certificates that were revoked before the ledger was made."""
+        file = Path(self.tls.cert).with_name(REVOKED_FILE)
+        return read_config(file, list[str], "a list of revoked certificates") if file.exists() else []
+
+    @property
     def others(self) -> list[EtcdMember]:
         return [member for member in self.members if member.name != self.name]
 
@@ -70,14 +78,27 @@ def etcd_program() -> str:
     program = shutil.which("etcd") or shutil.which("etcd", path=CHECKOUT_TOOLS)
     if program is None:
         raise CommandError(f"there is no etcd on PATH; {advice}")
-    said = subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout
-    if version := re.search(r"(\d+)\.(\d+)\.(\d+)", said):
-        numbers = tuple(map(int, version.groups()))
+    if numbers := version_of(program):
+        version = ".".join(map(str, numbers))
         if numbers < OLDEST_ETCD:
-            raise CommandError(f"{program} is etcd {version[0]}, which fails on large answers; {advice}")
+            raise CommandError(f"{program} is etcd {version}, which fails on large answers; {advice}")
         if UNSAFE_ETCD[0] <= numbers < UNSAFE_ETCD[1]:
-            raise CommandError(f"{program} is etcd {version[0]}, which its makers call unsafe for production; {advice}")
+            raise CommandError(f"{program} is etcd {version}, which its makers call unsafe for production; {advice}")
     return program
+
+
+def version_of(program: str) -> tuple[int, ...]:
+    return version_in(subprocess.run([program, "--version"], stdout=subprocess.PIPE, text=True).stdout)
+
+
+def version_in(text: str) -> tuple[int, ...]:
+    """Empty if the text names none."""
+    return tuple(map(int, found.groups())) if (found := re.search(r"(\d+)\.(\d+)\.(\d+)", text)) else ()
+
+
+def may_run_beside(own: tuple[int, ...], cluster: tuple[int, ...], other: tuple[int, ...]) -> bool:
+    """etcd refuses a cluster of a later minor version, and one that skips a minor version crashes the other members."""
+    return not (own and other) or cluster[:2] <= own[:2] <= (other[0], other[1] + 1)
 
 
 def _usage() -> bytes:
@@ -120,6 +141,8 @@ def etcd_argv(
         "logger": "zap",
         "log-level": "error",
     }
+    if cluster := cluster_of(config.tls.cert):
+        flags["initial-cluster-token"] = cluster
     for side in ("", "peer-"):
         flags[f"{side}cert-file"] = config.tls.cert
         flags[f"{side}key-file"] = config.tls.key

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import re
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -19,7 +20,7 @@ from shoal.ledger.etcd.checksums import without_checksum
 from shoal.ledger.etcd.gateway import HEADERS, RECOVERY_KEY
 from shoal.ledger.etcd.restart import Report, Waiting
 from shoal.ledger.recovery import LedgerRecovered, Recovery
-from shoal.node.tls import client_context, server_context
+from shoal.node.tls import Stranger, client_context, server_context
 from shoal.runtime.tasks import together
 
 T = TypeVar("T")
@@ -28,6 +29,8 @@ REPORT_PATH = "/shoal/1/waiting"
 ANSWER_S = 2.0
 TROUBLE = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 _SYNCS = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) ([-+.e\d]+)")
+
+log = logging.getLogger("shoal.etcd")
 
 
 class Listed(msgspec.Struct):
@@ -48,6 +51,17 @@ class _Value(msgspec.Struct):
 
 class _Values(msgspec.Struct):
     kvs: list[_Value] = []
+
+
+class _Status(msgspec.Struct, rename="camel"):
+    raft_index: str
+
+
+class Versions(msgspec.Struct):
+    """Of one member's etcd, and the oldest that its cluster takes."""
+
+    server: str = msgspec.field(name="etcdserver")
+    cluster: str = msgspec.field(name="etcdcluster")
 
 
 class LogSyncs(NamedTuple):
@@ -101,7 +115,7 @@ class Peers:
     """
 
     def __init__(self, config: EtcdConfig) -> None:
-        self._config, self.barred = config, set[str]()
+        self._config, self.barred, self._strangers = config, set[str](), set[str]()
         self.recovery = Recovery.kept_in(Path(config.dir))
         self.context = refusing(client_context(config.tls), self.barred)
         self.session = aiohttp.ClientSession(
@@ -149,6 +163,15 @@ class Peers:
         """Logs an entry that changes no key. The quorum that takes it then holds every earlier write."""
         await self.call(through, "kv/deleterange", {"key": b"/"}, Listing)
 
+    async def last_committed(self, member: EtcdMember) -> int:
+        """As far as that member knows."""
+        return int((await self.call(member, "maintenance/status", {}, _Status)).raft_index)
+
+    async def versions(self, member: EtcdMember) -> Versions:
+        async with self.session.get(f"{member.peer_url}/version") as response:
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=Versions)
+
     async def members(self, through: EtcdMember) -> list[Listed]:
         return (await self.call(through, "cluster/member/list", {}, Listing)).members
 
@@ -181,7 +204,10 @@ class Peers:
                 if response.status == 404:  # etcd's own answer
                     return Waiting(None) if await self._runs_replaced_ledger(member) else "running"
                 report = msgspec.json.decode(await response.read(), type=Waiting)
-        except TROUBLE:
+        except TROUBLE as error:
+            if isinstance(error.__cause__, Stranger) and member.name not in self._strangers:
+                self._strangers.add(member.name)
+                log.warning("refusing the machine at %s: %s", member.peer_url, error.__cause__.strerror)
             return "silent"
         return report if report.blank or report.recovery >= self.recovery.number else Waiting(None)
 

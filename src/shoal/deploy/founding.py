@@ -6,6 +6,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from shoal.access.leaving_members import member_name
 from shoal.access.table import Role, first_secrets, first_tokens
 from shoal.deploy.certificates import Authority
@@ -32,7 +34,8 @@ def found(
     directory: Path, hosts: Sequence[Host], members: Sequence[Host], data: str, settings: Settings
 ) -> list[Placed]:
     with drafting(directory) as draft:
-        etcd = write_cluster(draft, hosts, members, data, settings, first_secrets(), Authority.create())
+        authority = Authority.create().for_new_cluster()
+        etcd = write_cluster(draft, hosts, members, data, settings, first_secrets(), authority)
         note_origin(draft, directory)
         return etcd
 
@@ -53,6 +56,7 @@ def write_cluster(
     etcd = _place_etcd(members or _spread(hosts), hosts)
     nodes = [Member(f"n{index}", host.url(), host.zone) for index, host in enumerate(hosts)]
     deployment = Deployment(
+        cluster=authority.cluster or UNSET,
         data=data,
         first_tokens=first_tokens(secrets),
         settings=settings,
