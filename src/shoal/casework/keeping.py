@@ -26,6 +26,7 @@ from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
 from shoal.casework.verdicts.answers import ChangedVerdicts
 from shoal.casework.verdicts.deciding import ChangeAsked, Deciding, Found
+from shoal.casework.verdicts.speaking import with_speaking_times
 from shoal.casework.verdicts.store import VerdictStore
 from shoal.detector.findings import Group
 from shoal.refresh.archive.versions import Archive
@@ -281,6 +282,8 @@ class Keeping:
         basis = Basis.of(result, group)
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)
+        if await self._verdicts.is_imported():  # first, since nothing is done again once the case is there
+            await self._verdicts.write(partial(with_speaking_times, case), ended)
         ids = (await self._archive.restored.read()).ids_of(group.id)
         await self._store.add(case, ended, ids, basis)
 

@@ -60,11 +60,13 @@ class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One person. The first label is from the verdict's range, and the rest have their names in others.
 
     `ids` are those under which their ruled messages were sent. A verdict of an earlier release has none.
+    They sent one of those messages at `spoke_at`, which tells them from another holder of their name.
     """
 
     labels: tuple[Label, ...]
     is_excepted: bool = False
     ids: tuple[str, ...] = ()
+    spoke_at: float = 0.0
 
     @property
     def name(self) -> str:
@@ -166,10 +168,11 @@ class Lineup:
             return {first.name} if first.name in self.labels else set()  # as for nearly everybody in a flood
         labels = {founding_name(each.name): each for each in person.by_age if each.end <= self.end}.values()
         taken = dict(each for label in person.by_age for each in label.taken)
-        return {name for each in labels or [person.by_age[0].only(())] if (name := self._named(each, taken))}
+        names = (self._named(each, taken, person.spoke_at) for each in labels or [person.by_age[0].only(())])
+        return set(filter(None, names))
 
-    def _named(self, label: Label, taken: Mapping[str, float]) -> str | None:
-        name = self._people.name_now(label.name, label.end, NameNote(label.since, label.other_names), taken)
+    def _named(self, label: Label, taken: Mapping[str, float], spoke_at: float) -> str | None:
+        name = self._people.name_now(label.name, label.end, NameNote(label.since, label.other_names), taken, spoke_at)
         if name in self.labels:
             return name
         # A late alias has told whose the messages were that this same range had under the label.

@@ -147,7 +147,7 @@ class Book:
                 first = namings[0].label
                 labels = first, *_other_labels(person, namings[0])
                 ids = tuple(ids_in(namings)) if any(each.sent_as for each in namings) else ()
-                shown = ShownPerson(labels, person.number not in verdict.cover, ids)
+                shown = ShownPerson(labels, person.number not in verdict.cover, ids, person.spoke_at)
                 people.append((namings[0].number, shown.shown_at(end) if person.number in verdict.shown else shown))
         people.sort(key=lambda each: each[0])
         return [person for _, person in people]
@@ -158,7 +158,7 @@ class Book:
         names = (name for label in lineup.labels.values() for name in (label.name, *label.other_names))
         for person in map(self.people.__getitem__, self.people.near(names)):
             if person.labels:
-                known = ShownPerson(tuple(person.every_label))
+                known = person.as_shown
                 for name in lineup.names_of(known.shown_at(lineup.end) if person.number in shown else known):
                     numbers[name].append(person.number)
         return dict(numbers)

@@ -6,7 +6,7 @@ import msgspec
 
 from shoal.casework.case import CaseFile, KeptCase
 from shoal.casework.evidence_answer import Said
-from shoal.casework.member_list import Lineup, ShownPerson
+from shoal.casework.member_list import Lineup
 from shoal.casework.verdicts.answers import PersonStanding
 
 if TYPE_CHECKING:
@@ -35,7 +35,7 @@ class PersonEvidence(msgspec.Struct):
 
 def own_part(case: CaseFile, person: "NamedPerson") -> list[OwnCase]:
     (group,), found = case.report.groups, list[OwnCase]()
-    for member in sorted(Lineup.in_result(case.report, group).names_of(ShownPerson(tuple(person.every_label)))):
+    for member in sorted(Lineup.in_result(case.report, group).names_of(person.as_shown)):
         messages = None if case.messages is None else [each for each in case.messages if each.user == member]
         found.append(OwnCase(KeptCase.of(case), member, list(group.reasons), messages, not case.messages_omitted))
     return found

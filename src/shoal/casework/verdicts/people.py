@@ -36,6 +36,12 @@ class NamedPerson(msgspec.Struct, frozen=True, array_like=True, gc=False):
     labels: tuple[Label, ...] = ()
     """What ranges have called them, oldest first. These outlast the aliases."""
     namings: tuple[Naming, ...] = ()
+    spoke_at: float = 0.0
+    """When they sent a ruled message, or 0 until a case has shown that."""
+
+    @property
+    def as_shown(self) -> ShownPerson:
+        return ShownPerson(tuple(self.every_label), spoke_at=self.spoke_at)
 
     @property
     def names(self) -> set[str]:
@@ -67,7 +73,7 @@ class NamedPerson(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if any(erased.is_member(each.name, each.end) for each in self.every_label):
             return NamedPerson(self.number)
         namings = tuple(replace(each, label=each.label.without(erased)) for each in self.namings)
-        return NamedPerson(self.number, tuple(each.without(erased) for each in self.labels), namings)
+        return replace(self, labels=tuple(each.without(erased) for each in self.labels), namings=namings)
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(NamedPerson).decode

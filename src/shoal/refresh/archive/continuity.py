@@ -61,17 +61,20 @@ class Continuity:
         taken = (self._since[each] for each in holders if each in self._since)
         return [note.since, *taken, *(until + SHOWN_S for each in holders if (until := held_until(each)))]
 
-    def name_now(self, name: str, end: int, note: NameNote, taken: Mapping[str, float] | None = None) -> str:
+    def name_now(
+        self, name: str, end: int, note: NameNote, taken: Mapping[str, float] | None = None, spoke_at: float = 0.0
+    ) -> str:
         """What the result calls the person who was shown under this name in the range that ended then.
 
         `taken` has the last freeing of each other name before it became theirs, if those are known. Whoever has had
-        such a name since a later freeing is then a stranger.
+        such a name since a later freeing is then a stranger. If the person `spoke_at` a time when the name was theirs,
+        they are whoever had it then, since that range may not have known of a rename before its end.
         """
         if held_until(name) and name in self._members:
             return name
         if self._end <= note.since < end:
             return f"{name} (later)"  # nobody in this range had the name yet, and no result shows this one
-        if member := self._holder(name, end):
+        if member := self._holder(name, spoke_at + SHOWN_S if note.since < spoke_at < end else end):
             return member
         for other in note.names:  # the alias that tied it to the shown name has expired
             freed = math.inf if taken is None else taken.get(other, 0.0) + SAME_EVENT_S
@@ -82,7 +85,7 @@ class Continuity:
         absent = former_holder(name, self._since[name])
         return f"{name} (earlier)" if absent in self._members else absent  # a holder in between has that label
 
-    def _holder(self, name: str, end: int) -> str | None:
+    def _holder(self, name: str, end: float) -> str | None:
         founding, until = founding_name(name), held_until(name)
         for member in dict.fromkeys((*self._holders.get(founding, ()), *{founding} & self._members)):
             has_it_again = not until or member != founding or self._end <= until + SHOWN_S or member in self._since
