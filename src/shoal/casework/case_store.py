@@ -43,7 +43,6 @@ T = TypeVar("T")
 CASES, COUNTER = "case/", "cases"
 KIND, MEMBER_LIST_KIND = "case", "members"
 SEGMENT = "the log of decisions"  # in place of a group and of a list's id
-MOST_FOR_A_GROUP = 20
 UNFINISHED_S = 120  # a pointer that has had no holder for this long was left by a node that failed
 REREAD_S = 30.0
 
@@ -172,7 +171,7 @@ class CaseStore:
         """Unless the last case of the same result has all that this one has. Returns once two nodes have synced it.
 
         Of the nodes that add one case at once, the last to finish sees every copy, and leaves only the first.
-        The group's oldest cases make way, but for its first. `ids` are all those that the group has had.
+        `ids` are all those that the group has had.
         """
         before = await self._oldest_first(ids, basis)
         if before and (last := await or_none(self.read(before[-1]))) and not case.adds_to(last):
@@ -184,8 +183,6 @@ class CaseStore:
         ):
             if not (await self.read(later)).adds_to(await self.read(sooner)):
                 await self.forget_one(later)
-        own = await self._oldest_first([case.group])
-        await together(map(self.forget_one, own[1 : 1 - MOST_FOR_A_GROUP]))
 
     async def add_member_list(self, member_list: MemberList, summary: KeptCase, ended: int) -> None:
         """Returns once two nodes have synced it."""
@@ -204,8 +201,8 @@ class CaseStore:
     async def forget_segment(self, number: int) -> None:
         await together(map(self.forget_one, await self.numbered([number])))
 
-    async def _oldest_first(self, ids: Collection[str], basis: Basis | None = None) -> list[CasePointer]:
-        alike = (each for each, kept in await self.listed(ids) if not basis or kept.is_of(basis))
+    async def _oldest_first(self, ids: Collection[str], basis: Basis) -> list[CasePointer]:
+        alike = (each for each, kept in await self.listed(ids) if kept.is_of(basis))
         return sorted(alike, key=lambda each: each.number)
 
     async def _store(

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.casework.case import CaseFile, KeptCase, Origin
-from shoal.casework.case_store import MOST_FOR_A_GROUP, CaseStore
+from shoal.casework.case_store import CaseStore
 from shoal.casework.decisions import Conflict, NewVerdict, Ruling, Verdicts
 from shoal.casework.evidence_answer import Said
 from shoal.casework.filters import Filter
@@ -22,6 +22,7 @@ from shoal.casework.history import History
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.made.answers import is_made
 from shoal.casework.made.groups import MadeGroups
+from shoal.casework.making_way import NEWEST_KEPT, make_way
 from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
 from shoal.casework.verdicts.answers import ChangedVerdicts
@@ -53,6 +54,10 @@ log = logging.getLogger(__name__)
 def _basis_from(result: Result, group: Group, messages: Sequence[Said]) -> Basis:
     keywords = Conduct(group, messages, is_long=True).keywords if result.long else group.keywords
     return Basis.of(result, replace(group, keywords=keywords)).with_links_in((it.user, it.text) for it in messages)
+
+
+def _versions_in(verdicts: Verdicts) -> set[int | None]:
+    return {each.basis.version for each in verdicts.rulings if each.basis}
 
 
 class Keeping:
@@ -150,16 +155,17 @@ class Keeping:
         ids = (await self._archive.restored.read()).ids_of(id) if id else None
         return [case for _, case in await self._store.listed(ids)]
 
-    async def read(self, id: str, is_wanted: Callable[[KeptCase], bool]) -> CaseFile | None:
-        """The group's newest kept case that is wanted, with the verdicts as they are now."""
+    async def read(self, id: str, is_wanted: Callable[[KeptCase], bool], member: str | None = None) -> CaseFile | None:
+        """The group's newest kept case that is wanted and has any `member`, with the verdicts as they are now."""
         ids = (await self._archive.restored.read()).ids_of(id)
         for pointer, kept in await self._store.listed(ids):
             if is_wanted(kept):
                 case, ((verdicts,), lists) = await asyncio.gather(
                     self._store.read(pointer), self._verdicts.with_member_lists([kept.group])
                 )
-                case = case.as_kept(verdicts)
-                return replace(case, report=await asyncio.to_thread(with_covers, case.report, lists))
+                if member is None or member in case.report.groups[0].members:
+                    case = case.as_kept(verdicts)
+                    return replace(case, report=await asyncio.to_thread(with_covers, case.report, lists))
         return None
 
     async def forget(self, id: str) -> None:
@@ -224,8 +230,8 @@ class Keeping:
             return True
         own = [each for each in kept if each.is_of_range(basis)]
         if not any(each.is_of(basis) and each.kept_at >= ruling.at for each in own):
-            is_full = len(kept) >= MOST_FOR_A_GROUP  # so another case would cost the group one that it has
-            has_made_way = is_full and ruling.at <= sorted(each.kept_at for each in kept)[1]
+            is_full = len(kept) > NEWEST_KEPT  # so another case may cost the group one that it has
+            has_made_way = is_full and ruling.at <= sorted(each.kept_at for each in kept)[-NEWEST_KEPT]
             if has_made_way or ((own or is_full) and not self._is_retained(basis)):
                 return True
             if found := await self._seen_in(basis, id):
@@ -286,6 +292,7 @@ class Keeping:
             await self._verdicts.write(partial(with_speaking_times, case), ended)
         ids = (await self._archive.restored.read()).ids_of(group.id)
         await self._store.add(case, ended, ids, basis)
+        await or_none(make_way(self._store, group.id, _versions_in(case.verdicts)))
 
     async def keep_instead(self, id: str, version: int, earlier: Mapping[int, Set[str]]) -> None:
         """Keeps the group's case in a version. Those of some earlier ones were kept for these people, and may go."""
@@ -294,7 +301,7 @@ class Keeping:
             return
         if all(each.version != version for each in await self.listed(id)):
             await self._keep_case(*found, ended)
-        ruled_on = {each.basis.version for each in (await self._verdicts.verdicts_on(id)).rulings if each.basis}
+        ruled_on = _versions_in(await self._verdicts.verdicts_on(id))
         kept, lacked = (
             {each.version: pointer for pointer, each in await self._store.listed(ids) if each.messages},
             set[str](),

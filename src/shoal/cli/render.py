@@ -129,6 +129,8 @@ def outage_lines(outages: Iterable[Outage]) -> Iterator[str]:
 def headline(result: Result) -> str:
     if result.made:
         return harmless(f"{moment(result.start)} to {moment(result.end)}. {made_line(result.made)}")
+    if result.groups and not result.messages and not result.coverage.window_count:  # as a group's row has it
+        return f"{moment(result.start)} to {moment(result.end)}: {counted(len(result.groups), 'group')}"
     version = "" if result.version is None else f"{'Long result' if result.long else 'Version'} {result.version}, "
     return (
         f"{version}{moment(result.start)} to {moment(result.end)}: {counted(len(result.groups), 'group')} "

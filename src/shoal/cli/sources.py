@@ -8,6 +8,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
+from shoal.casework.case import KeptCase
 from shoal.casework.filters import Filter, Order, Standing, Status
 from shoal.casework.versions import Matches
 from shoal.cli import options
@@ -72,6 +73,16 @@ async def look_up(cluster: Cluster, asked: Params) -> Matches:
             people=None if page.people is None else found.people,
         )
     return found
+
+
+async def cases_of(cluster: Cluster, group: str) -> list[KeptCase]:
+    """The newest range first. Unlike a look-up, this needs only the ledger."""
+    return [each for each in await cluster.get("/v1/cases", list[KeptCase]) if each.group == group]
+
+
+def of_case(case: KeptCase) -> Params:
+    source: Params = {"version": case.version} if case.version else {"from": case.start, "to": case.end}
+    return {"group": case.group, "kept": "true", "room": list(case.rooms), **source}
 
 
 async def last_version_with(cluster: Cluster, group: str) -> int | None:

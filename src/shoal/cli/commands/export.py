@@ -8,12 +8,12 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.casework.case import CaseFile
+from shoal.casework.case import CaseFile, KeptCase
 from shoal.cli import options, sources
 from shoal.cli.render import print_json
 from shoal.client.cluster import Cluster, Refused
 from shoal.runtime.errors import CommandError
-from shoal.runtime.terminal import moment, note
+from shoal.runtime.terminal import counted, moment, note
 
 FORMATS = ("json", "csv", "graphml")
 
@@ -40,7 +40,7 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         body = sources.ask(arguments.cluster, "GET", "/v1/people/evidence", person)
     if arguments.case:
-        _remark_on(msgspec.json.decode(body, type=CaseFile))
+        _remark_on(msgspec.json.decode(body, type=CaseFile), arguments.cluster)
     if arguments.out:
         arguments.out.write_bytes(body)
     elif kind == "json":
@@ -65,8 +65,15 @@ async def _read(arguments: argparse.Namespace, kind: str) -> bytes:
         return await cluster.request("GET", path, params={**asked, "version": version})
 
 
-def _remark_on(case: CaseFile) -> None:
+async def _cases_of(group: str, directory: Path) -> list[KeptCase]:
+    async with Cluster.open(directory) as cluster:
+        return await sources.cases_of(cluster, group)
+
+
+def _remark_on(case: CaseFile, cluster: Path) -> None:
     if case.is_kept:
         note(f"this is the case that was kept at {moment(case.made_at)}, of the range to {moment(case.origin.end)}")
+        if (others := len(asyncio.run(_cases_of(case.group, cluster))) - 1) > 0:
+            note(f"the group has {counted(others, 'other case')}; see `shoal lookup --group {case.group}`")
     if case.messages is None:
         note("warning: the messages have expired, so the case has none; a verdict keeps those of the range it is on")

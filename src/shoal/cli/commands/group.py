@@ -42,13 +42,20 @@ async def _read(arguments: argparse.Namespace) -> tuple[Report, Evidence | str]:
             arguments.version = report.version  # a newer one may be published meanwhile
         asked = sources.parameters(arguments, group=arguments.group, member=arguments.member)
         try:
-            return report, await cluster.get("/v1/evidence", Evidence, asked) if report.groups else ""
+            evidence = await cluster.get("/v1/evidence", Evidence, asked) if report.groups else None
         except Refused as refusal:
             if refusal.status == HTTPStatus.FORBIDDEN:
                 return report, f"The group's messages are not shown: {refusal.reason}."
             if refusal.status != HTTPStatus.GONE:
                 raise
-            return report, "The group's messages are no longer retained."
+            cases = [each for each in await sources.cases_of(cluster, arguments.group) if each.messages]
+            hint = f" `--kept` shows those that were kept of the range to {moment(cases[0].end)}." if cases else ""
+            return report, f"The group's messages are no longer retained.{hint}"
+        if evidence and arguments.kept and evidence.end != report.end:  # only an earlier case has the member
+            cases = await sources.cases_of(cluster, arguments.group)
+            if case := next((it for it in cases if (it.version, it.end) == (evidence.version, evidence.end)), None):
+                report = await cluster.get("/v1/report", Report, sources.of_case(case))
+        return report, evidence or ""
 
 
 async def _report(cluster: Cluster, arguments: argparse.Namespace) -> Report:

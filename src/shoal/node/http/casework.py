@@ -56,8 +56,8 @@ class ResultAsked(Filter, kw_only=True):
     """A filter, and a version or a query of a range and maybe some rooms. With neither, the latest version.
 
     With `long`, that is the newest long result.
-    With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest.
-    With `last_seen` too, one that has changed since its verdict, and is in no version, is read as its row has it.
+    With `kept`, one group is read from a case that was kept with its verdict: that of this source, or else its newest
+    that has messages. With `last_seen` too, one that is in no version is read as its row has it.
     """
 
     version: Number | None = None
@@ -187,10 +187,18 @@ def _with_messages(request: web.Request, report: Report) -> Report:
 
 
 async def _kept(request: web.Request, source: ResultAsked, id: str) -> CaseFile | None:
-    """Any case with the messages of the same range stands in for one that lacks them, as that of a reissue may."""
+    """Any case with the messages of the same range stands in for one that lacks them, as that of a reissue may.
+
+    Unless the call names a source or the group's row, so does the newest of any range that has the member asked about.
+    """
     keeping = parts_of(request).casework.keeping
     if is_made(id):
         return await keeping.read(id, lambda each: each.messages is not None)
+    if not (source.is_named or source.last_seen):
+        typed = source.member if isinstance(source, EvidenceAsked) else None
+        member = parts_of(request).casework.settings.as_shown(typed) if typed else None
+        if case := await keeping.read(id, lambda each: each.messages is not None, member):
+            return case
     if (case := await keeping.read(id, source.holds)) and case.messages is not None:
         return case
     found: Found | None = (case.report, case.report.groups[0]) if case else None
