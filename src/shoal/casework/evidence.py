@@ -225,11 +225,16 @@ class EvidenceTally:
         return rows[np.sort(np.unique(self.table.user[rows], return_index=True)[1])]
 
     def sampled(self, member: str | None) -> Rows:
-        """One member's most telling rows, or else those of the weakest and then of as many members as possible."""
+        """One member's most telling rows, or else those of the weakest and then of as many members as possible.
+
+        Each of the group's links is in one, since its members may have another script with more words.
+        """
         rows = self._telling
         if member is None:
             for firsts in (self.one_each(), self.weakest):
                 rows = np.concatenate([firsts, rows[~np.isin(rows, firsts)]])
         else:
             rows = rows[is_of(self.table, {member})[rows]]
-        return rows[:MOST_SAMPLES]
+        holds = self.holds[rows][:, is_address(word_of(_hashes(self.group)))]
+        with_links = np.isin(np.arange(len(rows)), holds.argmax(axis=0) if len(rows) else ())
+        return rows[np.sort(np.argsort(~with_links, kind="stable")[:MOST_SAMPLES])]

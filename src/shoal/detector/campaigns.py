@@ -1,5 +1,6 @@
 """The search for coordinated groups: screen, propose, confirm and judge."""
 
+from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from shoal.detector.confirm.marks import with_marks_only
 from shoal.detector.confirm.match import MatchedMessages, Matcher
 from shoal.detector.confirm.raids import LinePosts, Lines, Raid
 from shoal.detector.confirm.rounds import NO_RIDER, Cleared, Rider, matched, verdicts_of
+from shoal.detector.confirm.scripts import with_further_scripts
 from shoal.detector.confirm.signature import Signature, Signatures
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Found, Verdict
@@ -46,6 +48,8 @@ class Judged(NamedTuple):
     """Those that the candidates were last matched by."""
     raids: list[Raid]
     """The further candidates that those are the lines of."""
+    further_scripts: Sequence[Verdict] = ()
+    """The verdicts on the signatures that are no groups of their own. They are not among the others."""
 
 
 class Candidates(NamedTuple):
@@ -161,12 +165,13 @@ class LastMatching(NamedTuple):
     fit: float
 
     def judged(self, team: Team) -> Judged:
-        candidates, verdicts, matches = self.candidates, list[Verdict](), self.posts.marked
+        candidates, verdicts, further, matches = self.candidates, list[Verdict](), list[Verdict](), self.posts.marked
         if len(self.signatures.key):
             with team.phase("confirm", "evidence"):
                 matches, signatures = candidates.cleared(self.posts, self.signatures, team)
-                verdicts = verdicts_of(candidates, matches, signatures, team)
-        return Judged(verdicts, matches, self.fit, candidates.added, candidates.final, candidates.raids or [])
+                for one in verdicts_of(candidates, matches, signatures, team):
+                    (further if signatures.is_further[one.candidate] else verdicts).append(one)
+        return Judged(verdicts, matches, self.fit, candidates.added, candidates.final, candidates.raids or [], further)
 
 
 def last_matching(index: Index, model: Judge, team: Team, screened: Screened | None = None) -> LastMatching:
@@ -208,11 +213,12 @@ def campaigns(index: Index, judged: Judged, threshold: float, team: Team, left_o
 
     accepted = accepted_among(verdicts, threshold)
     chosen = [found(parts, list(map(acts_of, parts))) for parts in campaigns_of(accepted)]
+    scripts = [*accepted, *(one for one in judged.further_scripts if one.probability >= threshold)]
     sizes = np.array([one.verdict.size for one in chosen], np.int64)
     sizes += sizes * left_out // max(sizes.sum(), 1)
     with team.phase("describe", "evidence"):
         wholes = [(one, acts_of(one)) for one in displaced(accepted, chosen)]
-        groups = covered(index, chosen, sizes, wholes, matches, team)
+        groups = covered(index, with_further_scripts(index, chosen, scripts, acts_of), sizes, wholes, matches, team)
     doubted = (one for one in verdicts if one.probability < threshold and not one.is_raid)
     rejected = distinct_groups(
         sorted(doubted, key=_nearness, reverse=True), before=[part for group in groups for part in group.parts]

@@ -308,9 +308,16 @@ def _by_playbook(groups: Sequence[Verdict]) -> Iterator[list[int]]:
                 yield [place[other], at]
 
 
+def _strongest(part: Verdict, most: int) -> Array:
+    """So many of its words, in order, and with the links that it pushes."""
+    if len(part.words) <= most:
+        return part.words
+    return np.asarray(part.words[np.sort(np.argsort(~part.is_pushed, kind="stable")[:most])])
+
+
 def found(parts: Sequence[Verdict], acts: Sequence[Array]) -> Found:
     """Given each part's acts on this seat. The first part speaks for the whole."""
-    words = np.concatenate([part.words[: max(SHOWN_WORDS // len(parts), 1)] for part in parts])
+    words = np.concatenate([_strongest(part, max(SHOWN_WORDS // len(parts), 1)) for part in parts])
     rooms = np.concatenate([part.rooms for part in parts])
     whole = parts[0]._replace(
         words=np.array(list(dict.fromkeys(words.tolist()))[:SHOWN_WORDS], np.uint64),

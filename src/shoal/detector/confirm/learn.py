@@ -30,6 +30,7 @@ from shoal.detector.confirm.profile import (
 )
 from shoal.detector.confirm.signature import ANY_TALK, Marks, Signature, no_leaning
 from shoal.detector.confirm.split import parts_of
+from shoal.detector.confirm.tally import Words
 from shoal.detector.everyday import is_everyday, is_plain
 from shoal.detector.index.tokens import is_address
 
@@ -78,6 +79,7 @@ USES_AN_ACT, FEW_USES = 10, 300
 FEWEST_PLAIN = 3
 """So many plain words of a script are no accident together."""
 FEW_ROOMS, MOST_LINES = 8, 32
+MOST_FURTHER_LINKS, MOST_FURTHER_WORDS = 4, 20
 LOST_FRINGE, LOST_SIZE = 3, 30
 """A candidate of this size, with this many near misses for each member, has no edge."""
 
@@ -88,7 +90,8 @@ def signatures_of(profile: Profile, rounds_left: int) -> list[Signature]:
         (part, fewest) for part in parts for fewest in _fewest_acts(part) if fewest > 1 or not _is_subject(part)
     ]
     if not rounds_left:
-        return [_signature(part.sceptical(), fewest, last=True) for part, fewest in readings]
+        last = [_signature(part.sceptical(), fewest, last=True) for part, fewest in readings]
+        return last + (_further_scripts(profile) if last else [])
     signatures = [_signature(part, fewest, with_leads=True) for part, fewest in readings]
     signatures += [_signature(part, fewest) for part, fewest in readings if _is_side_flood(part)]
     return signatures + (_widened(parts[0]) if len(parts) == 1 else []) + (_lines(profile) if parts else [])
@@ -321,6 +324,28 @@ def _lines(profile: Profile) -> list[Signature]:
     ]
 
 
+def _further_scripts(profile: Profile) -> list[Signature]:
+    """Everyone who posts a link, or a few of the words, that are the members' own but are not in most of their acts.
+
+    The last signature would drop those messages for not resembling the rest, however many there are.
+    """
+    leads, sums = profile.tally.leads, profile.tally.sums
+    scale, usual = profile.size / sums.sampled_members, profile.words[profile.inside > 0.5]
+    is_ours = (leads.members * scale >= FEWEST_MEMBERS) & (leads.messages * scale >= ALIKE * leads.uses)
+    at = np.flatnonzero(is_ours & (leads.members >= FEWEST_SAYERS) & ~is_in(leads.word, usual))
+    at = at[np.argsort(-leads.messages[at], kind="stable")]
+    links = at[is_address(leads.word[at]) & ~is_everyday(leads.word[at])][:MOST_FURTHER_LINKS]
+    is_script = np.count_nonzero(profile.inside > 0.5) >= FEWEST_PLAIN
+    words = at[~is_in(leads.word[at], usual if is_script else profile.words)][:MOST_FURTHER_WORDS]
+
+    def everybody_with(some: Array, fewest: int) -> Signature:
+        signature = _everybody_with(leads.word[some], round(scale * leads.members[some].max()), profile, leads)
+        return signature._replace(key=key_of(signature.key, fewest), fewest_words=fewest, is_further=True)
+
+    scripts = [everybody_with(np.sort(words), FEWEST_PLAIN)] if len(words) >= FEWEST_PLAIN else []
+    return scripts + [everybody_with(link, 1) for link in links[:, None]]
+
+
 def _is_burst_of_lines(profile: Profile) -> bool:
     """Whether accounts that say little else post little but its words, in one stretch of under half the range."""
     (first, last), sums = profile.span, profile.tally.sums
@@ -328,9 +353,9 @@ def _is_burst_of_lines(profile: Profile) -> bool:
     return is_one_stretch and sums.reticent >= MOST * sums.members and profile.own_words >= MOST * profile.length
 
 
-def _everybody_with(words: Array, size: int, profile: Profile) -> Signature:
-    """Matches any message that has most of these words of the profile."""
-    bins, said = profile.index.bins, profile.tally.words
+def _everybody_with(words: Array, size: int, profile: Profile, among: Words | None = None) -> Signature:
+    """Matches any message that has most of these words, which are of the profile's acts unless `among` others."""
+    bins, said = profile.index.bins, among or profile.tally.words
     return Signature(
         words=words,
         weights=np.full((len(words), 2), LONGEST_ODDS),

@@ -43,6 +43,7 @@ class Signature(NamedTuple):
 
     If the acts are one line, a post of it has `line_words` of the words. It `is_raid` if it unites several lines. Most
     acts so far fell between the two bins of `span`. `room` is one of the few that they keep to, or 0.
+    One that `is_further` is another script of some candidate's members. It can add words to their group, but no people.
 
     With `by_ticks`, the words are moments, and `least_alone` is for those who miss several. If the group is also
     `on_tour`, they are its stops.
@@ -71,6 +72,7 @@ class Signature(NamedTuple):
     marks: Marks = Marks()
     span: tuple[int, int] = 0, 0
     room: int = 0
+    is_further: bool = False
 
 
 class Signatures(NamedTuple):
@@ -103,6 +105,7 @@ class Signatures(NamedTuple):
     marks: Array
     span: Array
     room: Array
+    is_further: Array
 
     @classmethod
     def of(cls, each: Sequence[Signature], bins: int) -> "Signatures":
@@ -142,6 +145,7 @@ class Signatures(NamedTuple):
             column("marks", np.int8, len(Marks._fields)),
             column("span", np.int16, 2),
             column("room", np.uint64),
+            column("is_further", bool),
         )
 
     @classmethod

@@ -98,6 +98,11 @@ class Verdict(NamedTuple):
             is_raid=tally.is_raid,
         )
 
+    @property
+    def is_pushed(self) -> Array:
+        """For each word of an accepted candidate, whether it is a link that most acts have."""
+        return np.asarray(is_address(self.words) & (self.said[0] > 0.5))
+
     def accepted(self, profile: Profile) -> "Verdict":
         """With what only a group needs, to be joined with others and to be cleared of bystanders."""
         burst = profile.span if profile.brief else ()
