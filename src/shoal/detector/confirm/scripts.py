@@ -18,7 +18,7 @@ def with_further_scripts(
 ) -> list[Found]:
     """Each gains words and acts, and never a member. A script goes to every group that has enough of its senders."""
     every = list(groups)
-    places = {part.candidate: at for at, group in enumerate(groups) for part in group.parts}
+    places = {part.candidate: at for at, group in enumerate(groups) if len(group.verdict.words) for part in group.parts}
     for script in best_first([one for one in accepted if len(one.words) and not one.is_raid]):
         if script.candidate in places:
             continue
