@@ -334,3 +334,12 @@ async def test_no_number_is_given_twice_after_a_segment_is_lost(node, monkeypatc
     node.site.segments.stored.clear()
     await (cold := Node(node.site)).rule("g-z", "watch", ["yan", "zoe"])
     assert not await cold.banned()
+
+
+async def test_the_events_of_groups_whose_people_had_one_id_in_turn_keep_their_order(node):
+    await node.rule("g-a", "coordinated", ["carol", "ann"])
+    await node.rule("g-b", "coordinated", ["carol", "bob"], end=1800, result={"held_since": {"carol": 905.0}})
+    await node.rule("g-c", "coordinated", ["dan", "eve"], end=1800)
+    assert len({each.person for each in (await node.bans()).people}) == 6
+    circles = await node.store.circles(["g-a", "g-b", "g-c"])
+    assert circles["g-a"] == circles["g-b"] != circles["g-c"]

@@ -74,7 +74,7 @@ class Book:
 
     def apply(self, writes: Iterable[LogWrite]) -> None:
         for write in writes:
-            self.people.put(write.people)
+            self.standing.note_namesakes(self.people.put(write.people))
             self.people.people, self.people.namings = write.numbered
             if write.entry:
                 self.standing.apply(write.entry)

@@ -100,7 +100,9 @@ class PeopleTable:
     def __iter__(self) -> Iterator[NamedPerson]:
         return map(_decode, self._rows.values())
 
-    def put(self, people: Sequence[NamedPerson]) -> None:
+    def put(self, people: Sequence[NamedPerson]) -> list[tuple[int, int]]:
+        """Returns each who now shares a name or an id with others, together with the first of those."""
+        namesakes = list[tuple[int, int]]()
         for person in people:
             self._rows[person.number] = _encode(person)
             self.taken_names.update(name for each in person.labels for name in each.other_names)
@@ -108,8 +110,10 @@ class PeopleTable:
             for bucket in set(map(_bucket, names | person.ids)):
                 if person.number not in (numbers := self._by_name.get(bucket, ())):
                     self._by_name[bucket] = (*numbers, person.number)
+                    namesakes += [(person.number, numbers[0])] if numbers else ()
         if len(self._unhashed) > MOST_UNHASHED:
             self.name_hashes()
+        return namesakes
 
     def name_hashes(self) -> NDArray[np.uint64]:
         """Sorted, of every name whose passing to somebody else would matter."""

@@ -14,7 +14,7 @@
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, assert_never
 
@@ -164,7 +164,8 @@ class Standing:
         self.intakes = dict[int, IntakeRecord]()
         """By the sequence of the verdict that asked for each."""
         self._listing = dict[int, tuple[str, ...]]()  # the labels that have ever listed each person
-        self._circles = dict[str, str]()  # each leads to a label with which it has shared somebody
+        self._circles = dict[str, str]()  # each leads to a label with which it has shared somebody, or to a namesake
+        self._namesakes = set[int]()
 
     def verdict(self, group: str, at: int | None = None) -> CoveringVerdict | None:
         """The one that stands, or that stood once the events up to that sequence had happened."""
@@ -194,10 +195,21 @@ class Standing:
         return any(each.bans for each in self.covering(person).values())
 
     def circle_of(self, group: str) -> str:
-        """The same for all labels that have ever shared people, even by way of others."""
+        """The same for all labels that have ever shared people or their names, even by way of others."""
         while (onward := self._circles.get(group, group)) != group:
             self._circles[group], group = self._circles.get(onward, onward), onward
         return group
+
+    def note_namesakes(self, pairs: Iterable[tuple[int, int]]) -> None:
+        """A ban tool knows two such people as one id, so the order of their labels' events matters."""
+        for pair in pairs:
+            self._namesakes.update(pair)
+            self._join(*(f"#{person}" for person in pair))
+            for person in filter(self.listing, pair):
+                self._join(f"#{person}", self.listing(person)[0])
+
+    def _join(self, one: str, other: str) -> None:
+        self._circles[self.circle_of(one)] = self.circle_of(other)
 
     def steps_of(self, entry: LogEntry) -> list[CoverStep]:
         """Each with its sequence. Those of a join happen at once, so they share one."""
@@ -411,7 +423,9 @@ class Standing:
         for person in people - history.ever_listed:
             if (labels := self.listing(person)) not in longer:
                 longer[labels] = (*labels, group)
-                self._circles[self.circle_of(group)] = self.circle_of(labels[0] if labels else group)
+                self._join(group, labels[0] if labels else group)
+            if person in self._namesakes:
+                self._join(f"#{person}", group)
             self._listing[person] = longer[labels]
         history.ever_listed |= people
 
