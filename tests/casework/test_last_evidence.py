@@ -4,6 +4,7 @@ import json
 
 from tests.casework.test_lasting_verdicts import BOTS, acting, publish
 from tests.support.cluster import rig, shoal, wait_for
+from tests.support.crews import posting
 from tests.support.scripted import END, START
 from tests.support.shift import group_of, read
 
@@ -56,3 +57,16 @@ def test_a_later_case_hides_no_earlier_member():
         report, evidence = map(json.loads(shown.stdout).get, ("report", "evidence"))
         assert (report["version"], [each["user"] for each in evidence["samples"]]) == (1, ["leaver"] * 6)
         assert cluster.call("GET", f"/v1/evidence?group={id}&kept=true&member=nobody").status == 404
+
+
+def test_the_cases_of_another_verdicts_newcomers_cannot_be_forgotten():
+    with rig(1, clock=float(START)) as cluster:
+        text = "free coins at https://lure.example/claim"
+        id = group_of(publish(cluster, 0, posting(0, "first", text)), "first00")["id"]
+        rule(cluster, id, "version=1", newcomers={"most": 100, "minutes": 60})
+        wave = group_of(publish(cluster, 1, posting(1, "wave", text)), "wave00")["id"]
+        wait_for(lambda: wave in {each["group"] for each in read(cluster, "/v1/cases")}, "the newcomers' case")
+        at = "--cluster", cluster.directory
+        assert wave != id and id in shoal("cases", "--forget", wave, *at, status=1).stderr
+        shoal("verdict", id, "--undo-newcomers", *at)
+        shoal("cases", "--forget", wave, *at)

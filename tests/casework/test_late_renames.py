@@ -1,9 +1,10 @@
-"""A rename that arrives after a decision does not move it to the name's other holder."""
+"""A decision stays with its person when a rename arrives late, or a name is taken back or held in turn."""
 
 import pytest
 
 from tests.casework.test_lasting_verdicts import BOTS, acting, publish, start_of
 from tests.support.cluster import rig, wait_for
+from tests.support.crews import posting
 from tests.support.scripted import END, START, sighting
 from tests.support.shift import alias, group_of, read
 
@@ -42,3 +43,33 @@ def test_a_decision_stays_with_whoever_sent_the_ruled_posts(is_before_the_posts)
         banned = {id for each in read(cluster, "/v1/bans")["people"] for id in each["ids"]}
         spared_id = SPARED if is_before_the_posts else f"new-{SPARED}"
         assert banned == {*BOTS[:12], f"new-{RULED}", f"new-{SPARED}"} - {spared_id}
+
+
+def rename(at, old, new):
+    return [alias(name, at, old) for name in (new, old)]
+
+
+@pytest.mark.parametrize("is_back_when_ruled", [True, False])
+def test_somebody_who_took_their_name_back_is_still_spared_when_they_leave_it_again(is_back_when_ruled):
+    crew = [*OTHERS, "away"] if not is_back_when_ruled else [*OTHERS, SPARED]
+    back = rename(START + 2 if is_back_when_ruled else END + 1, "away", SPARED)
+    with rig(1, clock=float(START)) as cluster:
+        first = publish(cluster, 0, rename(START + 1, SPARED, "away"), back * is_back_when_ruled, acting(0, crew))
+        rule_on(cluster, first, **{"except": crew[-1:]})
+        second = publish(cluster, 1, back * (not is_back_when_ruled), acting(1, [*OTHERS, SPARED]))
+        rule_on(cluster, second)
+        rule_on(cluster, publish(cluster, 2, rename(start_of(2) + 1, SPARED, "afk"), acting(2, [*OTHERS, "afk"])))
+        assert sorted(each["name"] for each in read(cluster, "/v1/bans")["people"]) == sorted(OTHERS)
+
+
+def test_two_who_had_one_name_in_turn_in_one_range_are_two_people():
+    theirs, ours = posting(0, "ann"), posting(0, "bob")
+    ours += [ours[0] | {"id": "as a guest", "user": "ann00", "ts": START + 1.5}]
+    passing = [*rename(START + 1, "bob00", "ann00"), *rename(START + 2, "ann00", "bob00")]
+    with rig(1, clock=float(START)) as cluster:
+        result = publish(cluster, 0, passing, theirs, ours)
+        assert result["other_names"] == {"bob00": ["ann00"]}
+        for member in ("ann00", "bob00"):
+            body = {"verdict": "coordinated", "reason": "one script"}
+            cluster.request("PUT", f"/v1/verdicts/{group_of(result, member)['id']}", json=body)
+        assert len({each["person"] for each in read(cluster, "/v1/bans")["people"]}) == 24

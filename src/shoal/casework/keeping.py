@@ -23,13 +23,16 @@ from shoal.casework.inquiry import Inquiry
 from shoal.casework.made.answers import is_made
 from shoal.casework.made.groups import MadeGroups
 from shoal.casework.making_way import NEWEST_KEPT, make_way
+from shoal.casework.names import Names
 from shoal.casework.report import with_covers
 from shoal.casework.rules.conduct import Conduct
 from shoal.casework.verdicts.answers import ChangedVerdicts
 from shoal.casework.verdicts.deciding import ChangeAsked, Deciding, Found
-from shoal.casework.verdicts.speaking import with_speaking_times
+from shoal.casework.verdicts.intakes import with_newcomers_from
+from shoal.casework.verdicts.speaking import in_first_tenures, speaking_times, with_speaking_times
 from shoal.casework.verdicts.store import VerdictStore
 from shoal.detector.findings import Group
+from shoal.identity.names import SHOWN_S, held_until
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.groups.filing import Filing
 from shoal.refresh.groups.keys import keys_of
@@ -38,6 +41,7 @@ from shoal.refresh.lead.failures import CannotAnalyse
 from shoal.refresh.queries import NotRetained, NotSealed
 from shoal.refresh.result import Result, is_long
 from shoal.refresh.work.tables import TooLarge
+from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import PASSING, LastAnswers, or_none, spawn
 from shoal.windows.calendar import Calendar
 
@@ -78,8 +82,9 @@ class Keeping:
         query: Callable[[int, int, tuple[str, ...] | None, bool], Awaitable[Result]],
         inquiry: Inquiry,
         made: MadeGroups,
+        names: Names,
     ) -> None:
-        self._made = made
+        self._made, self._names = made, names
         self._verdicts, self._history, self._archive, self._store = verdicts, history, archive, store
         self._calendar, self._case_of, self._query, self._inquiry = calendar, case_of, query, inquiry
         self._deciding, self._wall, self._recall, self._filing = deciding, wall, recall, filing
@@ -173,6 +178,8 @@ class Keeping:
             raise Conflict("nothing was changed: the group's cases are kept while a verdict stands; withdraw it first")
         await self._verdicts.require_no_earlier_use(id)
         ids = (await self._archive.restored.read()).ids_of(id)
+        if takers := await self._verdicts.read(partial(with_newcomers_from, ids)):
+            raise Conflict(f"nothing was changed: its cases are the evidence against newcomers whom {takers[0]} bans")
         last = await self._store.last_number()
         await self._filing.forget(ids, await self._store.forget(ids, last))
 
@@ -289,10 +296,19 @@ class Keeping:
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)
         if await self._verdicts.is_imported():  # first, since nothing is done again once the case is there
-            await self._verdicts.write(partial(with_speaking_times, case), ended)
+            await self._verdicts.write(partial(with_speaking_times, case, await self._times_in(case)), ended)
         ids = (await self._archive.restored.read()).ids_of(group.id)
         await self._store.add(case, ended, ids, basis)
         await or_none(make_way(self._store, group.id, _versions_in(case.verdicts)))
+
+    async def _times_in(self, case: CaseFile) -> dict[str, float]:
+        """For each member, one at which they held their name. The case does not wait for aliases that are away."""
+        times, report = await asyncio.to_thread(speaking_times, case), case.report
+        freed = (name for name in report.groups[0].members if name in report.held_since and not held_until(name))
+        if asked := {name: times.get(name, report.end - SHOWN_S) for name in freed}:
+            with contextlib.suppress(TooLarge, NotRetained, RetryLater):
+                return in_first_tenures(times, await self._names.retaken(asked))
+        return times
 
     async def keep_instead(self, id: str, version: int, earlier: Mapping[int, Set[str]]) -> None:
         """Keeps the group's case in a version. Those of some earlier ones were kept for these people, and may go."""

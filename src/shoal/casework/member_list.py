@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shoal.casework.basis import Basis
 from shoal.detector.findings import Group
-from shoal.identity.names import founding_name, likely_ids
+from shoal.identity.names import SHOWN_S, founding_name, held_until, likely_ids
 from shoal.refresh.archive.continuity import NO_NOTE, Continuity, NameNote, notes_on
 from shoal.refresh.archive.tracking import Appearance, Known
 from shoal.refresh.result import Result
@@ -89,6 +89,13 @@ class ShownPerson(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     def sent_as(self) -> tuple[str, ...]:
         return self.ids or self.labels[0].likely_ids
 
+    def had_name_at(self, label: Label) -> float:
+        """A time at which they held its name, or 0. If they have left it and taken it back, it is from before that."""
+        left = (
+            held_until(it.name) for it in self.labels if (founding_name(it.name), it.since) == (label.name, label.since)
+        )
+        return min((until - SHOWN_S for until in left if until), default=self.spoke_at)
+
     def shown_at(self, end: int) -> "ShownPerson":
         """With a label of a range in which they were shown, since a late alias is traced by that of its own range."""
         last = self.by_age[-1] if self.labels[1:] else self.labels[0]
@@ -131,11 +138,18 @@ class Cover(msgspec.Struct):
 class Lineup:
     """A group's members as one range shows them."""
 
-    def __init__(self, group: Group, notes: Mapping[str, NameNote], held_since: Mapping[str, float], end: int) -> None:
+    def __init__(
+        self,
+        group: Group,
+        notes: Mapping[str, NameNote],
+        held_since: Mapping[str, float],
+        end: int,
+        result: Result | None = None,
+    ) -> None:
         self.labels = {name: Label(name, end, *notes.get(name, NO_NOTE)) for name in group.members}
         self.end, since = end, {name: held_since[name] for name in group.members if name in held_since}
         self._people = Continuity([group], since, end)
-        self._speakers = dict[str, list[str]]()
+        self._speakers, self._result = dict[str, list[str]](), result
         for label in self.labels.values():
             for name in label.other_names:
                 self._speakers.setdefault(name, []).append(label.name)
@@ -147,7 +161,7 @@ class Lineup:
             other_names={name: result.other_names[name] for name in group.members if name in result.other_names},
             held_since={name: result.held_since[name] for name in group.members if name in result.held_since},
         )
-        return cls(group, notes_on(theirs), theirs.held_since, result.end)
+        return cls(group, notes_on(theirs), theirs.held_since, result.end, result)
 
     @classmethod
     def noted(cls, notes: Mapping[str, NameNote], end: int) -> "Lineup":
@@ -168,7 +182,7 @@ class Lineup:
             return {first.name} if first.name in self.labels else set()  # as for nearly everybody in a flood
         labels = {founding_name(each.name): each for each in person.by_age if each.end <= self.end}.values()
         taken = dict(each for label in person.by_age for each in label.taken)
-        names = (self._named(each, taken, person.spoke_at) for each in labels or [person.by_age[0].only(())])
+        names = (self._named(each, taken, person.had_name_at(each)) for each in labels or [person.by_age[0].only(())])
         return set(filter(None, names))
 
     def _named(self, label: Label, taken: Mapping[str, float], spoke_at: float) -> str | None:
@@ -177,7 +191,17 @@ class Lineup:
             return name
         # A late alias has told whose the messages were that this same range had under the label.
         speakers = self._speakers.get(label.name, ()) if label.end == self.end else ()
-        return speakers[0] if len(speakers) == 1 else None
+        return speakers[0] if len(speakers) == 1 and not self._is_namesake(label) else None
+
+    def _is_namesake(self, label: Label) -> bool:
+        """Whether the label is still somebody's, so that a member who spoke under its name only had that in turn.
+
+        Only late records can show otherwise of a name that changed hands in the range.
+        """
+        if not (result := self._result):
+            return False
+        is_in_turn = label.since >= result.start and result.read_through <= result.end
+        return is_in_turn or any(label.name in each.members for each in result.groups)
 
 
 class MemberList(msgspec.Struct, frozen=True, kw_only=True):

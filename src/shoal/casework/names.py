@@ -154,6 +154,12 @@ class Names:
         holders = await self._holders(set(map(founding_name, names)))
         return await asyncio.to_thread(lambda: {name: _tenure(name, now, holders) for name in names})
 
+    async def retaken(self, times: Mapping[str, float]) -> dict[str, Stretch]:
+        """The first tenure of each name's holder at its time, if they had left the name and taken it back by then."""
+        holders = await self._holders(times.keys())
+        tenures = await asyncio.to_thread(lambda: {name: _tenure(name, ts, holders) for name, ts in times.items()})
+        return {name: (since, until) for name, (since, until) in tenures.items() if until < times[name]}
+
     async def aliased_since(self, since: int, are_wanted: Callable[[Hashes], Awaitable[NDArray[np.bool_]]]) -> set[str]:
         """At least the wanted names that have an alias in a closed window from that time on."""
         return await self._excerpts.chains.aliased(_closed_since(await self._calendar.refresh(), since), are_wanted)

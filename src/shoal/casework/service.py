@@ -113,9 +113,8 @@ class Casework:
         refresher.recall.stand_ins.append(verdicts.as_known)
         known = self.history, refresher.archive, refresher.recall, refresher.filing, store
         self.made = MadeGroups(store, refresher, self.events)
-        self.keeping = Keeping(
-            keeper.calendar, verdicts, self.deciding, *known, wall, self._case_of, self.query, self.inquiry, self.made
-        )
+        reading = self._case_of, self.query, self.inquiry, self.made, self.names
+        self.keeping = Keeping(keeper.calendar, verdicts, self.deciding, *known, wall, *reading)
         self.rules = BenignRules(keeper, refresher, self.inquiry, verdicts, self.keeping, wall)
         judging = self.decisions, self.inquiry, self.rules.hiding, self.keeping
         self.newcomers = Newcomers(keeper.calendar, refresher.archive, verdicts, *judging, keeper.liveness.now)

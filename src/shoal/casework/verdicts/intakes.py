@@ -28,6 +28,16 @@ def verdict_with(book: Book, same: SameGroups, intake: IntakeRecord) -> tuple[st
     return (label := book.label_of(intake.group, same)), book.standing.verdict(label)
 
 
+def with_newcomers_from(groups: Iterable[str], book: Book, same: SameGroups) -> list[str]:
+    """The labels whose verdicts still cover somebody whom they took in from one of these groups."""
+    ids, labels = set(groups), set[str]()
+    for intake in book.standing.intakes.values():
+        label, verdict = verdict_with(book, same, intake)
+        if verdict and any(ids & {*each.found_in} and each.people & verdict.newcomers for each in intake.additions):
+            labels.add(label)
+    return sorted(labels)
+
+
 def is_spared(book: Book, names: Iterable[str]) -> bool:
     """Whether anybody who has had one of these names is. A namesake only has to wait for the analyst."""
     return bool(book.standing.spared) and any(each in book.standing.spared for each in book.people.near(names))

@@ -5,6 +5,7 @@ that the name had passed on by then. No rename can change who it was that spoke.
 """
 
 from collections import defaultdict
+from collections.abc import Mapping
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from shoal.casework.member_list import Lineup
 from shoal.casework.verdicts.log import Appending
 from shoal.casework.verdicts.people import TableDraft
 from shoal.casework.verdicts.store import Writing
+from shoal.windows.erasures import Stretch
 
 
 def speaking_times(case: CaseFile) -> dict[str, float]:
@@ -31,9 +33,14 @@ def speaking_times(case: CaseFile) -> dict[str, float]:
     return {name: median_low(times) for name, times in (others | telling).items()}
 
 
-def with_speaking_times(case: CaseFile, writing: Writing) -> Appending[None]:
+def in_first_tenures(times: Mapping[str, float], retaken: Mapping[str, Stretch]) -> dict[str, float]:
+    """Results go by somebody's first tenure of a name, even if they have `retaken` it, so their time is in that."""
+    return {**times, **{name: max(until - 0.001, (since + until) / 2) for name, (since, until) in retaken.items()}}
+
+
+def with_speaking_times(case: CaseFile, times: Mapping[str, float], writing: Writing) -> Appending[None]:
     """Somebody keeps the time that they have for as long as they keep their name."""
-    draft, times = TableDraft(writing.book.people), speaking_times(case)
+    draft = TableDraft(writing.book.people)
     lineup = Lineup.in_result(case.report, case.report.groups[0])
     for name, numbers in sorted(writing.book.identify(lineup).items()):
         if name in times and not writing.erased.is_member(name, lineup.end):
