@@ -73,3 +73,28 @@ def test_two_who_had_one_name_in_turn_in_one_range_are_two_people():
             body = {"verdict": "coordinated", "reason": "one script"}
             cluster.request("PUT", f"/v1/verdicts/{group_of(result, member)['id']}", json=body)
         assert len({each["person"] for each in read(cluster, "/v1/bans")["people"]}) == 24
+
+
+def test_people_stay_spared_after_a_chain_of_renames_or_a_return_to_their_name_has_expired():
+    def labels_of(name):
+        (listed,) = read(cluster, "/v1/member-lists", group=id)
+        return next(each["labels"] for each in listed["people"] if each["labels"][0]["name"] == name)
+
+    with rig(1, clock=float(START), retain_s=3600) as cluster:
+        id = rule_on(cluster, publish(cluster, 0, acting(0, [*OTHERS, "ann", "gil"])), **{"except": ["ann", "gil"]})
+        chain = (
+            rename(END + 1, "ann", "guest1"),
+            rename(END + 9, "guest1", "guest2"),
+            rename(END + 19, "guest2", "ann_"),
+        )
+        publish(cluster, 1, *chain, rename(END + 1, "gil", "gil_"))
+        wait_for(lambda: "gil_" in str(labels_of("gil")), "the renames to be followed")
+        assert "ann_" in str(labels_of("ann"))
+        publish(cluster, 2, rename(start_of(2) + 1, "gil_", "gil"))
+        wait_for(lambda: labels_of("gil")[-1]["name"] == "gil", "the return to be followed")
+        for period in 3, 4, 20:
+            publish(cluster, period)
+        last = publish(cluster, 21, acting(21, [*OTHERS, "ann_", "gil"]))
+        assert {"ann_", "gil"} <= set(group_of(last, OTHERS[0])["members"])
+        rule_on(cluster, last)
+        assert sorted(each["name"] for each in read(cluster, "/v1/bans")["people"]) == sorted(OTHERS)

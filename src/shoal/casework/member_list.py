@@ -1,6 +1,6 @@
 """The people whom a verdict covers: those who were shown whenever it was given. No I/O."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import TYPE_CHECKING, Literal
 
 import msgspec
@@ -164,9 +164,9 @@ class Lineup:
         return cls(group, notes_on(theirs), theirs.held_since, result.end, result)
 
     @classmethod
-    def noted(cls, notes: Mapping[str, NameNote], end: int) -> "Lineup":
-        """Of people who need not be in any group."""
-        held_since = {name: note.since for name, note in notes.items() if note.since}
+    def noted(cls, notes: Mapping[str, NameNote], end: int, retaken: Container[str] = ()) -> "Lineup":
+        """Of people who need not be in any group. Some have left their names and `retaken` them."""
+        held_since = {name: note.since for name, note in notes.items() if note.since or name in retaken}
         return cls(Group(members=list(notes), keywords=[], rooms=[], score=0), notes, held_since, end)
 
     @classmethod

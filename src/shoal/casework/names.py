@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +18,7 @@ from shoal.casework.survey import Survey, all_retained, retained_since
 from shoal.identity.events import Hashes
 from shoal.identity.holders import Identity, NameHolders
 from shoal.identity.names import SHOWN_S, former_holder, founding_name, held_until
-from shoal.records.record import stable_hash
+from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.continuity import MOST_NAMES_NOTED, NameNote
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.scope import Scope
@@ -170,14 +171,18 @@ class Names:
         Each has the other names that are still theirs, as a range that ends now would note them.
         """
         page = await self._calendar.refresh()
-        names = await self._excerpts.chains.beside(_closed_since(page, since), hashes) if len(hashes) else set()
-        holders, notes = await self._holders(names) if names else None, dict[str, NameNote]()
+        names, holders = await self._given_to(hashes, _closed_since(page, since))
+        notes, retaken = dict[str, NameNote](), set[str]()
         lasts = (links[-1] for name in names if holders and (links := holders.links(name)))
         for link, who in sorted(lasts, key=lambda each: each[0].ts):
-            if holders and not link.frees and link.user != who.name:
+            if holders and not link.frees:
                 note = notes.get(shown := holders.shown(who), NameNote(max(who.since, 0.0)))
-                notes[shown] = note._replace(names=(*note.names, link.user)[-MOST_NAMES_NOTED:])
-        lineup, others = await self.lineup_of(notes, page.closed_through), [it.names for it in notes.values()]
+                if link.user != who.name:
+                    notes[shown] = note._replace(names=(*note.names, link.user)[-MOST_NAMES_NOTED:])
+                elif link.user == shown:
+                    notes[shown] = note
+                    retaken.add(shown)
+        lineup, others = await self.lineup_of(notes, page.closed_through, retaken), [it.names for it in notes.values()]
         expired = await self._archive.freeings(name for some in others for name in some)
 
         def last_freed(name: str) -> float:
@@ -189,7 +194,21 @@ class Names:
             lineup.labels[shown] = replace(label, taken=taken)
         return lineup
 
-    async def lineup_of(self, notes: Mapping[str, NameNote], end: int) -> Lineup:
+    async def _given_to(self, hashes: Hashes, scope: Scope) -> tuple[set[str], NameHolders | None]:
+        """The names beside those with these hashes, and all that the same people went on to from there."""
+        names, followed, holders = set[str](), set[str](), None
+        people = set[Identity]()
+        while len(hashes) and (more := await self._excerpts.chains.beside(scope, hashes) - names):
+            holders = await self._holders(names := names | more)
+            given = [(link, who) for name in names for link, who in holders.links(name) if not link.frees]
+            are_known = np.isin(stable_hashes(link.same_as for link, _ in given), hashes)
+            people = people or {who for _, who in compress(given, are_known)}
+            left = (link.user for link, who in given if who in people and holders.links(link.user)[-1][0] != link)
+            hashes = stable_hashes(onward := set(left) - followed)
+            followed |= onward
+        return names, holders
+
+    async def lineup_of(self, notes: Mapping[str, NameNote], end: int, retaken: Set[str] = frozenset()) -> Lineup:
         """Of people as the retained aliases show them. As a result does, it adds the freeings that have expired."""
         freed, (_, retained) = await self._archive.freeings(notes), retained_since(self._calendar)
 
@@ -198,7 +217,7 @@ class Names:
             earlier = (ts for ts in freed.get(stable_hash(founding_name(name)), ()) if ts < before)
             return notes[name]._replace(since=notes[name].since or max(earlier, default=0.0))
 
-        return await asyncio.to_thread(lambda: Lineup.noted({name: noted(name) for name in notes}, end))
+        return await asyncio.to_thread(lambda: Lineup.noted({name: noted(name) for name in notes}, end, retaken))
 
     async def changes_of_hands(self, names: set[str]) -> dict[str, list[float]]:
         """The retained ones, for each of the names."""

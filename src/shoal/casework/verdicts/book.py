@@ -1,5 +1,6 @@
 """The standing and the table of people together, as the views that reports, events and the ban list read. No I/O."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
@@ -57,7 +58,11 @@ def _other_labels(person: NamedPerson, naming: Naming) -> list[Label]:
     """By these a verdict finds them in other ranges. A list that was imported gains only later ones."""
     first = naming.label
     if naming.sent_as:
-        return [each for each in person.every_label if replace(each, end=first.end) != first]
+        every = person.every_label
+        left_at = min(
+            (each.end for each in every if each.end > first.end and each.name != first.name), default=math.inf
+        )
+        return [each for each in every if each.differs_from(first) or each.end > left_at]
     return [each for each in person.labels if each.end >= first.end and each != first]
 
 
