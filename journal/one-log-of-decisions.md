@@ -110,6 +110,16 @@ Reading it for more of the kind gave four races that we have not seen, and close
 | A reader waits only 3 s for a rule to be applied to a version, and then shows the crowd | Waits until the version's report names the rule |
 | The ban tool agrees with the model, and is read again just as it passes through a state between two decisions | Goes by the reading that agreed |
 
+A second reader found two more, again by reading. Before they were closed, seed 5 passed once with threads stalled at random and once with processes frozen, both on an overloaded machine. Neither run showed a wrong ban.
+
+| Race | The test now |
+|---|---|
+| The wait for the rule left out reissues, of a period or of a long result. The queue shows the crowd if one is not judged within 3 s. | Waits for the newest version of each series before it reads the queue |
+| A decision takes effect and then gets 503. Its repeat had no key, so its answer named nobody as released. | Sends each call with a key, as the client does |
+
+The case with quick results is still out. With a result every 450 s and `steps=2`, seed 3 passed its one whole run. A second, with stalls and freezes together, had got past the restore without a failure when we had to stop it.
+Its predecessor failed three runs of ten, so that is too little to call it reliable.
+
 ## Tests whose scene has gone
 
 A verdict no longer stores an object of its own, so nothing can be learnt by killing the holders of its member list. `test_covers.py` and `test_decision_log.py` take a segment away instead, and require 503 from the report, the ban list and the member lists.

@@ -9,11 +9,12 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import urlencode
+from uuid import uuid4
 
 import pytest
 
 from shoal.deploy.local import cluster as local
-from tests.support.cluster import GaveUp, Rig, shoal, wait_for
+from tests.support.cluster import GaveUp, Rig, call, shoal, wait_for
 from tests.support.crews import start_of
 from tests.support.decision_model import Act, banned_in, covers_of
 from tests.support.desk import RAFFLE, ROOMS, LongDesk
@@ -44,14 +45,16 @@ class Office:
         self.reopened = {}  # the ruled groups whose rows were open, each with the length of the history by then
 
     def move_to(self, cluster):
-        self.cluster, self.desk = cluster, LongDesk(cluster.directory)
+        self.cluster, self.desk, self.judged = cluster, LongDesk(cluster.directory), set()
 
     def covers(self, *more):
         return covers_of([*self.history, *more], self.town.id_of)
 
     def call(self, method, path, body=None, node=None, **asked):
+        """A call that gets 503 may have taken effect, so it is repeated with its key, as the client's are."""
         node, path = node or self.rng.choice(self.cluster.names), f"/v1/{path}?{urlencode(asked)}"
-        return wait_for(lambda: (it := self.cluster.call(method, path, body, node=node)).status != 503 and it, path)
+        sent = {"token": self.cluster.local.tokens["admin"], "body": body, "headers": {"Idempotency-Key": uuid4().hex}}
+        return wait_for(lambda: (it := call(self.cluster.url(node), method, path, **sent)).status != 503 and it, path)
 
     def plan(self, group, source):
         """A random decision on the group as `source` shows it, and the call that makes it."""
@@ -255,7 +258,11 @@ class Office:
 
     def queue(self):
         """Its rows and the open ones' ids. None if a long result came between the calls."""
-        before, rows, waiting = long_versions(self.desk), self.desk.rows(), self.desk.open_ids()
+        before, newest = long_versions(self.desk), self.desk.get("results", limit=1)["versions"][0]["version"]
+        for version in {newest, max(before, default=newest)} - self.judged:  # either may be a reissue
+            wait_for(partial(is_judged, self.desk, {"version": version}), "the rule to be applied")
+            self.judged.add(version)
+        rows, waiting = self.desk.rows(), self.desk.open_ids()
         return (rows, waiting) if long_versions(self.desk) == before else None
 
     def check_queue(self, covers):
