@@ -1,5 +1,6 @@
 """The standing and the table of people together, as the views that reports, events and the ban list read. No I/O."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
@@ -57,7 +58,11 @@ def _other_labels(person: NamedPerson, naming: Naming) -> list[Label]:
     """By these a verdict finds them in other ranges. A list that was imported gains only later ones."""
     first = naming.label
     if naming.sent_as:
-        return [each for each in person.every_label if replace(each, end=first.end) != first]
+        every = person.every_label
+        left_at = min(
+            (each.end for each in every if each.end > first.end and each.name != first.name), default=math.inf
+        )
+        return [each for each in every if each.differs_from(first) or each.end > left_at]
     return [each for each in person.labels if each.end >= first.end and each != first]
 
 
@@ -74,7 +79,7 @@ class Book:
 
     def apply(self, writes: Iterable[LogWrite]) -> None:
         for write in writes:
-            self.people.put(write.people)
+            self.standing.note_namesakes(self.people.put(write.people))
             self.people.people, self.people.namings = write.numbered
             if write.entry:
                 self.standing.apply(write.entry)
@@ -147,7 +152,7 @@ class Book:
                 first = namings[0].label
                 labels = first, *_other_labels(person, namings[0])
                 ids = tuple(ids_in(namings)) if any(each.sent_as for each in namings) else ()
-                shown = ShownPerson(labels, person.number not in verdict.cover, ids)
+                shown = ShownPerson(labels, person.number not in verdict.cover, ids, person.spoke_at)
                 people.append((namings[0].number, shown.shown_at(end) if person.number in verdict.shown else shown))
         people.sort(key=lambda each: each[0])
         return [person for _, person in people]
@@ -158,7 +163,7 @@ class Book:
         names = (name for label in lineup.labels.values() for name in (label.name, *label.other_names))
         for person in map(self.people.__getitem__, self.people.near(names)):
             if person.labels:
-                known = ShownPerson(tuple(person.every_label))
+                known = person.as_shown
                 for name in lineup.names_of(known.shown_at(lineup.end) if person.number in shown else known):
                     numbers[name].append(person.number)
         return dict(numbers)

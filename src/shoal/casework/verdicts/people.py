@@ -36,6 +36,12 @@ class NamedPerson(msgspec.Struct, frozen=True, array_like=True, gc=False):
     labels: tuple[Label, ...] = ()
     """What ranges have called them, oldest first. These outlast the aliases."""
     namings: tuple[Naming, ...] = ()
+    spoke_at: float = 0.0
+    """When they sent a ruled message, or 0 until a case has shown that."""
+
+    @property
+    def as_shown(self) -> ShownPerson:
+        return ShownPerson(tuple(self.every_label), spoke_at=self.spoke_at)
 
     @property
     def names(self) -> set[str]:
@@ -67,7 +73,7 @@ class NamedPerson(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if any(erased.is_member(each.name, each.end) for each in self.every_label):
             return NamedPerson(self.number)
         namings = tuple(replace(each, label=each.label.without(erased)) for each in self.namings)
-        return NamedPerson(self.number, tuple(each.without(erased) for each in self.labels), namings)
+        return replace(self, labels=tuple(each.without(erased) for each in self.labels), namings=namings)
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(NamedPerson).decode
@@ -94,7 +100,9 @@ class PeopleTable:
     def __iter__(self) -> Iterator[NamedPerson]:
         return map(_decode, self._rows.values())
 
-    def put(self, people: Sequence[NamedPerson]) -> None:
+    def put(self, people: Sequence[NamedPerson]) -> list[tuple[int, int]]:
+        """Returns each who now shares a name or an id with others, together with the first of those."""
+        namesakes = list[tuple[int, int]]()
         for person in people:
             self._rows[person.number] = _encode(person)
             self.taken_names.update(name for each in person.labels for name in each.other_names)
@@ -102,8 +110,10 @@ class PeopleTable:
             for bucket in set(map(_bucket, names | person.ids)):
                 if person.number not in (numbers := self._by_name.get(bucket, ())):
                     self._by_name[bucket] = (*numbers, person.number)
+                    namesakes += [(person.number, numbers[0])] if numbers else ()
         if len(self._unhashed) > MOST_UNHASHED:
             self.name_hashes()
+        return namesakes
 
     def name_hashes(self) -> NDArray[np.uint64]:
         """Sorted, of every name whose passing to somebody else would matter."""
