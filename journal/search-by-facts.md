@@ -165,3 +165,7 @@ Those who paste a longer sentence still give the same records as a flood, which 
 
 Most people who look like strangers in a quarter hour have been in that room before. But no rule here asks who is a stranger: a burst is measured against its own room's arrivals in the same range. So we keep no history, and `verify` needs none.
 We did not measure what one would add.
+
+## Afterwards
+
+Cohorts were groups throughout this entry. Before the release they [became surges](facts-accuse-nobody.md), and long ranges stopped searching facts.

@@ -1,4 +1,4 @@
-"""Groups that are found by their facts, on a real cluster."""
+"""Surges that are found by their facts, on a real cluster."""
 
 import json
 
@@ -6,11 +6,15 @@ import shoal as api
 from shoal.records.question import Question
 from tests.support.cluster import rig, seat_on_cores, shoal, wait_for
 from tests.support.fact_scenes import result_of, scene_of
-from tests.support.scripted import END, START, chatter, member_lists, sighting
+from tests.support.scripted import END, START, chatter, sighting
 
 
 def lists(findings):
     return [(each["members"], each["reasons"]) for each in findings]
+
+
+def members(findings):
+    return [each["members"] for each in findings]
 
 
 def central(records):
@@ -28,25 +32,24 @@ def test_cohorts_go_the_whole_way():
         cluster.close_through(END)
         first = cluster.latest(lambda result: result["to"] == END)
         assert [lists(first["groups"]), lists(first["surges"])] == central([e for e in records if e not in late])
-        assert len(first["groups"]) == 3 and first["surges"] and "tag:" not in json.dumps(first)
-        [group] = (each for each in first["groups"] if flood.intersection(each["members"]))
+        assert len(first["surges"]) == 4 and not first["groups"] and "tag:" not in json.dumps(first)
+        [surge] = (each for each in first["surges"] if flood.intersection(each["members"]))
 
         cluster.save(late)
-        for rooms in None, group["rooms"]:  # the late joins are in an open window
+        for rooms in None, surge["rooms"]:  # the late joins are in an open window
             asked = cluster.query(START, END, **({"rooms": rooms} if rooms else {}))
-            assert sorted(flood) in [each["members"] for each in asked["groups"]]
+            assert sorted(flood) in [each["members"] for each in asked["surges"]]
         assert shoal("verify", *where).returncode == 0
 
-        assert sorted(each.name for each in client.evidence(group["id"]).members) == group["members"]
-        assert group["reasons"][0] in shoal("groups", "--full", *where).stdout
-        assert group["id"] in shoal("queue", *where).stdout
-        shoal("group", group["id"], *where)
+        listed = shoal("surges", *where).stdout
+        assert surge["reasons"][0] in listed and "acted alike in" in listed
+        assert [each.members for each in client.surges(first["version"]).surges] == members(first["surges"])
 
         cluster.kill("n2")
         cluster.save([each | {"id": each["id"] + "b", "ts": each["ts"] + 900} for each in records])
         cluster.close_through(END + 900)
         later = cluster.latest(lambda result: result["to"] == END + 900)
-        assert {each["id"] for each in later["groups"]} == {each["id"] for each in first["groups"]}
+        assert sorted(flood) in members(later["surges"]) and not later["groups"]
         [reissue] = {first["version"] + 1, first["version"] + 2} - {later["version"]}  # either may be made first
         path = f"/v1/results/{reissue}"
         wait_for(lambda: cluster.call("GET", path).status == 200, "the late joins' reissue")
@@ -74,14 +77,14 @@ def test_facts_follow_their_people_through_netsplits_growth_and_a_long_query(tmp
         cluster.close_through(END)
         result = cluster.latest(lambda result: result["to"] == END)
         assert len({window["lane"] for window in result["coverage"]["windows"]}) == 4
-        assert lists(result["groups"]) == central(records)[0] and sorted(stolen) in member_lists(result)
+        assert lists(result["surges"]) == central(records)[1] and sorted(stolen) in members(result["surges"])
+        assert result["sent_as"] == result_of(records).sent_as != {}
         assert shoal("verify", "--cluster", cluster.directory).returncode == 0
 
         cluster.save([each for each in records if each["ts"] >= END])
         cluster.close_through(END + 1800)
         asked, whole = cluster.query(START, END + 1800), result_of(records, question=Question(START, END + 1800))
-        assert "inputs" in asked and lists(asked["groups"]) == [(each.members, each.reasons) for each in whole.groups]
-        assert member_lists(asked) == member_lists(result) and asked["sent_as"] == whole.sent_as == result["sent_as"]
+        assert "inputs" in asked and asked["groups"] == whole.groups == [] and asked["messages"] == whole.messages
 
 
 def test_the_limit_for_lone_accounts_can_be_changed_and_old_versions_still_verify():
@@ -104,14 +107,14 @@ def test_the_limit_for_lone_accounts_can_be_changed_and_old_versions_still_verif
         assert cluster.latest(lambda result: result["to"] == END + 900)["surges"] == []
 
 
-def test_somebody_who_only_joined_is_erased_from_their_group():
+def test_somebody_who_only_joined_is_erased_from_their_surge():
     scene = scene_of("joins_of_a_batch", users=300)
     gone, *others = sorted(scene.casts["joins_of_a_batch"])
     with rig(1, clock=START) as cluster:
         cluster.save(scene.records())
         cluster.close_through(END)
-        assert cluster.latest(lambda result: result["to"] == END)["groups"][0]["members"] == [gone, *others]
+        assert cluster.latest(lambda result: result["to"] == END)["surges"][0]["members"] == [gone, *others]
         shoal("erase", gone, "--cluster", cluster.directory)
         wait_for(lambda: gone not in json.dumps(cluster.latest()), "the version to lose them")
-        assert cluster.latest()["groups"][0]["members"] == cluster.query(START, END)["groups"][0]["members"] == others
+        assert cluster.latest()["surges"][0]["members"] == cluster.query(START, END)["surges"][0]["members"] == others
         assert shoal("verify", "--cluster", cluster.directory).returncode == 0

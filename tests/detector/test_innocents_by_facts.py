@@ -5,13 +5,16 @@ import pytest
 from shoal.records.question import Question
 from tests.support.chat import PERIOD, best_f1
 from tests.support.fact_scenes import result_of, scene_of
-from tests.test_known_issues import known
-
-TWINS = known("They give the same records as an attack that the search by facts is there to find.")
 
 
 def groups_in(scene):
     return [set(group.members) for group in result_of(scene.records()).groups]
+
+
+def surges_in(scene):
+    result = result_of(scene.records())
+    assert not result.groups
+    return [set(surge.members) for surge in result.surges]
 
 
 def arriving(scene, users):
@@ -66,7 +69,7 @@ def test_somebody_who_asks_in_two_rooms_from_the_network_of_sweeping_accounts_is
         for turn, room in enumerate(scene.rooms(rooms)):
             scene.join(second := 10 * (bots + askers).index(user) + turn * gap_s, room, user)
             scene.post(second + 1, room, user, scene.sentence())
-    assert groups_in(scene) == [set(bots)]
+    assert surges_in(scene) == [set(bots)]
 
 
 def test_a_link_to_another_site_that_is_as_long_as_the_spammers_links_makes_no_member():
@@ -75,7 +78,7 @@ def test_a_link_to_another_site_that_is_as_long_as_the_spammers_links_makes_no_m
     for user in bots + askers:
         link = f"https://{'invite' if user in bots else scene.stage.coined()}.example/{scene.code(7)}9"
         scene.visits(user, 3, 100, lambda link=link: scene.sentence(link))
-    assert groups_in(scene) == [set(bots)]
+    assert surges_in(scene) == [set(bots)]
 
 
 def test_a_class_that_signed_up_together_and_meets_from_home_is_no_group():
@@ -107,8 +110,8 @@ def test_regulars_who_each_forward_one_picture_to_three_rooms_at_once_are_no_gro
 
 
 @pytest.mark.parametrize("source", ["batch", "providers"])
-@pytest.mark.parametrize(("lasts_s", "is_group"), [(15, True), (60, False)])
-def test_those_who_only_join_are_a_group_if_they_come_faster_than_a_crowd_and_else_a_surge(source, lasts_s, is_group):
+@pytest.mark.parametrize("lasts_s", [15, 60])
+def test_those_who_only_join_are_a_surge_however_fast_they_come(source, lasts_s):
     scene = scene_of(users=600)
     users = scene.batch(200, 200) if source == "batch" else scene.behind(scene.accounts(200, 200), 4)
     for at, user in enumerate(users):
@@ -116,8 +119,7 @@ def test_those_who_only_join_are_a_group_if_they_come_faster_than_a_crowd_and_el
     for second in 290, 335, 350:  # strays make the burst longer, but not the flood
         scene.join(second, "#hall", *scene.accounts(1, 1))
     result = result_of(scene.records())
-    found, other = (result.groups, result.surges) if is_group else (result.surges, result.groups)
-    assert best_f1(set(users), found) >= 0.95 and not other
+    assert best_f1(set(users), result.surges) >= 0.95 and not result.groups
 
 
 @pytest.mark.parametrize("answer", ["here", None])
@@ -138,16 +140,6 @@ def test_a_class_whose_people_each_post_in_its_room_and_in_one_other_is_no_group
     assert not result_of(scene.records(), seats).groups
 
 
-@TWINS
-def test_a_class_whose_people_all_greet_one_person_in_their_own_words_is_no_group():
-    scene = scene_of(users=600)
-    name = scene.stage.coined()
-    for at, user in enumerate(scene.batch(30, 30)):
-        scene.post(300 + 3 * at, "#hall", user, scene.sentence(name))
-    assert not groups_in(scene)
-
-
-@TWINS
 def test_a_moderator_who_follows_a_raid_from_room_to_room_is_no_member():
     scene = scene_of(users=1500)
     bots, rooms = scene.accounts(30, 30), scene.rooms(5)
@@ -156,3 +148,131 @@ def test_a_moderator_who_follows_a_raid_from_room_to_room_is_no_member():
             scene.post(200 + 100 * turn + at, room, user, scene.sentence())
         scene.post(220 + 100 * turn, room, "moderator", "please ignore them, we are on it")
     assert not any("moderator" in group for group in groups_in(scene))
+
+
+def forwarding_a_poster(scene):
+    for user in (users := scene.stage.regulars(12)):
+        scene.visits(user, 5, 0.2, str, "tag:poster")
+    return users
+
+
+def sharing_an_upload_with_four_rooms(scene):
+    for user in (users := scene.stage.regulars(12)):
+        scene.visits(user, 4, 1, f"https://photos.example/u/{scene.code(11)}9.png".strip)
+    return users
+
+
+def taking_a_lost_dogs_picture_from_room_to_room(scene):
+    for user in (users := scene.stage.regulars(15)):
+        scene.visits(user, 5, 60, scene.sentence, "tag:dog")
+    return users
+
+
+def showing_their_entries_to_a_contest(scene):
+    for user in (users := scene.accounts(25, 25)):
+        link = f"https://jam.example/entry/{scene.code(7)}9"
+        scene.visits(user, 2, 100, lambda link=link: scene.sentence(link))
+    return users
+
+
+def a_class_on_a_treasure_hunt(scene, age_s=None):
+    for user in (users := scene.batch(30, 30, age_s)):
+        scene.visits(user, 5, 80, scene.sentence)
+    return users
+
+
+def a_new_class_on_a_treasure_hunt(scene):
+    return a_class_on_a_treasure_hunt(scene, 3600)
+
+
+def early_members_who_look_into_two_rooms(scene):
+    for user in (users := scene.batch(30, 30)):
+        scene.visits(user, 2, 80, scene.sentence)
+    return users
+
+
+def a_help_desk(scene, rooms=5):
+    for user in (users := scene.behind(scene.accounts(15, 15), 1)):
+        for room in scene.rooms(rooms):
+            scene.join(second := scene.rng.uniform(0, 850), room, user)
+            scene.post(second + 20, room, user, scene.sentence())
+    return users
+
+
+def a_quiet_help_desk(scene):
+    return a_help_desk(scene, 2)
+
+
+def graduates_who_post_their_class_photo(scene):
+    for user in (users := scene.batch(30, 30)):
+        scene.visits(user, 1, 1, str, "tag:photo")
+    return users
+
+
+def players_who_swap_codes_twice(scene):
+    for at, user in enumerate(users := scene.accounts(40, 40)):
+        for later in 0, 30:
+            scene.post(300 + at + later, "#hall", user, " ".join(scene.code(6) for _ in range(3)))
+    return users
+
+
+def a_guided_tour(scene):
+    rooms = scene.rooms(5)
+    for at, user in enumerate(users := scene.accounts(30, 30)):
+        for turn, room in enumerate(rooms):
+            scene.post(200 + 100 * turn + at, room, user, scene.sentence())
+    return users
+
+
+def at_the_bell(scene, users):
+    for at, user in enumerate(users):
+        scene.join(302 + 12 * at / len(users), "#hall", user)
+    return users
+
+
+def a_class_that_comes_at_the_bell(scene):
+    return at_the_bell(scene, scene.batch(30, 30))
+
+
+def buyers_who_signed_up_and_wait_for_a_sale(scene):
+    return at_the_bell(scene, scene.batch(200, 200, 1800))
+
+
+def people_whom_four_gateways_bring_back_to_one_room(scene):
+    return at_the_bell(scene, scene.behind(scene.accounts(120, 120), 4))
+
+
+def a_class_that_greets_one_person(scene):
+    name = scene.stage.coined()
+    for at, user in enumerate(users := scene.batch(30, 30)):
+        scene.post(300 + 3 * at, "#hall", user, scene.sentence(name))
+    return users
+
+
+TWINS = (
+    forwarding_a_poster,
+    sharing_an_upload_with_four_rooms,
+    taking_a_lost_dogs_picture_from_room_to_room,
+    showing_their_entries_to_a_contest,
+    a_class_on_a_treasure_hunt,
+    early_members_who_look_into_two_rooms,
+    a_new_class_on_a_treasure_hunt,
+    a_help_desk,
+    a_quiet_help_desk,
+    graduates_who_post_their_class_photo,
+    players_who_swap_codes_twice,
+    a_guided_tour,
+    a_class_that_comes_at_the_bell,
+    a_class_that_greets_one_person,
+    buyers_who_signed_up_and_wait_for_a_sale,
+    people_whom_four_gateways_bring_back_to_one_room,
+)
+"""For each of the screen's signs in turn, an innocent crowd that shows it."""
+
+
+@pytest.mark.parametrize("twin", TWINS)
+def test_an_innocent_crowd_with_all_of_an_attacks_facts_is_only_a_surge(twin):
+    users = twin(scene := scene_of(users=1500))
+    result = result_of(scene.records())
+    assert not result.groups
+    assert best_f1(set(users), result.surges) >= 0.8

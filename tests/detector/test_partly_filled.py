@@ -52,7 +52,7 @@ def test_a_flood_of_many_rooms_is_not_taken_for_the_filling():
         for _ in range(4):
             text = " ".join(scene.stage.junk() for _ in range(4))
             scene.post(400 + scene.rng.uniform(0, 10), rooms[at % len(rooms)], user, text)
-    reported = {name for group in result_of(scene.records()).groups for name in group.members}
+    reported = {name for surge in result_of(scene.records()).surges for name in surge.members}
     assert reported <= set(bots) and 2 * len(reported) > len(bots)
 
 

@@ -139,7 +139,7 @@ def test_a_mate_sends_the_same_bytes_of_facts(tmp_path):
     records = [each | {"ts": each["ts"] + 900} for each in fact_scenes.scene_of(*kinds, users=800).records()]
     lanes, [nothing] = fact_scenes.holdings_of(records, LANES, QUESTION), fact_scenes.holdings_of([], 1, QUESTION)
     result = replayed_elsewhere(lanes + [nothing] * (SEATS - LANES), tmp_path)
-    assert [group.pattern for group in result.groups] == ["cohort"] * 4 and result.surges
+    assert sorted(each.kind for each in result.surges) == ["arrivals"] * 3 + ["cohort"] * 2
 
 
 def test_replicas_agree_whether_a_reissue_is_needed_whatever_they_know_of_the_windows():

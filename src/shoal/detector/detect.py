@@ -10,7 +10,7 @@ from shoal.collectives.passenger import Passenger
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import Candidates, worth_showing
-from shoal.detector.cohorts.describe import with_cohorts
+from shoal.detector.cohorts.describe import surges_of
 from shoal.detector.cohorts.search import Cohorts, cohorts
 from shoal.detector.confirm.verdict import Found
 from shoal.detector.conversations import conversations
@@ -54,16 +54,11 @@ def detect(
     """A collective operation. None except on the root. Each seat adds its own people in any finding to `members`."""
     index, members = index_of(table, question, team, ahead), set() if members is None else members
     facts = facts or CountedFacts.of_table(table)
-    (findings, *_, taken), found = search_with_facts(index, facts, question, team, members)
+    (findings, *_, taken), found = _search_with_facts(index, facts, question, team, members)
     with team.phase("describe", "evidence"):
         lone, lone_rooms = lone_accounts(index, facts.of_messages, lone_rooms, team, members)
-        groups = findings.groups if findings else []
-        groups, surges = with_cohorts(groups, found, taken, team, members) if found else (groups, [])
-    if findings is None:
-        return None
-    in_cohorts = {name for group in groups if group.pattern == "cohort" and lone for name in group.members}
-    surges += [one for one in lone if not in_cohorts.issuperset(one.members)]
-    return Findings(groups, findings.fit, findings.rejected, surges, lone_rooms)
+        surges = surges_of(found, taken, team, members) if found else []
+    return Findings(findings.groups, findings.fit, findings.rejected, surges + lone, lone_rooms) if findings else None
 
 
 def index_of(table: Table, question: Question, team: Team, ahead: Ahead | None = None) -> Index:
@@ -71,7 +66,7 @@ def index_of(table: Table, question: Question, team: Team, ahead: Ahead | None =
         return Index.of(table, question, team, ahead)
 
 
-def search_with_facts(
+def _search_with_facts(
     index: Index, facts: CountedFacts, question: Question, team: Team, members: set[str] | None
 ) -> tuple[Searched, Cohorts | None]:
     """Both searches, in the rounds of one. The cohorts have yet to be described."""

@@ -29,10 +29,10 @@ class Group(msgspec.Struct, kw_only=True):
     """Members are sorted; keywords and rooms are strongest first. `id` is given when a result is made.
 
     `score` is the evidence against chance, in powers of ten. `pattern` is "lockstep", "steady", "flood",
-    "timing" (shared moments, and no keywords), "cohort" (shared facts, and perhaps no keywords) or "conversation".
+    "timing" (shared moments, and no keywords) or "conversation".
     `messages` counts the members' messages that carry the group's keywords.
     `probability` is the judge's that it is a campaign, and `reasons` are what counted most, strongest first.
-    A conversation has neither. A cohort has only reasons, and its `timeline` also counts its joins.
+    A conversation has neither.
     A link's keyword ends where another script begins, since a sentence may go on so. If most uses of one go on in the
     same way, `run_on_links` has it whole, since that may be the page.
     """
@@ -69,13 +69,14 @@ class Rejected(msgspec.Struct, kw_only=True):
 class Surge(msgspec.Struct, kw_only=True):
     """A burst of arrivals in some `rooms`, which may be a hate raid or a birthday visit. It is no accusation.
 
-    Its `members` came between `from` and `to`. Beyond about 2,000 they are a sample of its `size`. `id` is given when
-    a result is made, and means something only in that result. The other fields are as in a group.
+    Its `members` came between `from` and `to`. Beyond about 2,000 they may be a sample of its `size`. `id` is given
+    when a result is made, and means something only in that result. The other fields are as in a group.
+    One of the `kind` "cohort" is people who did not come together, but share other facts, such as a picture.
     One of the `kind` "lone" is instead an account, or a few, that sent one lure to very many rooms in that time. Its
     `rooms` are the first of those, and its `score` is their number.
     """
 
-    kind: Literal["arrivals", "lone"] = "arrivals"
+    kind: Literal["arrivals", "cohort", "lone"] = "arrivals"
     id: str = ""
     members: list[str]
     size: int

@@ -11,33 +11,26 @@ from collections.abc import Callable, Iterator, Set
 from statistics import fmean
 from typing import Protocol
 
-import numpy as np
 from msgspec.structs import replace
 
 from shoal.arrays import Array
-from shoal.arrays.runs import is_in
 from shoal.collectives.team import Team
 from shoal.detector.ahead import Ahead
 from shoal.detector.campaigns import SHOWN_REJECTIONS
-from shoal.detector.cohorts.describe import with_cohorts
-from shoal.detector.cohorts.stitch import with_stitched_cohorts
-from shoal.detector.detect import Searched, detect, index_of, search, search_with_facts
+from shoal.detector.detect import detect, index_of, search
 from shoal.detector.findings import LONE_ROOMS, Findings, Group
 from shoal.detector.index.tokens import Index
 from shoal.detector.parts import MOST_PARTS, Piece, parts_as_read, parts_of_whole
 from shoal.detector.recount import Acts, Recount
 from shoal.detector.stitch import stitched
 from shoal.detector.suspects import SuspectNotes
-from shoal.identity.counted_facts import CountedFacts, FactQueue
+from shoal.identity.counted_facts import CountedFacts
 from shoal.records.caps import QUARTER_S
 from shoal.records.question import Question
-from shoal.records.record import Presence, stable_hashes
 from shoal.records.table import Table
 
 LONGEST_WHOLE_S = 2 * QUARTER_S
 """Up to here, the range's own bins are as fine as a quarter hour's."""
-LONGEST_FOR_FACTS_S = 8 * QUARTER_S
-"""In a longer part, which only quiet chat has, an ordinary evening would look like a burst of arrivals."""
 MOST_WHOLE, WHOLE_QUARTERS = 1 << 20, 2
 """One search takes so many messages, which fit in the smallest node, or else so many of its busiest quarter hours."""
 SAMPLED_ONE_IN = 16
@@ -47,10 +40,8 @@ SAMPLED_ONE_IN = 16
 class RangeMessages(Protocol):
     """One seat's counted messages. Reading is a collective operation, in which every seat gets as many tables.
 
-    Those come in order of time, and no quarter hour is in two. The first reading of each adds to the `facts`.
+    Those come in order of time, and no quarter hour is in two.
     """
-
-    facts: FactQueue
 
     def read(self) -> Iterator[Table]: ...
 
@@ -59,9 +50,8 @@ class RangeMessages(Protocol):
 
 
 class _HeldMessages:
-    def __init__(self, table: Table, facts: CountedFacts) -> None:
-        self._table, self.facts = table, FactQueue()
-        self.facts.add(table, facts)
+    def __init__(self, table: Table) -> None:
+        self._table = table
 
     def read(self) -> Iterator[Table]:
         yield self._table
@@ -80,12 +70,11 @@ def detect_in_range(
     lone_rooms: int = LONE_ROOMS,
     ahead: Ahead | None = None,
 ) -> Findings | None:
-    """As `detect`. The fit is that of the search in wide bins."""
+    """As `detect`. A longer range has no surges, and its fit is that of the search in wide bins."""
     if question.end - question.start <= LONGEST_WHOLE_S:
         return detect(table, question, team, members, facts, lone_rooms, ahead)
     found = set[str]() if members is None else members
-    held = _HeldMessages(table, facts or CountedFacts.of_table(table))
-    return detect_as_read(held, question, team, lambda theirs: found.update(theirs.names), lambda e: found.add(e.user))
+    return detect_as_read(_HeldMessages(table), question, team, lambda theirs: found.update(theirs.names))
 
 
 def detect_as_read(
@@ -93,15 +82,13 @@ def detect_as_read(
     question: Question,
     team: Team,
     on_members: Callable[[Table], None],
-    on_joins: Callable[[Presence], None],
     moments_in_parts: bool = True,
 ) -> Findings | None:
-    """The same for a range of over `LONGEST_WHOLE_S`. `on_members` is given each message of a group's member once,
-    and `on_joins` the joins and parts of a cohort's members in the parts where it was found.
+    """The same for a range of over `LONGEST_WHOLE_S`. `on_members` is given each message of a group's member once.
 
     Without `moments_in_parts`, groups that share only their timing are sought only in wide bins.
     """
-    searches = _Searches(question, team, moments_in_parts, messages.facts, on_joins)
+    searches = _Searches(question, team, moments_in_parts)
     pieces = (Piece.of(table, team) for table in messages.read())
     held, weight, busiest, is_large = deque[Piece](), 0, 0, False
     while not is_large and (piece := next(pieces, None)):
@@ -136,18 +123,10 @@ class _Finds:
 
 
 class _Searches:
-    def __init__(
-        self,
-        question: Question,
-        team: Team,
-        moments_in_parts: bool,
-        facts: FactQueue,
-        on_joins: Callable[[Presence], None],
-    ) -> None:
+    def __init__(self, question: Question, team: Team, moments_in_parts: bool) -> None:
         self._question, self._team, self._moments_in_parts = question, team, moments_in_parts
         self._wide, self._parts, self._acts = _Finds(), _Finds(), list[Acts]()
-        self._edges, self._facts, self._on_joins = list[int](), facts, on_joins
-        self._cohorts, self._in_cohorts, self._has_cohorts = list[Group](), set[str](), False
+        self._edges = list[int]()
 
     def of_whole(self, whole: Piece) -> None:
         """Its parts lack the quotations, since a quarter hour may not show that their senders are regulars."""
@@ -176,30 +155,12 @@ class _Searches:
         asked = Question(max(start, self._question.start), min(end, self._question.end))
         self._edges += asked.start, asked.end
         self._team.skipped["timing"] += not self._moments_in_parts
-        facts = self._facts.take(table, asked)
-        return self._search(table, asked, self._parts, facts if end - start <= LONGEST_FOR_FACTS_S else None)[0]
+        return self._search(table, asked, self._parts)[0]
 
-    def _with_facts(self, index: Index, facts: CountedFacts, question: Question) -> Searched:
-        """A long range would have thousands of surges, so it keeps only the campaigns."""
-        searched, found = search_with_facts(index, facts, question, self._team, None)
-        if found and (campaigns := [one for one in found.signatures if one.is_campaign]):
-            named, self._has_cohorts = set[str](), True
-            with self._team.phase("describe", "evidence"):
-                self._cohorts += with_cohorts(
-                    [], found._replace(signatures=campaigns), searched.taken, self._team, named
-                )[0]
-            self._in_cohorts |= named
-            for each in facts.presences.decoded(np.flatnonzero(is_in(facts.presences.name, stable_hashes(named)))):
-                self._on_joins(each)
-        return searched
-
-    def _search(
-        self, table: Table, question: Question, finds: _Finds, facts: CountedFacts | None = None
-    ) -> tuple[Index, Array]:
+    def _search(self, table: Table, question: Question, finds: _Finds) -> tuple[Index, Array]:
         index = index_of(table, question, self._team)
         index = dataclasses.replace(index, seeks_moments=finds is self._wide or self._moments_in_parts)
-        searched = self._with_facts(index, facts, question) if facts else search(index, question, self._team, None)
-        findings, numbers, acts, quotations, _ = searched
+        findings, numbers, acts, quotations, _ = search(index, question, self._team, None)
         if findings:
             rejected = findings.rejected if finds is self._wide else []
             finds.findings.append(Findings(list(map(_sharing_names, findings.groups)), findings.fit, rejected))
@@ -220,11 +181,9 @@ class _Searches:
         start, *_, end = self._edges or (question.start, question.end)
         with self._team.phase("describe", "evidence"):
             recount = Recount([(g, [numbers[at] for at in its]) for g, its in campaigns], self._acts, self._team)
-        for table in tables if recount or self._has_cohorts else ():
+        for table in tables if recount else ():
             with self._team.phase("describe", "evidence"):
-                on_members(theirs := recount.add(table))
-                if others := self._in_cohorts.difference(theirs.names):
-                    on_members(table.take(table.is_of(others)))
+                on_members(recount.add(table))
         with self._team.phase("describe", "evidence"):
             groups = recount.groups(start, end) if self._edges else slow
             if whole is not None and self._edges and recount:
@@ -235,7 +194,6 @@ class _Searches:
         rejected = [one for each in wide for one in each.rejected]
         if len(wide) > 1:
             rejected = sorted(rejected, key=lambda one: -one.probability)[: 2 * SHOWN_REJECTIONS]
-        groups = with_stitched_cohorts(groups, self._cohorts, start, end)
         return Findings(groups, fmean(each.fit for each in wide), rejected)
 
 

@@ -1,6 +1,5 @@
 """What one seat's people said besides their words: their messages' facts, and their joins and parts."""
 
-from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -13,7 +12,6 @@ from shoal.identity.seat_rows import SeatRows
 from shoal.records.caps import QUARTER_S
 from shoal.records.fact_columns import FactColumns
 from shoal.records.presences import Presences
-from shoal.records.question import Question
 from shoal.records.record import mixed, stable_hashes
 from shoal.records.table import Table
 
@@ -61,33 +59,6 @@ class CountedFacts(NamedTuple):
             parts.append(_hashed(visit[first], np.zeros_like(first), moves.ts[first].view(np.uint64)))
             parts.append(_hashed(mover[moves.facts.row], *moves.facts[1:]))
         return int(distinct(np.concatenate(parts)).sum(dtype=np.uint64))
-
-
-class FactQueue:
-    """The facts of a long range, from when its stretches are counted until its parts are searched. Both go by time."""
-
-    def __init__(self) -> None:
-        self._ts, self._message, self._facts = np.zeros(0), np.zeros(0, np.uint64), FactColumns.of(b"")
-        self._presences = deque[tuple[float, bytes]]()
-
-    def add(self, table: Table, facts: CountedFacts) -> None:
-        some = facts.of_messages.take(np.argsort(table.ts[facts.of_messages.row]))
-        if len(some.row):
-            self._ts, self._facts = np.append(self._ts, table.ts[some.row]), FactColumns.joined([self._facts, some])
-            self._message = np.append(self._message, _keys(table)[some.row])
-        self._presences += sorted(zip(facts.presences.ts.tolist(), facts.presences.records(), strict=True))
-
-    def take(self, table: Table, question: Question) -> CountedFacts:
-        """For the table of a part. It forgets all before that part's end."""
-        count, moves = int(self._ts.searchsorted(question.end)), list[bytes]()
-        keys = _keys(table) if count else self._message[:0]
-        place, which = matches(keys[order := np.argsort(keys)], self._message[:count])
-        facts = self._facts.take(which)._replace(row=order[place].astype(np.int32))
-        self._ts, self._message, self._facts = self._ts[count:], self._message[count:], self._facts.take(np.s_[count:])
-        while self._presences and self._presences[0][0] < question.end:
-            ts, record = self._presences.popleft()
-            moves += [record] * (ts >= question.start)
-        return CountedFacts(facts, Presences.of(moves))
 
 
 def _keys(table: Table) -> Array:

@@ -32,3 +32,18 @@ def test_a_lone_account_is_news_once_whichever_rooms_it_is_in():
 
     assert [told(0, 800, "#a", "ann"), told(1000, 1700, "#b", "ann"), told(1000, 1700, "#b", "bob")] == [1, 0, 1]
     assert [told(1900, 2000, "#c", "ann", "cy"), told(6000, 6100, "#a", "ann")] == [1, 1]
+
+
+def test_a_cohort_is_news_once_as_its_rooms_shift_and_hides_no_burst_in_them():
+    known, people = {}, [f"user{n}" for n in range(40)]
+
+    def told(members, room, start):
+        one = Surge(kind="cohort", members=members, size=len(members), rooms=[room], start=start, end=1900, score=9)
+        return len(list(new_surges([one], known, 0)))
+
+    assert [told(people[:15], "#stage", 1000), told(people[:20], "#b", 1100), told(people[20:], "#b", 1100)] == [
+        1,
+        0,
+        1,
+    ]
+    assert len(list(new_surges([surge(1500, 1520)], known, 0))) == 1

@@ -1,7 +1,8 @@
 """Which surges are news to a webhook. No I/O.
 
 A surge's id, members and times all shift from one result to the next. So one of arrivals is known by its rooms and its
-time. A lone account's rooms shift too, so it is known by a few bits of its name.
+time. A lone account's rooms shift too, so it is known by a few bits of its name, and a cohort by those of the
+few members whose hashes are lowest.
 """
 
 from collections import defaultdict
@@ -12,8 +13,8 @@ import xxhash
 from shoal.detector.findings import Surge
 
 KEY, _TOLD = "surge/", "~"
-SAME_WITHIN_S = {"arrivals": 60, "lone": 3600}
-MOST_ROOMS = 3
+SAME_WITHIN_S = {"arrivals": 60, "cohort": 3600, "lone": 3600}
+MOST_PLACES = 3
 
 _Stretch = tuple[int, int]
 
@@ -39,10 +40,16 @@ def new_surges(surges: Iterable[Surge], known: dict[str, None], since: int) -> I
 
     for surge in surges:
         is_lone, start = surge.kind == "lone", int(surge.start)
-        places = _hashes(surge.members, 6) if is_lone else _hashes(surge.rooms[:MOST_ROOMS], 10)
+        places = _places(surge)
         fresh = [each for each in places if take_in(each, start, int(surge.end), SAME_WITHIN_S[surge.kind])]
         if fresh and (is_lone or fresh == places) and surge.end >= since:
             yield surge, f"{KEY}{fresh[0]}/{start}"
+
+
+def _places(surge: Surge) -> list[str]:
+    if surge.kind == "cohort":
+        return sorted(_hashes(surge.members, 8))[:MOST_PLACES]
+    return _hashes(surge.members, 6) if surge.kind == "lone" else _hashes(surge.rooms[:MOST_PLACES], 10)
 
 
 def _hashes(names: list[str], digits: int) -> list[str]:

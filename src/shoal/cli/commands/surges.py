@@ -10,6 +10,8 @@ from shoal.cli.render import print_json
 from shoal.cli.sources import ask
 from shoal.runtime.terminal import counted, harmless, moment, some, table
 
+_DID = {"arrivals": "came to", "cohort": "acted alike in", "lone": "sent one lure to many rooms, such as"}
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--version", type=options.positive, metavar="N", help="this version (default: the latest)")
@@ -34,8 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 def _described(surge: ShownSurge) -> str:
     when = f"from {moment(surge.start)} to {moment(surge.end)}"
-    did = "sent one lure to many rooms, such as" if surge.kind == "lone" else "came to"
-    lines = [f"{surge.id}: {counted(surge.size, 'account')} {did} {some(surge.rooms, 3)}, {when}"]
+    lines = [f"{surge.id}: {counted(surge.size, 'account')} {_DID[surge.kind]} {some(surge.rooms, 3)}, {when}"]
     lines += [*(f"- {each}" for each in surge.reasons), f"Members: {some(surge.members, 8)}"]
     lines += [f"Keywords: {some(surge.keywords, 8)}"] * bool(surge.keywords)
     if surge.samples:

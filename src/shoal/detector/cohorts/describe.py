@@ -1,6 +1,6 @@
-"""Brings cohorts to the root, as groups and surges. This climbs the tree right behind the other groups.
+"""Brings cohorts to the root as surges. This climbs the tree right behind the groups.
 
-Each person is in one at most. Those whom the search by words has put in a group stay there, unless it is only a slice.
+Each person is in one at most, and those whom the search by words has put in a group are in none.
 """
 
 from collections import Counter
@@ -8,17 +8,16 @@ from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, firsts, is_in, ranges
 from shoal.collectives.team import Team, add
 from shoal.detector.cohorts.bursts import TICKS
 from shoal.detector.cohorts.membership import (
+    BURST_ODDS,
     FEWEST_MEMBERS,
     MEMBER_ODDS,
     PARTS_OF_A_NAT,
-    SURGE_ODDS,
     Signature,
     by_number,
     holdings,
@@ -27,86 +26,60 @@ from shoal.detector.cohorts.membership import (
 from shoal.detector.cohorts.reasons import reasons
 from shoal.detector.cohorts.search import VOTERS, Cohorts
 from shoal.detector.cohorts.traits import ARRIVALS, BATCHES, BRIEF, Family
-from shoal.detector.confirm.signature import FLOOD
 from shoal.detector.confirm.verdict import SHOWN_ROOMS, SHOWN_WORDS
-from shoal.detector.describe import keyword_counts, rates_of
-from shoal.detector.findings import Group, Surge, Timeline
-from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings, usual_run_ons
+from shoal.detector.findings import Surge
+from shoal.detector.index.spelling import Spellings, merged_spellings, shown_spellings, spellings
 from shoal.detector.index.tokens import word_of
-from shoal.records.keywords import ADDRESS, keyword_hash
 
-MOST_SURGES, SURGES_FOLLOWED = 10, 40
-"""Many of those that are followed turn out to be groups of the search by words."""
-PLAIN_SURGE = 20
+MOST_BURSTS, BURSTS_FOLLOWED = 10, 40
+"""Of the cohorts that are in no screened cell. Many of those that are followed turn out to be groups."""
+PLAIN_BURST = 20
 """Ordinary chat has many smaller bursts of people who have nothing else in common."""
-NAMED_IN_A_SURGE = 2000
+NAMED_IN_A_BURST = 2000
 LEAST_REMAINDER = 1 / 3
-"""If other groups leave less of a cohort, that may be only its bystanders. A surge needs half."""
-TICKS_A_BIN = 2
+"""If the groups leave less of a cohort, that may be only its bystanders. A mere burst needs half."""
 
 _ROOMS_EACH = 8
 
 
 class _Part(NamedTuple):
-    """What some seats know of one cohort. Under its number are those in no group, and under its inverse the others."""
+    """What some seats know of those of one cohort who are in no group."""
 
     members: list[str]
     words: Spellings
     rooms: dict[str, int]
     totals: Array
-    """Its members, their log odds and their messages."""
+    """Its members, and their log odds."""
     timeline: Array
+    """Their acts in each tick."""
     holders: Array
     """For each family, the members with its first trait, and those with any."""
-    said: Array
 
 
-def with_cohorts(
-    groups: list[Group], cohorts: Cohorts, taken: Array, team: Team, named: set[str]
-) -> tuple[list[Group], list[Surge]]:
-    """A collective operation. On the root, the `groups` of the search by words with those by facts, and the surges.
+def surges_of(cohorts: Cohorts, taken: Array, team: Team, named: set[str]) -> list[Surge]:
+    """A collective operation. On the root, the surges: all that are in a screened cell, and then the clearest bursts.
 
-    This seat's people who are `taken` are in the former. Its members of the others are added to those `named`.
+    This seat's people who are `taken` are in groups. Its members of the surges are added to those `named`.
     """
-    campaigns, surges = ([one for one in cohorts.signatures if one.is_campaign == side] for side in (True, False))
-    campaigns.sort(key=lambda one: (-one.size, one.key.tolist(), one.base))
-    if not (signatures := campaigns + sorted(filter(_is_worth_showing, surges), key=_rank)[:SURGES_FOLLOWED]):
-        return groups, []
+    in_cells, bursts = ([one for one in cohorts.signatures if one.has_cell == side] for side in (True, False))
+    in_cells.sort(key=lambda one: (-one.size, one.key.tolist(), one.base))
+    if not (signatures := in_cells + sorted(filter(_is_worth_showing, bursts), key=_rank)[:BURSTS_FOLLOWED]):
+        return []
     cohort, person, odds = members_of(signatures, cohorts.traits)
-    best, is_taken = np.sort(np.unique(person, return_index=True)[1]), is_in(person, taken)
+    best = np.sort(np.unique(person, return_index=True)[1])
+    best = best[~is_in(person[best], taken)]
     own, each = dict[int, _Part](), zip(signatures, by_number(cohort[best], len(signatures)), strict=True)
     for number, (one, at) in enumerate(each):
-        free, others = best[at][~is_taken[best[at]]], best[at][is_taken[best[at]]]
-        for key, some in (number, free), (~number, others[: len(others) * (one.is_campaign and one.size < FLOOD)]):
-            if len(some):
-                own[key] = _part(cohorts, one, person[some], odds[some])
-                named.update(own[key].members)
-    parts, found, shown = team.collect(own, _merged_by_key) or {}, list[Group](), list[Surge]()
-    for number, one in enumerate(signatures):
-        part, held = parts.get(number), parts.get(~number)
-        if part and held and _is_enough(one, whole := _merged([part, held])) and (slices := _slices(groups, whole)):
-            groups, part = [each for each in groups if each not in slices], whole
-        if part and _is_enough(one, part) and one.is_campaign:
-            found.append(_group(cohorts, one, part))
-        elif part and _is_enough(one, part):
-            shown.append(_surge(cohorts, one, part))
-    return sorted(groups + found, key=lambda group: (-group.score, group.members)), shown[:MOST_SURGES]
-
-
-def _slices(groups: list[Group], whole: _Part) -> list[Group]:
-    """The groups that have any of a cohort's members, if all are small parts of it that happen to share some words."""
-    members = set(whole.members)
-    pieces = [one for one in groups if one.pattern != "conversation" and not members.isdisjoint(one.members)]
-
-    def is_slice(one: Group) -> bool:
-        has_link = any(keyword_hash(word) & ADDRESS for word in one.keywords)
-        return not has_link and 2 * len(one.members) <= len(members) and members.issuperset(one.members)
-
-    return pieces if all(map(is_slice, pieces)) else []
+        if len(free := best[at]):
+            own[number] = _part(cohorts, one, person[free], odds[free])
+            named.update(own[number].members)
+    parts = team.collect(own, _merged_by_key) or {}
+    shown = [(signatures[at], part) for at, part in sorted(parts.items()) if _is_enough(signatures[at], part)]
+    return [_surge(cohorts, *each) for each in shown[: sum(one.has_cell for one, _ in shown) + MOST_BURSTS]]
 
 
 def _is_worth_showing(surge: Signature) -> bool:
-    return surge.size >= PLAIN_SURGE or bool((surge.share[~np.isin(surge.family, ARRIVALS)] > 0.5).any())
+    return surge.size >= PLAIN_BURST or bool((surge.share[~np.isin(surge.family, ARRIVALS)] > 0.5).any())
 
 
 def _rank(surge: Signature) -> tuple[bool, bool, int, list[int]]:
@@ -120,7 +93,7 @@ def _rank(surge: Signature) -> tuple[bool, bool, int, list[int]]:
 
 
 def _is_enough(signature: Signature, part: _Part) -> bool:
-    least = signature.size * (LEAST_REMAINDER if signature.is_campaign else 0.5)
+    least = signature.size * (LEAST_REMAINDER if signature.has_cell else 0.5)
     return bool(part.totals[0] >= max(least, FEWEST_MEMBERS))
 
 
@@ -128,16 +101,15 @@ def _part(cohorts: Cohorts, signature: Signature, members: Array, odds: Array) -
     people, index, words = cohorts.people, cohorts.people.index, _shown_words(signature)
     acts, joins = _acts(cohorts, signature, members)
     ticks = cohorts.clock.ticks(np.append(people.ts[acts], people.presences.ts[joins]))
-    shown = members if signature.is_campaign else members[people.draw[members] * signature.size < NAMED_IN_A_SURGE]
-    odds = odds + round(PARTS_OF_A_NAT * np.log(MEMBER_ODDS if signature.is_campaign else SURGE_ODDS))
+    shown = members if signature.has_cell else members[people.draw[members] * signature.size < NAMED_IN_A_BURST]
+    odds = odds + round(PARTS_OF_A_NAT * np.log(MEMBER_ODDS if signature.has_cell else BURST_ODDS))
     return _Part(
         members=people.names(shown),
         words=spellings(index, acts, words),
         rooms=_rooms(cohorts, acts, joins, signature.size),
-        totals=np.array([len(members), odds.sum(), len(acts)], np.int64),
-        timeline=np.bincount(ticks // TICKS_A_BIN, minlength=TICKS // TICKS_A_BIN),
+        totals=np.array([len(members), odds.sum()], np.int64),
+        timeline=np.bincount(ticks, minlength=TICKS),
         holders=_holders(cohorts, signature, members),
-        said=keyword_counts(index, words, members[members < len(index.activity)]),
     )
 
 
@@ -206,34 +178,22 @@ def _score(part: _Part) -> float:
     return round(float(part.totals[1] / PARTS_OF_A_NAT / np.log(10)), 1)
 
 
-def _group(cohorts: Cohorts, signature: Signature, part: _Part) -> Group:
-    rates, clock = rates_of(part.said, shown_spellings(part.words)), cohorts.clock
-    return Group(
-        members=sorted(part.members),
-        keywords=[rate.keyword for rate in rates],
-        rooms=_busiest_rooms(part),
-        score=_score(part),
-        pattern="cohort",
-        messages=int(part.totals[2]),
-        rates=rates,
-        timeline=Timeline(clock.start, clock.tick_s * TICKS_A_BIN, part.timeline.tolist()),
-        reasons=reasons(signature, part.holders / part.totals[0], clock),
-        run_on_links=usual_run_ons(part.words) or UNSET,
-    )
-
-
 def _surge(cohorts: Cohorts, signature: Signature, part: _Part) -> Surge:
-    size, (starts, ends) = (
-        int(part.totals[0]),
-        zip(*map(cohorts.clock.span, signature.keys_of(*ARRIVALS).tolist()), strict=True),
-    )
+    size, clock, is_burst = int(part.totals[0]), cohorts.clock, np.isin(signature.family, ARRIVALS)
+    arrived = not signature.has_cell or signature.share[is_burst].sum() > 0.5
+    if arrived:
+        times = [time for burst in signature.key[is_burst].tolist() for time in clock.span(burst)]
+    else:
+        ticks = np.flatnonzero(part.timeline).tolist() or [0, TICKS - 1]
+        times = [clock.start + tick * clock.tick_s for tick in (ticks[0], ticks[-1] + 1)]
     return Surge(
+        kind="arrivals" if arrived else "cohort",
         rooms=_busiest_rooms(part),
-        start=min(starts),
-        end=max(ends),
+        start=min(times),
+        end=max(times),
         members=sorted(part.members),
         size=size,
         score=_score(part),
         keywords=list(shown_spellings(part.words).values()),
-        reasons=reasons(signature, part.holders / size, cohorts.clock),
+        reasons=reasons(signature, part.holders / size, clock),
     )

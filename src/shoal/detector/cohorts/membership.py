@@ -16,8 +16,8 @@ from shoal.detector.chance import sigmas
 from shoal.detector.cohorts.signs import LEAST_RATIO, Excuse, Population
 from shoal.detector.cohorts.traits import ARRIVALS, BATCHES, MANNERS, Family, Traits
 
-MEMBER_ODDS, SURGE_ODDS = 100, 3
-"""A surge accuses nobody, and is a burst of four times the usual arrivals or more."""
+MEMBER_ODDS, BURST_ODDS = 100, 3
+"""The second is for a mere burst, which may have only four times the usual arrivals."""
 UNSEEN = 0.2
 """The strangers allowed for among a trait's holders, where none is seen. More would rule out every small cohort."""
 FEWEST_MEMBERS = 5
@@ -48,8 +48,8 @@ class Signature(NamedTuple):
     """The log odds of somebody with none of them, less those that a member needs."""
     size: int
     """About how many members there are."""
-    is_campaign: bool
-    """Otherwise it is a surge."""
+    has_cell: bool
+    """Whether they are in a screened cell. Otherwise it is a mere burst."""
     is_varied: bool
     """Whether most of them wrote a text of their own."""
 
@@ -87,8 +87,8 @@ def _learned(votes: Traits, stands_for: float, population: Population) -> Signat
     chosen = chosen[np.argsort(-holders[chosen], kind="stable")]
     if not (is_cell | is_burst)[chosen].any():
         return None
-    is_campaign, kind = bool(is_cell[chosen].any()), _KIND[traits.family[chosen]]
-    base = math.log(size / (max(population.everybody - size, 0) + 20) / (MEMBER_ODDS if is_campaign else SURGE_ODDS))
+    has_cell, kind = bool(is_cell[chosen].any()), _KIND[traits.family[chosen]]
+    base = math.log(size / (max(population.everybody - size, 0) + 20) / (MEMBER_ODDS if has_cell else BURST_ODDS))
     gain = np.zeros(len(chosen))
     for each in distinct(kind[_IS_WEIGHED[kind]]).tolist():
         its = chosen[kind == each]
@@ -103,7 +103,7 @@ def _learned(votes: Traits, stands_for: float, population: Population) -> Signat
         usual=traits.usual[chosen],
         base=round(base * PARTS_OF_A_NAT + 0.0123),
         size=round(size),
-        is_campaign=is_campaign,
+        has_cell=has_cell,
         is_varied=is_varied,
     )
 
@@ -137,12 +137,12 @@ def _too_broad(voter: Array, trait: Array, traits: Traits, is_clear: Array) -> l
 def members_of(signatures: list[Signature], traits: Traits) -> tuple[Array, Array, Array]:
     """Each pair of a cohort and a member, in that order, and the member's log odds beyond what is needed.
 
-    Whatever the odds, a campaign's member must be in one of its cells, and a surge's in one of its bursts.
+    Whatever the odds, a member must be in one of the cohort's cells, or if it has none, in one of its bursts.
     """
     cohort, trait, holder = holdings(signatures, traits)
     family, gain = (np.concatenate([getattr(one, name) for one in signatures])[trait] for name in ("family", "gain"))
-    is_campaign = np.array([one.is_campaign for one in signatures])[cohort]
-    is_needed = np.where(is_campaign, family == Family.CELL, np.isin(family, ARRIVALS))
+    has_cell = np.array([one.has_cell for one in signatures])[cohort]
+    is_needed = np.where(has_cell, family == Family.CELL, np.isin(family, ARRIVALS))
     people, person = np.unique(traits.person[holder], return_inverse=True)
     order = np.argsort(keys := (cohort * len(people) + person) * len(Family) + _KIND[family])
     kinds = runs(keys[order])[0]

@@ -1,8 +1,8 @@
 """The search by facts: screen, propose and confirm, as for words. It rides in the rounds of the search by words.
 
-A *cohort* is a set of people who share traits. It is a campaign if they are in a screened cell (signs.py). Otherwise it
-is a burst of arrivals, which nothing in the records tells from an innocent one, and is shown only as a surge.
-See journal/search-by-facts.md.
+A *cohort* is a set of people who share traits: they are in a screened cell (signs.py), or in a burst of arrivals.
+Innocent crowds can share any of those traits, so a cohort is only ever a surge, and never a group.
+See journal/facts-accuse-nobody.md.
 """
 
 from collections.abc import Generator, Sequence

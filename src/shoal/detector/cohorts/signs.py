@@ -1,8 +1,8 @@
-"""The screen of the search by facts. It keeps pairs of traits that people share far beyond chance, and that no common
-cause explains.
+"""The screen of the search by facts. It keeps pairs of traits that people share far beyond chance, and that are worth
+an analyst's look. None proves an attack, since each has an innocent twin.
 
 A common cause, such as an announcement, explains a shared room, time and subject. It also explains new accounts, and
-one network. It seldom explains old accounts that were made together, or a manner of posting that takes a program.
+one network. It less often explains old accounts that were made together, or a manner of posting like a program's.
 """
 
 from collections.abc import Callable

@@ -7,7 +7,7 @@ import { makeLink } from "./make.js";
 import { conversationLink } from "./messages.js";
 import { keywordLink, memberLink } from "./report.js";
 
-const MEANING = "A surge is a burst of arrivals in a room. It may be a hate raid or a birthday visit. An account that sent one lure to very many rooms is listed too, and may be one of your own services. So neither is an accusation, and it reaches no ban tool until you make a group of it and rule on that.";
+const MEANING = "A surge is a burst of arrivals in a room. It may be a hate raid or a birthday visit. Accounts that share other facts, such as a picture, are listed too, and may be a class or an office. So is an account that sent one lure to very many rooms, which may be one of your own services. None of these is an accusation, and it reaches no ban tool until you make a group of it and rule on that.";
 
 export async function surgesPage(parameters, view) {
   const found = await get("surges", { version: parameters.get("version") }).catch((error) => (error.status === 404 && !parameters.has("version") ? null : Promise.reject(error)));

@@ -7,7 +7,6 @@ export const PATTERNS = {
   steady: "The members keep saying the same things, over a long stretch.",
   flood: "Many accounts say the same thing, in one short stretch or once each.",
   timing: "The members speak at the same moments, or go from room to room together, with no words in common.",
-  cohort: "The members' words may differ, but their accounts, links, pictures or manner of posting show one source.",
   conversation: "People who talk with each other about one subject. This is not an accusation.",
   made: "An analyst chose these members. The detector has not reported them.",
 };

@@ -17,7 +17,6 @@ import numpy as np
 from shoal.collectives.team import Team
 from shoal.detector.index import loud
 from shoal.detector.long_range import MOST_WHOLE, detect_as_read
-from shoal.identity.counted_facts import FactQueue
 from shoal.identity.measuring import ClockReadings, FirstWord
 from shoal.identity.nearby import Nearby, WholeRange
 from shoal.identity.people import Counted, counted, names_hash
@@ -26,7 +25,6 @@ from shoal.identity.spellings import Spellings
 from shoal.identity.timeline import Spoken
 from shoal.records.marks import mark_for
 from shoal.records.question import Question
-from shoal.records.record import Presence
 from shoal.records.table import Table
 from shoal.refresh.progress import QueryProgress, QueryStep
 from shoal.refresh.result import AliasGap, CoveredWindow, Result
@@ -58,7 +56,7 @@ class LongQuery:
         self._whole = WholeRange.of(job.question, self._around)
         self._sums = _RangeSums(job.question, settings, team, runs_until)
         self._unread = list[set[tuple[int, int]]]()  # by each stretch, when it was first read
-        self._messages, self.facts = 0, FactQueue()
+        self._messages = 0
         self._measure_clocks()
         if (clocks := self._around.clocks) != scope.clocks:  # a corrected message must be read where it now counts
             measured = msgspec.structs.replace(scope, clocks=clocks)
@@ -71,21 +69,16 @@ class LongQuery:
         self._hear_contested_names()
 
     def result(self) -> Result | None:
-        spellings, members, joined_as = Spellings(), set[str](), defaultdict[str, set[str]](set)
+        spellings, members = Spellings(), set[str]()
 
         def note(theirs: Table) -> None:
             members.update(theirs.names)
             spellings.add(theirs)
 
-        def note_join(each: Presence) -> None:
-            members.add(each.user)
-            joined_as[each.user].add(each.sent_as)
-
         # The search for moments takes as long in one room as in all, so it would be nine tenths of such a query.
         is_drill_down = self._only != ALL and sum(self._loader.survey.records.values()) > MOST_WHOLE
         seeks_moments = not is_drill_down or self._question.end - self._question.start <= LONGEST_FOR_MOMENTS_S
-        findings = detect_as_read(self, self._question, self._team, note, note_join, seeks_moments)
-        spellings.sent_as = joined_as | spellings.sent_as
+        findings = detect_as_read(self, self._question, self._team, note, seeks_moments)
         people, census = self._sums.total()
         result = concluded(
             findings,
@@ -117,8 +110,6 @@ class LongQuery:
         people = self._counted(holdings, question, number, readings, with_facts=is_first)
         missing = (each for each in holdings.windows if each.state == "missing")
         unread = {(each.lane, each.start) for each in missing} | {(gap.lane, gap.start) for gap in holdings.alias_gaps}
-        if people.facts:
-            self.facts.add(people.table, people.facts)
         if is_first:
             self._unread.append(unread)
             self._sums.add(people, holdings, question.end)
