@@ -11,6 +11,8 @@ from shoal.records.question import Question
 from shoal.records.record import Message, encode
 from shoal.records.table import Table
 from tests.support.bystanders import START, scene
+from tests.support.chat import central
+from tests.support.crowded import Crowded
 from tests.test_known_issues import known
 
 LINK = "https://tradevault.example/go"
@@ -65,3 +67,10 @@ def test_regulars_who_paste_one_warning_are_in_no_group():
     warnings = posting(regulars, [f"do not click {LINK} it is a scam", f"is {LINK} legit? I lost my account"], "#ops")
     flood = posting(flooders * 2, [f"free skins for everyone at {LINK} hurry"], "#ops")
     assert members(talk + flood + warnings).isdisjoint(regulars)
+
+
+@known("Beside talk that comes in one rush, even posts look like waves, and some members post mostly between those.")
+def test_a_crew_that_posts_evenly_beside_a_rush_of_talk_is_found_whole():
+    crowded = Crowded(seed=0, messages=6000)
+    crowded.add_crew(50, 10, words=2, in_waves=False)
+    assert [group.members for group in central(crowded.table()).groups] == [sorted(crowded.crews[0])]

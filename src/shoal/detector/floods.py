@@ -34,8 +34,14 @@ _RESHUFFLE = 4093
 """Makes a new draw from a user's. Confirming samples by the old one, and must find it evenly spread."""
 DROWNING = 0.4
 """The share of all messages from which scripts distort what is usual."""
+DROWNING_IN_WORDS = 0.5
+"""The same for groups' share of all words. Long texts do so in fewer messages."""
 LIKE_THE_LARGEST = 0.1
 """A group with this share of the largest one's acts is set aside with it. Smaller ones must be found again."""
+BEYOND_DOUBT = 0.99
+"""Drowned talk can pass for a group, but not for a script that the judge is this sure of."""
+LEFT_IN_DOUBT = 0.3
+"""The most that the groups which must be found again for that reason may be of the rest. It is short of DROWNING."""
 MOST_SEARCHES = 4
 """What is left may be drowned by smaller floods in its turn. Each search takes as many round trips as the first."""
 
@@ -53,7 +59,9 @@ def searched_once(index: Index, question: Question, team: Team) -> tuple[Candida
         if floods := drowning(thinned.found + thinned.rejected) or drowning(thinned.found, THINNED_FROM / 2):
             return thinned, floods
     whole = settled(last_matching(index, judge(), team, screened), team)
-    return whole, drowning(whole.found + whole.rejected)
+    words = sum(part.share * part.length for one in whole.found for part in one.parts)
+    is_drowned_in_words = words > DROWNING_IN_WORDS * index.totals.length
+    return whole, drowning(whole.found + whole.rejected) or (drowning(whole.found, 0) if is_drowned_in_words else [])
 
 
 def _left_out(index: Index, scripts: list[Script]) -> Array | None:
@@ -136,11 +144,28 @@ def drowning(candidates: Sequence[Found], least_share: float = DROWNING) -> list
     if sum(one.share for one in scripts) < least_share:
         return []
     least = LIKE_THE_LARGEST * max(one.share for one in scripts)
-    large = {part.candidate for one in scripts if one.share >= least for part in one.parts}
+    surest = _less_the_doubtful([one for one in scripts if one.share >= least])
+    large = {part.candidate for one in surest for part in one.parts}
     reported = [
         part.candidate for one in scripts for part in one.parts if part.candidate in large and not part.rejected
     ]
     return [one for one in scripts if one.verdict.candidate in large or _has_members_of(one, reported)]
+
+
+def _less_the_doubtful(floods: list[Found]) -> list[Found]:
+    """A group that is set aside is never judged again, so one that may be only drowned talk is left with the rest.
+
+    The least likely go first, for as long as they would not drown the rest in their turn.
+    """
+    aside, left, kept = sum(one.share for one in floods), 0.0, []
+    most = min(aside / 2, max(1 - aside, 0) * LEFT_IN_DOUBT / (1 - LEFT_IN_DOUBT))
+    for one in sorted(floods, key=lambda one: (one.verdict.probability, one.share)):
+        is_sure = one.verdict.rejected or (one.verdict.scripted and one.verdict.probability >= BEYOND_DOUBT)
+        if is_sure or left + one.share > most:
+            kept.append(one)
+        else:
+            left += one.share
+    return kept
 
 
 def _has_members_of(group: Found, candidates: list[int]) -> bool:

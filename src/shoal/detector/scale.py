@@ -31,13 +31,16 @@ A shorter range would only gain thousands of people's subjects as seeds."""
 FULL_CELL = 256 * ENTRY
 """A fuller cell is sampled down to this, by users' names, so that a crowd's size costs nothing."""
 _KEYWORD_BITS = 63 - BIN_BITS
-_UNIT = 1024
+_UNIT, _FINE_BITS = 1024, 20
 _IN_COMPANY, _ALONE = 1, 2
 
 
 class Floors(NamedTuple):
     """The least energy of a component, in all and beside its strongest keyword; and what a keyword must promise, with
     other keywords and without. A component with as many users as a `flood` is not sliced by smaller ones.
+
+    A user's total grows with the root of their messages. With `counts_repeats`, so does the mass of a keyword that they
+    say very often, or posting more of the same would hide it.
     """
 
     component: float
@@ -45,9 +48,10 @@ class Floors(NamedTuple):
     keyword: float
     lone_keyword: float
     flood: float = math.inf
+    counts_repeats: bool = False
 
 
-CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08, flood=FLOOD)
+CLEAR = Floors(component=0.0201, breadth=0, keyword=0.015, lone_keyword=0.08, flood=FLOOD, counts_repeats=True)
 """For screened entries. A tight group's component has up to 1, and a minority of one room's regulars about 0.04."""
 FAINT = Floors(component=0.00351, breadth=0.00121, keyword=0.002, lone_keyword=0.003)
 """For unscreened entries, where a subject is a small part of what its people say, and has several words."""
@@ -79,15 +83,19 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     times = np.diff(pairs, append=len(word)).astype(np.int32)
     repeats, most = _repeats(pairs, times, bin_), np.full(len(word), SLOW_REPEATS if long_range else MOST_REPEATS, "u1")
     most[timed] = MOST_REPEATS
-    mass = np.floor(ENTRY // FULL_WEIGHT * np.minimum(repeats, most) * entries.weight / repeats) + 1
+    counted = np.minimum(repeats, most).astype(float)
+    many = np.flatnonzero((repeats > index.bins.many_repeats) & ~entries.timed & floors.counts_repeats)
+    counted[many] *= np.sqrt(repeats[many] / index.bins.many_repeats)
+    mass = np.floor(ENTRY // FULL_WEIGHT * counted * entries.weight / repeats) + 1
     of_pair = np.add.reduceat(mass, pairs)
     own = np.bincount(user[pairs], of_pair, len(index.activity))
     user_total = np.repeat((own + ENTRY * np.sqrt(index.activity) + USER_FLOOR)[user[pairs]], times)
     weight = entries.weight / FULL_WEIGHT
     filled = mass * weight**2 / user_total
-    columns = mass, filled * np.repeat(own[user[pairs]], times), filled * np.repeat(of_pair, times), new_user
+    columns = filled * np.repeat(own[user[pairs]], times), filled * np.repeat(of_pair, times)
     spells = np.flatnonzero(new_word | firsts(bin_))
-    values = np.column_stack([np.add.reduceat(column.astype(np.int64), spells) for column in columns])
+    whole = mass.astype(np.int64), *(_carried(each, pairs, times) for each in columns), new_user.astype(np.int64)
+    values = np.column_stack([np.add.reduceat(column, spells) for column in whole])
     weighed, accompanied = team.ask(
         Ask.scrambled(word[spells] << np.uint64(BIN_BITS) | bin_[spells], values, partial(_weigh, floors), BIN_BITS),
         in_company(word, user, entries.timed, entries.weight),
@@ -103,6 +111,16 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     )
     stands_for = np.maximum(1, cell_total[at] / FULL_CELL)
     return Scaled(tensor, entries.message[at], np.where(index.draw[tensor.subject] * stands_for < 1, stands_for, 0))
+
+
+def _carried(values: Array, pairs: Array, times: Array) -> Array:
+    """As whole numbers, which add up alike on any seats. Each fraction is carried on to its user's next entry of the
+    word, since the more often a word is said, the smaller each entry is.
+    """
+    fine = (values * (1 << _FINE_BITS)).astype(np.int64)
+    fractions = fine & (1 << _FINE_BITS) - 1
+    before = np.cumsum(fractions) - fractions
+    return np.asarray(fine + (before - np.repeat(before[pairs], times) & (1 << _FINE_BITS) - 1) >> _FINE_BITS)
 
 
 def _repeats(pairs: Array, times: Array, bin_: Array) -> Array:

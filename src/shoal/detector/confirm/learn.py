@@ -46,7 +46,8 @@ SURE_OF_TIMES = 20.0
 OWN_TIMES = 0.95
 """The share of acts that a signature expects at the times seen so far."""
 MOST_EXPECTED = 8
-"""A busy group's quiet members are not held to more acts than this."""
+"""A busy group's quiet members are not held to more acts than this, or than LEAST_EFFORT if that is more. An act must
+beat its sender's number of messages, so a fixed bound would hide the busiest."""
 LEAST_EFFORT = 0.2
 """A member of a group that repeats itself has at least this share of the typical member's acts."""
 MANY_SINGLES = 0.15
@@ -188,10 +189,11 @@ def _signature(profile: Profile, fewest_acts: int, *, with_leads: bool = False, 
     anchors = _deciding(profile) if fewest_acts == 1 else []
     weights[[at for at in anchors if not last or _is_enough_alone(profile)[at]]] += ANCHOR_BONUS
     words, (least_evidence, least_alone) = np.concatenate([profile.words, leads]), _bars(profile, last=last)
+    least_effort = LEAST_EFFORT * tally.sums.acts / profile.size
     return Signature(
         words=words,
         weights=weights,
-        rates=when * min(max(tally.typical_acts, fewest_acts), MOST_EXPECTED),
+        rates=when * max(min(max(tally.typical_acts, fewest_acts), MOST_EXPECTED), least_effort),
         leaning=tally.leaning,
         key=key_of(np.sort(words), tally.leaning, tally.acts_by_bin > 0, tally.sums.fingerprint, fewest_acts),
         size=profile.size,

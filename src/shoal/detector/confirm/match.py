@@ -9,7 +9,7 @@ from shoal.arrays import Array
 from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, is_in, runs
 from shoal.detector.confirm.signature import TICKS_PER_BIN, Signatures
-from shoal.detector.index.tokens import MESSAGE_BITS, Index
+from shoal.detector.index.tokens import MESSAGE_BITS, Index, is_address
 from shoal.native import matching
 
 LONGEST_ODDS = 30.0
@@ -34,8 +34,8 @@ _SLACK = 1e-4
 
 class MatchedMessages(NamedTuple):
     """The members' acts, in order of `candidate` and `message`. An act is `lone` if one word is all that marks it out,
-    and it is not what its sender mostly does. A member's first act has their `nats`, if they matched by words. The
-    other columns have a row for each candidate.
+    and it is neither what its sender mostly does nor a link that they post again and again. A member's first act has
+    their `nats`, if they matched by words. The other columns have a row for each candidate.
 
     `evidence` is the members', in fixed point. `others` acted but are not members, the `fringe` of those nearly are,
     and `singles` would be if one act were enough.
@@ -166,7 +166,8 @@ def _members(index: Index, signatures: Signatures, candidate: Array, message: Ar
     kept = np.flatnonzero(is_act * np.repeat(member, lengths))
     best_word = np.maximum.reduceat(signatures.weights[:, 0], signatures.starts) + signatures.base
     several_words = (odds > best_word[candidate]) | (signatures.fewest_words[candidate] > 1) | index.copied[message]
-    lone = ~several_words & np.repeat((acts < 2) | (acts < other_talk), lengths)
+    pushes = is_address(signatures.words[signatures.starts])[of] & (acts > index.bins.many_repeats)
+    lone = ~several_words & np.repeat(((acts < 2) | (acts < other_talk)) & ~pushes, lengths)
     totals = (fixed(evidence) * member, others, fringe, others & single)
     nats = np.repeat(totals[0], lengths)[kept] * firsts(candidate[kept] << 32 | user[kept])
     by_candidate = (np.bincount(of, one, len(rates)).astype(int) for one in totals)

@@ -35,6 +35,7 @@ class Verdict(NamedTuple):
     One is `linked` if most acts hold one rare link. One that is `divisible` would still come apart in two.
     One `at_edge` acts in the range's first or last bin. `most_talk` is its profile's. One that `is_raid` unites several
     lines, and `is_one_crew` if its accounts mix them. A brief one's `burst` is its first and last bin.
+    An act of an accepted one has about `length` words.
     """
 
     candidate: int
@@ -66,6 +67,7 @@ class Verdict(NamedTuple):
     is_one_crew: bool = False
     rejected: bool = False
     burst: tuple[int, ...] = ()
+    length: int = 0
 
     @classmethod
     def of(cls, profile: Profile, pattern: str, probability: float, features: Array, *, divisible: bool) -> "Verdict":
@@ -100,8 +102,8 @@ class Verdict(NamedTuple):
 
     def accepted(self, profile: Profile) -> "Verdict":
         """With what only a group needs, to be joined with others and to be cleared of bystanders."""
-        burst = profile.span if profile.brief else ()
-        return self._replace(linked=profile.has_one_link, most_talk=profile.most_talk, burst=burst)
+        burst, length = profile.span if profile.brief else (), round(profile.length)
+        return self._replace(linked=profile.has_one_link, most_talk=profile.most_talk, burst=burst, length=length)
 
     def abridged(self) -> "Verdict":
         """What a rejection needs. Most verdicts are rejections, and every seat receives them all."""

@@ -13,6 +13,7 @@ MAX_BINS = 1 << BIN_BITS
 FINEST_S = 30.0
 """People react to each other within about this long, so finer bins would only split one moment in two."""
 BINS_IN_SHORT_RANGE = 30
+MANY_REPEATS = 12
 
 Ticks = tuple[Array, Array, Array]
 """The finest bins in use and their messages, as rows for `merge_rows`."""
@@ -64,6 +65,11 @@ class Bins:
     def times(self) -> Array:
         """When each bin starts."""
         return np.asarray(self.start + self.numbers * self.length_s)
+
+    @property
+    def many_repeats(self) -> float:
+        """Whoever says one unusual word more often than this does not say it in passing. Wider bins ask for more."""
+        return MANY_REPEATS * max(self.length_s / FINEST_S, 1)
 
     @property
     def labels(self) -> Array:
