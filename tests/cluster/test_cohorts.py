@@ -41,7 +41,7 @@ def test_cohorts_go_the_whole_way():
             assert sorted(flood) in [each["members"] for each in asked["surges"]]
         assert shoal("verify", *where).returncode == 0
 
-        listed = shoal("surges", *where).stdout
+        listed = shoal("surges", "--version", first["version"], *where).stdout
         assert surge["reasons"][0] in listed and "acted alike in" in listed
         assert [each.members for each in client.surges(first["version"]).surges] == members(first["surges"])
 
