@@ -19,3 +19,5 @@ For the second row, we first weighed a busy user as a sample of their messages w
 That does not grow with the crew. We did not try a fix. A crew whose members chat in one room, write nearly all of its talk and put a link in half of their lines is taken for a crowd at any size.
 
 **Tests.** `test_a_crew_is_found_however_large_and_busy_it_is` in `tests/detector/test_more_of_an_attack.py`. `test_a_crew_that_posts_evenly_beside_a_rush_of_talk_is_found_whole` in `test_open_errors.py` is expected to fail.
+
+The search for conversations, which accuses nobody, keeps its old sums. Carrying its fractions too took one subject's F1 to 0.89, under the 0.9 that its test asks.

@@ -40,7 +40,7 @@ class Floors(NamedTuple):
     other keywords and without. A component with as many users as a `flood` is not sliced by smaller ones.
 
     A user's total grows with the root of their messages. With `counts_repeats`, so does the mass of a keyword that they
-    say very often, or posting more of the same would hide it.
+    say very often, or posting more of the same would hide it. Without, a talker's constant words count for little.
     """
 
     component: float
@@ -94,8 +94,8 @@ def scaled(index: Index, entries: Entries, team: Team, floors: Floors = CLEAR) -
     filled = mass * weight**2 / user_total
     columns = filled * np.repeat(own[user[pairs]], times), filled * np.repeat(of_pair, times)
     spells = np.flatnonzero(new_word | firsts(bin_))
-    whole = mass.astype(np.int64), *(_carried(each, pairs, times) for each in columns), new_user.astype(np.int64)
-    values = np.column_stack([np.add.reduceat(column, spells) for column in whole])
+    energies = [_carried(each, pairs, times) if floors.counts_repeats else each for each in columns]
+    values = np.column_stack([np.add.reduceat(each.astype(np.int64), spells) for each in (mass, *energies, new_user)])
     weighed, accompanied = team.ask(
         Ask.scrambled(word[spells] << np.uint64(BIN_BITS) | bin_[spells], values, partial(_weigh, floors), BIN_BITS),
         in_company(word, user, entries.timed, entries.weight),
