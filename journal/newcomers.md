@@ -43,6 +43,7 @@ A restore writes to the log only if decisions may have been lost, so its entry c
 
 "A reissue releases those whom it drops" is not enough with quick results, since most newcomers come from interim versions, which are never reissued. So each lasting version also has the test made again, for the newcomers of the time that it overlaps, with the late records.
 Only messages from before their addition count there. Otherwise a raider could be released by saying hello.
+That bound was at first the end of the range, and [banned somebody who warned](bugs/a-verdict-took-in-somebody-who-warned.md). It is now all that was sealed at the addition, or five minutes from their first post if that is later.
 That first missed three things, which a second reader found. Late chat from an earlier range left a regular banned, since only that range was reissued. The second test did not know the group's busiest rooms, which the entry now keeps.
 And a late alias to an allowlisted name released nobody. Each addition's people are now read again after a reissue of any earlier range. That is one search for each addition, so it comes last and gives way to a new version. Its cost was not measured.
 

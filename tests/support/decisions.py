@@ -97,7 +97,7 @@ class Node:
     async def take_in(self, intake, names, end=1800, **more):
         """`intake` is the revision that the verdict got."""
         result, group = found("g-f0", names, end, **more)
-        await self.intakes.add(intake, result, [group], list(names), 0)
+        await self.intakes.add(intake, result, [group], list(names), result.end, 0)
 
     async def preview(self, id, verdict, members):
         return await self.deciding.preview(ChangeAsked(id, "ann", 0), NewVerdict(verdict, "why"), found(id, members))

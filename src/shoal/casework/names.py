@@ -118,6 +118,16 @@ class Names:
         holders = await self._holders({founding_name(label)})
         return _person(holders.called(label, end or self._calendar.page.closed_through), holders)
 
+    async def labels_at(self, people: Set[tuple[str, int]], end: int) -> dict[tuple[str, int], str]:
+        """What a range with this end calls those who had come by then. Each is a label, and the end of its range."""
+        moved = [each for each in people if each[1] != end]
+        labels = {each: each[0] for each in people if each[1] == end}
+        if moved:
+            holders = await self._holders({founding_name(label) for label, _ in moved})
+            found = await asyncio.to_thread(lambda: [_person(holders.called(*each), holders) for each in moved])
+            labels |= {each: label for each, it in zip(moved, found, strict=True) if (label := it.label_at(end))}
+        return labels
+
     async def people_behind(self, names: Set[str]) -> dict[str, set[Person]]:
         """For each folded name that is or was an alias, the other people who have held it."""
         holders, people = await self._holders(names), defaultdict[str, set[Person]](set)

@@ -117,7 +117,7 @@ class Casework:
             keeper.calendar, verdicts, self.deciding, *known, wall, self._case_of, self.query, self.inquiry, self.made
         )
         self.rules = BenignRules(keeper, refresher, self.inquiry, verdicts, self.keeping, wall)
-        judging = self.decisions, self.inquiry, self.rules.hiding, self.keeping
+        judging = self.decisions, self.inquiry, self.rules.hiding, self.keeping, self.names
         self.newcomers = Newcomers(keeper.calendar, refresher.archive, verdicts, *judging, keeper.liveness.now)
         self.watches = Watches(keeper, refresher, excerpts, self.snapshots, self.names, verdicts, self.deciding, wall)
         claims = Claims(keeper.ledger, refresher.archive.restored, wall)

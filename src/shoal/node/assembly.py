@@ -107,6 +107,7 @@ def assemble(
     eraser = Eraser(keeper, given.disk, refresher, casework, audit, keyring, folder)
     search = MessageSearch(keeper, refresher, casework)
     casework.newcomers.messages_by = partial(messages_by, search)
+    casework.newcomers.searchable = search.retained
     return Parts(
         keeper,
         refresher,

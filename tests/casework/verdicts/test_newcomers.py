@@ -283,3 +283,41 @@ def test_nobody_is_taken_while_a_window_that_may_show_a_regular_cannot_be_read(c
     restart_after((tmp_path / each.name, each) for each in oldest)
     until_banned(desk, MORE)
     assert "regular" in members(desk) - banned(desk)
+
+
+def flood(period, names, after_s):
+    return [sighting(f"{period}{it}", start_of(period) + after_s + at, it, PITCH, ROOM) for at, it in enumerate(names)]
+
+
+def remark(name, ts, text="that is a scam, do not click"):
+    return sighting(f"remark{name}", ts, name, text, ROOM)
+
+
+def renamed(name, ts):
+    """Its holder goes on as "new" and the name, and a stranger may take it."""
+    return [{"ts": ts, "user": f"new{name}", "same_as": name}, {"ts": ts, "user": name, "same_as": name}]
+
+
+def test_words_that_are_sealed_by_the_verdict_count_though_they_come_after_the_range(cluster):
+    desk, end = Desk(cluster.directory), start_of(1)
+    id = desk.quarter(0, flood(0, [*CREW, *MORE, "warner", "mover", "leaver"], 840))[CREW[0]]
+    later = [remark("warner", end + 400), *renamed("mover", end + 5), remark("newmover", end + 60)]
+    cluster.save([*later, *renamed("leaver", end + 5), remark("leaver", end + 60, "good morning")])
+    cluster.close_through(end + 450)
+    body = {"verdict": "coordinated", "reason": "a raid", "shown": CREW, "newcomers": {"most": 500, "minutes": 60}}
+    desk.request("PUT", f"/v1/verdicts/{id}", json=body)
+    until_banned(desk, MORE)
+    assert {"warner", "mover"} <= members(desk) and banned(desk) == {*CREW, *MORE, "leaver"}
+
+
+def test_words_soon_after_a_newcomers_first_post_release_them_and_later_ones_do_not(cluster):
+    desk, end, others = Desk(cluster.directory), start_of(2), ["warner", "mover", "leaver", "greeter"]
+    id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
+    desk.verdict(id, "coordinated", "a raid", newcomers=100, minutes=600)
+    desk.quarter(1, flood(1, [*CREW, *MORE, *others], 840))
+    until_banned(desk, [*MORE, *others])
+    later = [remark("warner", end + 5), *renamed("mover", end + 5), remark("newmover", end + 60)]
+    later += [*renamed("leaver", end + 5), remark("leaver", end + 60, "good morning")]
+    desk.quarter(2, later, [remark("greeter", end + 400, "hello")])
+    wait_for(lambda: "warner" not in banned(desk), "the release")
+    assert banned(desk) == {*CREW, *MORE, "leaver", "greeter"}

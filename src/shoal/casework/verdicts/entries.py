@@ -59,14 +59,17 @@ class VerdictGiven(_Entry, frozen=True, kw_only=True, tag="verdict"):
 
 
 class NewcomersTaken(_Entry, frozen=True, kw_only=True, tag="newcomers"):
-    """By the verdict with the sequence `intake`. They were `found_in` these groups of a `version` with this `end`."""
+    """By the verdict with the sequence `intake`. They were `found_in` these groups of a `version` with this range."""
 
     group: str
     intake: int
     people: Numbers
     namings: Numbers
     version: int
+    start: int
     end: int
+    read_to: int
+    """All that was sealed then ended at this time, and they were judged by all of it."""
     found_in: tuple[str, ...]
     rooms: tuple[str, ...] = ()
     """The busiest of the groups that had the script. Nobody is taken who has said anything else in one."""

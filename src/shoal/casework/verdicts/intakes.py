@@ -59,7 +59,13 @@ def takeable(book: Book, roll: Roll, names: Iterable[str], allowlist: Allowlist)
 
 
 def _taking(
-    intake: int, result: Result, groups: Sequence[Group], names: Sequence[str], allowlist: Allowlist, writing: Writing
+    intake: int,
+    result: Result,
+    groups: Sequence[Group],
+    names: Sequence[str],
+    read_to: int,
+    allowlist: Allowlist,
+    writing: Writing,
 ) -> tuple[NewcomersTaken, TableDraft] | None:
     """The entry for as many of these as the verdict may still take, in their order."""
     book = writing.book
@@ -79,7 +85,9 @@ def _taking(
         people=shown.shown,
         namings=shown.namings,
         version=result.version,
+        start=result.start,
         end=result.end,
+        read_to=read_to,
         found_in=ids,
         rooms=rooms_of(groups),
     ), draft
@@ -112,11 +120,13 @@ class IntakeWrites:
     def __init__(self, store: VerdictStore, decisions: Decisions) -> None:
         self._store, self._decisions = store, decisions
 
-    async def add(self, intake: int, result: Result, groups: Sequence[Group], names: Sequence[str], ended: int) -> None:
+    async def add(
+        self, intake: int, result: Result, groups: Sequence[Group], names: Sequence[str], read_to: int, ended: int
+    ) -> None:
         """These members of the groups have posted the script. That many erasures had `ended` before they were read."""
 
         def plan(writing: Writing) -> Appending[None]:
-            if not (found := _taking(intake, result, groups, names, allowlist, writing)):
+            if not (found := _taking(intake, result, groups, names, read_to, allowlist, writing)):
                 return Appending(None)
             return writing.appending(None, writing.stamped(found[0]), found[1], {ALLOWLIST: revision})
 

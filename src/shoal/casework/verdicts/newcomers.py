@@ -19,6 +19,7 @@ from shoal.casework.decisions import BadDecision, Decisions, IntakeEnd, NewVerdi
 from shoal.casework.excerpts import names_of
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.keeping import Keeping
+from shoal.casework.names import Names
 from shoal.casework.order_book import keeps_orders
 from shoal.casework.rules.hiding import RuleHiding
 from shoal.casework.verdicts.book import Book, namings_in
@@ -54,11 +55,15 @@ from shoal.windows.calendar import Calendar
 CORE_READ = 500  # of the ruled members, to learn the script from
 PEOPLE_AT_ONCE = 5000
 COMMENT_S = 15  # a single post waits until so much more can be read, since its sender may be typing a comment
+AFTERTHOUGHT_S = 300  # other words so soon after a newcomer's first post release them, even if they have been taken
 LONGEST_PAUSE_S = 8.0
 CASES_A_HORIZON, MOST_CASES_OWED = 2, 3
 
 MessagesBy = Callable[[Set[str], int], Awaitable[Sequence[Post]]]
 """Every retained message before a time, of those whom a range that ends then calls so. It raises if it lacks any."""
+
+Called = tuple[str, int]
+"""A person, as the name that a range gave them and the end of that range."""
 
 
 def era_of(head: Head) -> int:
@@ -93,11 +98,14 @@ class Newcomers:
         inquiry: Inquiry,
         hiding: RuleHiding,
         keeping: Keeping,
+        names: Names,
         now: Callable[[], float],
     ) -> None:
         self._calendar, self._archive, self._store, self._decisions = calendar, archive, store, decisions
         self._inquiry, self._hiding, self._keeping, self._now = inquiry, hiding, keeping, now
-        self.messages_by: MessagesBy  # the search's, which is put together later
+        self._names = names
+        self.messages_by: MessagesBy  # this and the next are the search's, which is put together later
+        self.searchable: Callable[[], Awaitable[tuple[int, int]]]
         self._progress, self._pointers, self._pointers_read = dict[int, _Progress](), dict[int, Pointer](), range(0)
         self._writes, self._passes = IntakeWrites(store, decisions), Signal()
 
@@ -192,7 +200,7 @@ class Newcomers:
         for pointer in self._newest_of_each_range(terms):
             if pointer.version not in done:
                 with contextlib.suppress(NotRetained):
-                    if not await self._take_from(intake, pointer.version, head):
+                    if not await self._take_from(intake, pointer.version):
                         return
                 done.add(pointer.version)
             if pointer.end >= terms.until:
@@ -213,7 +221,7 @@ class Newcomers:
             await self._hiding.judge_through(version)
         return own + [each for each in others if not self._hiding.rule_for(each.id, version)]
 
-    async def _take_from(self, intake: IntakeAtWork, version: int, head: Head) -> bool:
+    async def _take_from(self, intake: IntakeAtWork, version: int) -> bool:
         """False if it must be done again after the next version, for a post in its last seconds."""
         ended, settled = self._store.erasures_ended, self._progress[intake.sequence].settled
         if not (result := await self._keeping.result(version)) or result.failure or result.coverage.unread:
@@ -232,11 +240,11 @@ class Newcomers:
         (names, room), first_posts = await self._store.read(unknown), dict[str, float]()
         rooms, timing = rooms_of(groups), self._calendar.page.timing
         has_next = timing.horizon_s >= timing.every_s + COMMENT_S and result.end < intake.terms.until
-        read_to = result.end + COMMENT_S * (not has_next and head.done >= result.end + COMMENT_S)
+        read_to = max(result.end, (await self.searchable())[1]) if names else result.end
         until, is_waiting = min(result.end, intake.terms.until), False
         while names and len(first_posts) < room:
-            some, names = names[:PEOPLE_AT_ONCE], names[PEOPLE_AT_ONCE:]
-            for name, seen in (await self._behaviours(intake.terms, some, read_to, rooms)).items():
+            some, names = [(name, result.end) for name in names[:PEOPLE_AT_ONCE]], names[PEOPLE_AT_ONCE:]
+            for (name, _), seen in (await self._behaviours(intake.terms, some, read_to, rooms)).items():
                 if seen.objection_at is not None:
                     settled.add(_key(result, name))
                 elif times := [ts for ts in seen.posted_at if result.start <= ts < until]:
@@ -245,16 +253,17 @@ class Newcomers:
                     else:
                         is_waiting = True
         if chosen := sorted(first_posts, key=lambda name: (first_posts[name], name)):
-            await self._writes.add(intake.sequence, result, groups, chosen, ended)
+            await self._writes.add(intake.sequence, result, groups, chosen, read_to, ended)
         return has_next or not is_waiting
 
     async def _behaviours(
-        self, terms: IntakeTerms, names: Iterable[str], end: int, rooms: Iterable[str]
-    ) -> Mapping[str, Behaviour]:
-        found = await asyncio.to_thread(
-            behaviours, terms.script, await self.messages_by(asked := set(names), end), rooms
-        )
-        return {name: found[name] for name in asked & found.keys()}
+        self, terms: IntakeTerms, people: Sequence[Called], end: int, rooms: Iterable[str]
+    ) -> Mapping[Called, Behaviour]:
+        """By their messages before `end`, when their names may be somebody else's."""
+        names = await self._names.labels_at(set(people), end)
+        messages = await self.messages_by(set(names.values()), end) if names else ()
+        found = await asyncio.to_thread(behaviours, terms.script, messages, rooms)
+        return {person: found[name] for person, name in names.items() if name in found}
 
     async def _end(self, intake: IntakeAtWork, why: IntakeEnd) -> None:
         await self._writes.write(IntakeEnded(group=intake.label, intake=intake.sequence, why=why))
@@ -294,7 +303,8 @@ class Newcomers:
         same_range = (each.version for each in self._pointers.values() if each.end == pointer.end)
         before = [each for each in same_range if intake.terms.version <= each < pointer.version]
         span = pointer.end - pointer.start
-        near = [each for each in additions if pointer.start < each.end < pointer.end + span]
+        begun = (each for each in additions if each.end < pointer.end + span)
+        near = [each for each in begun if pointer.start < max(each.read_to, each.end + AFTERTHOUGHT_S)]
         if not (before or near) or not (result := await self._keeping.result(pointer.version)):
             return
         members, were_members = await self._members(intake, result), set[int]()
@@ -326,22 +336,22 @@ class Newcomers:
     async def _objected_to(
         self, intake: IntakeAtWork, additions: Sequence[NewcomersTaken], end: int, members: Mapping[int, str]
     ) -> Numbers:
-        """Those who would not have been taken, by what is now saved. A range with this `end` has these `members`."""
+        """Those against whom something that is now saved speaks. A range with this `end` has these `members`."""
 
-        def named(book: Book, _: SameGroups) -> dict[str, list[tuple[int, int]]]:
-            """With the end of the range by which each was judged."""
-            verdict, names = book.standing.verdict(intake.label), dict[str, list[tuple[int, int]]]()
-            for number, judged in ((number, each.end) for each in additions for number in each.people):
+        def named(book: Book, _: SameGroups) -> dict[Called, list[tuple[int, NewcomersTaken]]]:
+            verdict, names = book.standing.verdict(intake.label), dict[Called, list[tuple[int, NewcomersTaken]]]()
+            for number, addition in ((number, each) for each in additions for number in each.people):
                 if verdict and number in verdict.newcomers and (own := namings_in(verdict, book.people[number])):
-                    names.setdefault(members.get(number, own[0].label.name), []).append((number, judged))
+                    person = (members[number], end) if number in members else (own[0].label.name, own[0].label.end)
+                    names.setdefault(person, []).append((number, addition))
             return names
 
         every, unfit = sorted(names := await self._store.read(named)), NOBODY
         rooms = {room for each in additions for room in each.rooms}
         for first in range(0, len(every), PEOPLE_AT_ONCE):
             seen = await self._behaviours(intake.terms, every[first : first + PEOPLE_AT_ONCE], end, rooms)
-            objections = ((name, it.objection_at) for name, it in seen.items() if it.objection_at is not None)
-            unfit |= Numbers.of(number for name, ts in objections for number, judged in names[name] if ts < judged)
+            taken = ((number, addition, it) for person, it in seen.items() for number, addition in names[person])
+            unfit |= Numbers.of(number for number, addition, it in taken if _is_released(it, addition))
         return unfit
 
     async def _drop(self, intake: IntakeAtWork, people: Numbers, version: int) -> None:
@@ -372,6 +382,12 @@ class Newcomers:
                     with contextlib.suppress(TooLarge):
                         await self._keeping.keep_instead(id, last.version, names)
                     done.add((id, last.version))
+
+
+def _is_released(seen: Behaviour, addition: NewcomersTaken) -> bool:
+    """Later words count for nothing, or any raider could be released by saying hello."""
+    first_post = next((ts for ts in seen.posted_at if addition.start <= ts < addition.end), -math.inf)
+    return seen.objection_at is not None and seen.objection_at < max(addition.read_to, first_post + AFTERTHOUGHT_S)
 
 
 def _shown_to_be_exempt(label: str, members: Mapping[int, str], listed: Set[str], book: Book, _: SameGroups) -> Numbers:
