@@ -135,6 +135,8 @@ class GroupMaker:
             version=source.version,
             rooms=tuple(group.rooms),
         )
+        if unchosen := set(group.members) - hidden - set(new.members):  # first, since a repeat ends at a saved group
+            await self._casework.newcomers.writes.leave_out(id, result, unchosen, by, ended)
         group = replace(group, id=id, members=sorted(set(new.members)))
         saved = await self._casework.made.add(replace(result, groups=[group], made=made), ended)
         return await self._announced(saved, new)

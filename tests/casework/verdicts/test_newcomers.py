@@ -262,6 +262,21 @@ def test_a_group_that_was_made_from_names_takes_in_a_later_crew_but_not_for_an_a
     assert "sample" not in rows[0]
 
 
+def test_a_made_groups_verdict_takes_in_nobody_whom_its_maker_left_out(cluster):
+    desk, out = Desk(cluster.directory), ["warden", "mover"]
+    desk.quarter(0, turns(0, [*CREW, *out], SCAM))
+    id = desk.make_group(desk.preview_group(search=SCAM.split()[0]), "reported", excepting=out).id
+    desk.verdict(id, "watch", "not sure")
+    desk.verdict(id, "coordinated", "a scam", newcomers=50, minutes=60)
+    desk.quarter(1, renamed("mover", start_of(1) + 5), turns(1, [*CREW, *MORE, "warden", "newmover"], SCAM))
+    until_banned(desk, MORE)
+    assert len(members(desk)) == len([*CREW, *MORE, *out]) and banned(desk) == {*CREW, *MORE}
+    assert not desk.person_evidence("warden").person.spared_by
+    desk.erase("warden")
+    with pytest.raises(Refused):
+        desk.person_evidence("warden")
+
+
 def test_nobody_is_taken_while_a_window_that_may_show_a_regular_cannot_be_read(cluster, tmp_path):
     desk, posts = Desk(cluster.directory), turns(4, [*CREW, *MORE, "regular"], SCAM)
     room = next(each["room"] for each in posts if each["user"] == "regular")

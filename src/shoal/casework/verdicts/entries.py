@@ -83,6 +83,14 @@ class NewcomersDropped(_Entry, frozen=True, kw_only=True, tag="dropped"):
     version: int
 
 
+class PeopleLeftOut(_Entry, frozen=True, kw_only=True, tag="left out"):
+    """The maker of a `group` with this `end` did not choose them. So its verdicts never take them in."""
+
+    group: str
+    people: Numbers
+    end: int
+
+
 class IntakeEnded(_Entry, frozen=True, kw_only=True, tag="intake ended"):
     """That of the verdict with the sequence `intake`, or of whichever stands. If it is "undone", its newcomers go."""
 
@@ -156,6 +164,7 @@ LogEntry = (
     VerdictGiven
     | NewcomersTaken
     | NewcomersDropped
+    | PeopleLeftOut
     | IntakeEnded
     | VerdictWithdrawn
     | VerdictUndone

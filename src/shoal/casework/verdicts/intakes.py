@@ -14,8 +14,16 @@ from shoal.casework.decisions import ALLOWLIST, Allowlist, Decisions
 from shoal.casework.excerpts import names_of
 from shoal.casework.verdicts.book import Book
 from shoal.casework.verdicts.drafting import Roll
-from shoal.casework.verdicts.entries import IntakeEnded, IntakeTerms, NewcomersDropped, NewcomersTaken, VerdictGiven
+from shoal.casework.verdicts.entries import (
+    IntakeEnded,
+    IntakeTerms,
+    NewcomersDropped,
+    NewcomersTaken,
+    PeopleLeftOut,
+    VerdictGiven,
+)
 from shoal.casework.verdicts.log import Appending, GivenChanged
+from shoal.casework.verdicts.numbers import NOBODY
 from shoal.casework.verdicts.people import TableDraft
 from shoal.casework.verdicts.standing import CoveringVerdict, IntakeRecord
 from shoal.casework.verdicts.store import VerdictStore, Writing
@@ -134,6 +142,21 @@ class IntakeWrites:
             allowlist, revision = await self._decisions.allowlist_with_revision()
             with contextlib.suppress(GivenChanged):
                 return await self._store.write(plan, ended)
+
+    async def leave_out(self, id: str, result: Result, names: Set[str], by: str, ended: int) -> None:
+        """These members of the result's group were not chosen for the made group with that id."""
+
+        def plan(writing: Writing) -> Appending[None]:
+            left = sorted(name for name in names if not writing.erased.is_member(name, result.end))
+            roll = Roll(writing.book, id, result, with_only(result, names, result.groups))
+            shown, draft, *_ = roll.proposal(VerdictGiven(group=id, verdict="coordinated"), left, (), ())
+            assert isinstance(shown, VerdictGiven)
+            if not shown.shown - writing.book.standing.unchosen.get(id, NOBODY):
+                return Appending(None)
+            entry = PeopleLeftOut(group=id, people=shown.shown, end=result.end, by=by)
+            return writing.appending(None, writing.stamped(entry), draft)
+
+        await self._store.write(plan, ended)
 
     async def write(self, entry: IntakeEnded | NewcomersDropped) -> None:
         def plan(writing: Writing) -> Appending[None]:

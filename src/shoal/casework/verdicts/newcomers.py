@@ -107,7 +107,7 @@ class Newcomers:
         self.messages_by: MessagesBy  # this and the next are the search's, which is put together later
         self.searchable: Callable[[], Awaitable[tuple[int, int]]]
         self._progress, self._pointers, self._pointers_read = dict[int, _Progress](), dict[int, Pointer](), range(0)
-        self._writes, self._passes = IntakeWrites(store, decisions), Signal()
+        self.writes, self._passes = IntakeWrites(store, decisions), Signal()
 
     async def terms_for(self, asked: NewVerdict, found: Found | None) -> IntakeTerms | None:
         """If the verdict asks for newcomers. The script is learnt from the messages of those whom it is to cover."""
@@ -253,7 +253,7 @@ class Newcomers:
                     else:
                         is_waiting = True
         if chosen := sorted(first_posts, key=lambda name: (first_posts[name], name)):
-            await self._writes.add(intake.sequence, result, groups, chosen, read_to, ended)
+            await self.writes.add(intake.sequence, result, groups, chosen, read_to, ended)
         return has_next or not is_waiting
 
     async def _behaviours(
@@ -266,7 +266,7 @@ class Newcomers:
         return {person: found[name] for person, name in names.items() if name in found}
 
     async def _end(self, intake: IntakeAtWork, why: IntakeEnd) -> None:
-        await self._writes.write(IntakeEnded(group=intake.label, intake=intake.sequence, why=why))
+        await self.writes.write(IntakeEnded(group=intake.label, intake=intake.sequence, why=why))
 
     async def _review(self, intake: IntakeAtWork, _: Head) -> None:
         """Each lasting version may have late records of the time in which earlier versions' newcomers were judged."""
@@ -356,7 +356,7 @@ class Newcomers:
 
     async def _drop(self, intake: IntakeAtWork, people: Numbers, version: int) -> None:
         if people:
-            await self._writes.write(NewcomersDropped(group=intake.label, people=people, version=version))
+            await self.writes.write(NewcomersDropped(group=intake.label, people=people, version=version))
 
     async def keep_cases(self) -> None:
         """So that a newcomer's appeal can be answered. No ban waits for this."""
@@ -391,8 +391,9 @@ def _is_released(seen: Behaviour, addition: NewcomersTaken) -> bool:
 
 
 def _shown_to_be_exempt(label: str, members: Mapping[int, str], listed: Set[str], book: Book, _: SameGroups) -> Numbers:
-    """Those whom a late alias shows to be spared, or `listed`. To list the name that one was taken by lifts no ban."""
-    verdict, spared = book.standing.verdict(label), {members[it] for it in book.standing.spared if it in members}
+    """Those whom a late alias shows to be kept out, or `listed`. To list the name one was taken by lifts no ban."""
+    verdict, kept_out = book.standing.verdict(label), book.standing.spared | book.standing.unchosen.get(label, NOBODY)
+    spared = {members[it] for it in kept_out if it in members}
 
     def was_taken_as(number: int, name: str) -> bool:
         own = namings_in(verdict, book.people[number]) if verdict else ()

@@ -10,7 +10,7 @@
 6. The ban list is the union of the `coordinated` covers.
 7. A verdict with an intake gains newcomers until that ends, as it does at its cap and with the label's next ruling.
    They stay newcomers until an analyst is shown them with the same verdict. Until then they may be let go, and nothing
-   but such a verdict covers them again: no addition, and no undo.
+   but such a verdict covers them again: no addition, and no undo. Whoever was left out of a made group starts so.
 """
 
 from bisect import bisect_left, bisect_right
@@ -33,6 +33,7 @@ from shoal.casework.verdicts.entries import (
     NewcomersTaken,
     PeopleErased,
     PeopleIncluded,
+    PeopleLeftOut,
     PeopleReleased,
     VerdictGiven,
     VerdictsImported,
@@ -66,7 +67,7 @@ class CoveringVerdict(msgspec.Struct, frozen=True):
     newcomers: Numbers = NOBODY
     """Those of the cover whom no analyst has been shown."""
     let_go: Numbers = NOBODY
-    """Those who were newcomers, and now wait for an analyst."""
+    """Those who were newcomers, or whom its group's maker left out, and who now wait for an analyst."""
 
     @property
     def bans(self) -> bool:
@@ -161,6 +162,8 @@ class Standing:
         """The label that has taken over from each stop-gap id."""
         self.apart = set[str]()
         """The stop-gap ids that have kept a verdict of their own."""
+        self.unchosen = dict[str, Numbers]()
+        """Whom the maker of each made group left out."""
         self.intakes = dict[int, IntakeRecord]()
         """By the sequence of the verdict that asked for each."""
         self._listing = dict[int, tuple[str, ...]]()  # the labels that have ever listed each person
@@ -251,7 +254,7 @@ class Standing:
             case VerdictsImported():
                 last = _imported(entry)[-1]
                 yield CoverStep(entry, entry.group, "unannounced", last if isinstance(last, CoveringVerdict) else None)
-            case PeopleIncluded():
+            case PeopleIncluded() | PeopleLeftOut():
                 pass
             case _:
                 assert_never(entry)
@@ -280,7 +283,7 @@ class Standing:
             intake=Intake(entry.intake.until, entry.intake.most) if entry.intake else carried or None,
             intake_id=entry.sequence,
             newcomers=newcomers,
-            let_go=same.let_go if same else NOBODY,
+            let_go=same.let_go if same else self.unchosen.get(entry.group, NOBODY),
         )
 
     def _taken(self, standing: CoveringVerdict, entry: NewcomersTaken) -> CoveringVerdict | None:
@@ -341,6 +344,8 @@ class Standing:
         self._note_namings(entry)
         if isinstance(entry, VerdictGiven) and entry.intake:
             self.intakes[entry.sequence] = IntakeRecord(entry.group, entry.intake)
+        elif isinstance(entry, PeopleLeftOut):
+            self.unchosen[entry.group] = self.unchosen.get(entry.group, NOBODY) | entry.people
         elif isinstance(entry, NewcomersTaken) and steps:
             self.intakes[entry.intake].additions.append(entry)
         for step in steps:
@@ -386,7 +391,7 @@ class Standing:
             spared, included = entry.excepted if entry.verdict == "coordinated" else NOBODY, entry.included
             if entry.basis:
                 self.shown_in[entry.basis.end] = self.shown_in.get(entry.basis.end, NOBODY) | entry.shown
-        elif isinstance(entry, NewcomersTaken):
+        elif isinstance(entry, NewcomersTaken | PeopleLeftOut):
             self.shown_in[entry.end] = self.shown_in.get(entry.end, NOBODY) | entry.people
         elif isinstance(entry, VerdictsImported):
             spared = entry.spared
