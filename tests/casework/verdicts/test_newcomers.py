@@ -1,5 +1,6 @@
 """A verdict that takes in newcomers, on a running cluster and with a real receiver."""
 
+import os
 import shutil
 
 import pytest
@@ -336,3 +337,16 @@ def test_words_soon_after_a_newcomers_first_post_release_them_and_later_ones_do_
     desk.quarter(2, later, [remark("greeter", end + 400, "hello")])
     wait_for(lambda: "warner" not in banned(desk), "the release")
     assert banned(desk) == {*CREW, *MORE, "leaver", "greeter"}
+
+
+def test_at_its_cap_it_takes_those_who_posted_first_though_they_are_read_last(tmp_path, monkeypatch):
+    few_at_once = "from shoal.casework.verdicts import newcomers\nnewcomers.PEOPLE_AT_ONCE = 5\n"
+    (tmp_path / "sitecustomize.py").write_text(few_at_once)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(START)) as cluster:
+        desk = Desk(cluster.directory)
+        id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
+        desk.verdict(id, "coordinated", "a raid", newcomers=4, minutes=600)
+        desk.quarter(1, flood(1, [*MORE[::-1], *CREW], 840))
+        wait_for(lambda: desk.newcomers(id).intake.ended == "cap", "its cap")
+        assert banned(desk) == {*CREW, *MORE[-4:]}

@@ -228,22 +228,22 @@ class Newcomers:
             return True
         groups, allowlist = await self._groups_with_script(intake, result), await self._decisions.allowlist()
 
-        def unknown(book: Book, same: SameGroups) -> tuple[list[str], int]:
+        def unknown(book: Book, same: SameGroups) -> list[str]:
             label, verdict = verdict_with(book, same, book.standing.intakes[intake.sequence])
-            if not (verdict and (room := verdict.room_in(intake.sequence))):
-                return [], 0
+            if not (verdict and verdict.room_in(intake.sequence)):
+                return []
             new = {name for group in groups for name in group.members if _key(result, name) not in settled}
             roll = Roll(book, label, result, with_only(result, new, groups))
             settled.update(_key(result, name) for name, own in roll.numbers.items() if own[0] in verdict.cover)
-            return takeable(book, roll, sorted(new), allowlist), room
+            return takeable(book, roll, sorted(new), allowlist)
 
-        (names, room), first_posts = await self._store.read(unknown), dict[str, float]()
+        names, first_posts = await self._store.read(unknown), dict[str, float]()
         rooms, timing = rooms_of(groups), self._calendar.page.timing
         has_next = timing.horizon_s >= timing.every_s + COMMENT_S and result.end < intake.terms.until
         read_to = max(result.end, (await self.searchable())[1]) if names else result.end
         until, is_waiting = min(result.end, intake.terms.until), False
-        while names and len(first_posts) < room:
-            some, names = [(name, result.end) for name in names[:PEOPLE_AT_ONCE]], names[PEOPLE_AT_ONCE:]
+        for first in range(0, len(names), PEOPLE_AT_ONCE):
+            some = [(name, result.end) for name in names[first : first + PEOPLE_AT_ONCE]]
             for (name, _), seen in (await self._behaviours(intake.terms, some, read_to, rooms)).items():
                 if seen.objection_at is not None:
                     settled.add(_key(result, name))
