@@ -277,6 +277,31 @@ def test_other_platforms_events_are_opened_too(read):
     assert [(each.ts, each.user, each.text) for each in read(json_lines(events + others))] == [(TS, "7", "hi")] * 5
 
 
+def test_slack_tells_of_one_message_several_times_and_it_has_one_id(read):
+    post = SLACK | {"channel": "C1", "ts": f"{int(TS)}.000100"}
+    posts = post, post | {"type": "app_mention"}, post, post | {"channel": "C2"}, post | {"ts": f"{int(TS)}.000200"}
+    ids = [each.id for each in read(json_lines({"type": "event_callback", "event": each} for each in posts))]
+    assert [ids.index(each) for each in ids] == [0, 0, 0, 3, 4]
+    for whole in (int(TS), f"{int(TS)}.000000"):  # as another program may write the same fields
+        assert len({each.id for each in read(json_lines([post | {"ts": whole}] * 2))}) == 2
+
+
+QUOTED = {"body": f"> <@a:b.example> {PITCH}\n\n * hi", "formatted_body": f"<mx-reply>{PITCH}</mx-reply> * hi"}
+EDIT = {"m.relates_to": {"rel_type": "m.replace", "event_id": "$0"}}
+
+
+@pytest.mark.parametrize("fallback", [QUOTED, {"body": QUOTED["body"]}])
+@pytest.mark.parametrize("new", [{"body": "hi"}, QUOTED])
+def test_an_edit_of_a_matrix_reply_has_only_its_own_words(read, notes, fallback, new):
+    (message,) = read(json_lines([matrix(**fallback, **EDIT, **{"m.new_content": new})]))
+    assert message.text.strip(" *") == "hi" and "1 quotation" in notes[-1]
+
+
+def test_an_edits_new_words_count_though_they_look_like_a_quotation(read):
+    new = {"m.new_content": {"body": QUOTED["body"]}}
+    assert PITCH in read(json_lines([matrix(body="* hi", **EDIT, **new)]))[0].text
+
+
 @pytest.mark.parametrize("odd", [None, 5, "x", [], [None, [5]], {}, {"id": {}, "user": [], "text": {"text": 5}}])
 def test_a_field_of_an_unexpected_type_costs_no_other_row(read, odd):
     needed = {*BOT, *DISCORD, *SLACK, *TELETHON, *matrix(), *ZULIP, "sender_chat", "peer_id", "username"}

@@ -34,6 +34,7 @@ FACTS = ("kind", "tags", "created", "via")
 FIELDS = (*_PLAIN_NAMES, *FACTS, "record")  # the last is for an envelope, which holds the whole row in one field
 TIME_NAMES = _PLAIN_NAMES["ts"].split()
 NEEDED = ("ts", "user", "text")
+ONCE = "once"  # a key in the fields of a row whose equals are the same message
 _SPARE_ROOM = "spare room"  # for a row that leaves the best place empty
 _BARE_CHANNEL = "bare channel"  # beside a `chat_id` that may be the message's own; it may be a medium such as "web"
 _XML_VALUES = (".$", "._", ".#text")  # where converters from XML put an element's value, beside its attributes
@@ -69,6 +70,8 @@ class Shape:
                 f'"{self.envelope}" holds a whole record; give --map record={self.envelope} to read that, '
                 f"or --map text={self.envelope} if it is what was said"
             )
+        if self.exporter.is_id(fields.get("ts")):
+            fields[ONCE] = True
         spare, channel = fields.pop(_SPARE_ROOM, None), fields.pop(_BARE_CHANNEL, None)
         if str(channel).lstrip(PADDING).startswith("#"):
             fields["room"] = channel

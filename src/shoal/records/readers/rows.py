@@ -12,7 +12,7 @@ from shoal.records.readers.chunk import Chunk
 from shoal.records.readers.dates import Dates, Undecided, refuse_rounded
 from shoal.records.readers.facts import is_presence
 from shoal.records.readers.joining import joined_time
-from shoal.records.readers.layout import PADDING, Fields, Layout, Outcome, Shape, plain
+from shoal.records.readers.layout import ONCE, PADDING, Fields, Layout, Outcome, Shape, plain
 from shoal.records.readers.overlaps import FileOverlaps, made_id
 from shoal.records.readers.paths import room_in, room_name_in
 from shoal.records.readers.remarks import Remarks
@@ -130,7 +130,7 @@ class Converter:
                 fields[name] = int(digits) if (digits := name_cell(name, str(value))).isdecimal() else value
         if self._has_user_ids and type(user := fields.get("user")) is str:
             self.remarks.user_id(self.source, user)
-        is_nested = fields.pop(NESTED, False)
+        is_nested, is_once = fields.pop(NESTED, False), fields.pop(ONCE, False)
         if is_join_or_part := not fields.get("text") and is_presence(fields.get("kind")):
             fields.pop("text", None)
         if not fields.get("same_as") and ("text" in fields or is_join_or_part):
@@ -139,7 +139,7 @@ class Converter:
                 if self._room_name:
                     self.remarks.room_is(self.room, self._room_name)
             if fields.get("id") in (None, "") and "ts" in fields:
-                return self._with_made_id(number, fields, is_nested)
+                return self._with_made_id(number, fields, is_nested, is_once)
         return _encode(fields) + b"\n"
 
     def _time(self, fields: Fields, last: bool) -> object:
@@ -163,12 +163,12 @@ class Converter:
             self.remarks.count(self.source, _NOT_CREATED)
             return None
 
-    def _with_made_id(self, number: int, fields: Fields, is_nested: bool) -> bytes:
+    def _with_made_id(self, number: int, fields: Fields, is_nested: bool, is_once: bool) -> bytes:
         """It is the same in any export that holds the row, and from any relay. A repeat of the row gets its own."""
         ts, text = epoch_seconds(str(fields.get("ts"))), str(fields.get("text", fields.get("kind")))
         digest = xxhash.xxh3_64_intdigest(_encode([ts, str(fields.get("room")), str(fields.get("user")), text]))
         witness = f"nested {fields.get('relay')}" if is_nested else str(fields.get("relay"))
-        fields["id"] = made_id(digest, self._repeats.count(digest, witness, ts))
+        fields["id"] = made_id(digest, 1 if is_once else self._repeats.count(digest, witness, ts))
         line = _encode(fields) + b"\n"
         if self._overlaps and "text" in fields and not fields.get("room") and not fields.get("relay"):
             self._overlaps.note(self.source, number, digest, ts, text, line)

@@ -28,6 +28,8 @@ class Exporter:
     describe: Callable[[Object, Shown], None] = lambda *_: None
     # Whether a sticker or a poll comes with no field for a text.
     may_lack_text: bool = False
+    # Whether this time is an id too, so that equal rows are one message.
+    is_id: Callable[[object], bool] = lambda _: False
 
     def fits(self, names: set[str]) -> bool:
         return all(not names.isdisjoint(mark.split("|")) for mark in self.marks.split())

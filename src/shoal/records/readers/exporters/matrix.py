@@ -46,18 +46,26 @@ def _describe(row: Object, shown: Shown) -> None:
             shown.speaker = f"{row.get('sender')}/{name}", at(profile, "displayname")
             shown.via = marked(row, "sender")
         shown.tags += file_tags(objects_at(content, "info"), "size", "w", "h")
-        is_reply = type(relation := content.get("m.relates_to")) is dict and "m.in_reply_to" in relation
+        is_reply = _may_quote(content)
         if shown.text == content.get("body"):
             shown.text = _own_body(content, is_reply)
         if is_reply and _QUOTATION.match(marked(content, "body")):
             shown.remarks.append(QUOTATION)
         for version in (each for each in (content, content.get("m.new_content")) if type(each) is dict):
-            shown.add({"body": _own_body(version, is_reply)}, "body")
+            is_marked = version is content or bool(_QUOTATION_IN_HTML.match(marked(version, "formatted_body")))
+            shown.add({"body": _own_body(version, is_reply and is_marked)}, "body")
             if type(html := version.get("formatted_body")) is str:
                 shown.add_html(_QUOTATION_IN_HTML.sub("", html))
             if type(poll := first_at(version, "m.poll", _UNSTABLE_POLL)) is dict:
                 for part in objects_at(poll, "question|answers"):
                     shown.add({"words": first_at(part, "org.matrix.msc1767.text", "m.text")}, "words words.body")
+
+
+def _may_quote(content: Object) -> bool:
+    """An edit does not say that it is of a reply, but repeats the quotation. Old clients did in its new content too."""
+    relation = relation if type(relation := content.get("m.relates_to")) is dict else {}
+    is_edit = relation.get("rel_type") == "m.replace" and type(content.get("m.new_content")) is dict
+    return is_edit or "m.in_reply_to" in relation
 
 
 def _own_body(content: Object, is_reply: bool) -> str:

@@ -17,6 +17,7 @@ _ATTACHMENT = (
     f"pretext|author_name|title|title_link|text|footer|author_link fields.title|value actions.text|url {_BLOCKS}"
 )
 _MEMBERS_ID = re.compile(r"(?i)\s*[UW](?=.*\d)[A-Z\d]{8,}\s*")
+_OWN_TIME = re.compile(r"\d{10}\.(?!0{6})\d{6}")  # other programs write Slack's fields too, with coarser times
 _PRIVATE = ("D", "G")  # how the ids of direct and group messages begin
 
 
@@ -67,6 +68,10 @@ def _is_preview(attachment: Object, row: Object) -> bool:
 
 
 SLACK = Exporter(
-    "ts text|blocks|attachments type|subtype|bot_id", presences=_presences, describe=_describe, may_lack_text=True
+    "ts text|blocks|attachments type|subtype|bot_id",
+    presences=_presences,
+    describe=_describe,
+    may_lack_text=True,
+    is_id=lambda ts: type(ts) is str and bool(_OWN_TIME.fullmatch(ts)),
 )
 EVENT = Exporter("type event.type", is_notice=lambda row: row.get("type") == "event_callback")
