@@ -1,5 +1,6 @@
 """A verdict that takes in newcomers, on a running cluster and with a real receiver."""
 
+import os
 import shutil
 
 import pytest
@@ -262,6 +263,21 @@ def test_a_group_that_was_made_from_names_takes_in_a_later_crew_but_not_for_an_a
     assert "sample" not in rows[0]
 
 
+def test_a_made_groups_verdict_takes_in_nobody_whom_its_maker_left_out(cluster):
+    desk, out = Desk(cluster.directory), ["warden", "mover"]
+    desk.quarter(0, turns(0, [*CREW, *out], SCAM))
+    id = desk.make_group(desk.preview_group(search=SCAM.split()[0]), "reported", excepting=out).id
+    desk.verdict(id, "watch", "not sure")
+    desk.verdict(id, "coordinated", "a scam", newcomers=50, minutes=60)
+    desk.quarter(1, renamed("mover", start_of(1) + 5), turns(1, [*CREW, *MORE, "warden", "newmover"], SCAM))
+    until_banned(desk, MORE)
+    assert len(members(desk)) == len([*CREW, *MORE, *out]) and banned(desk) == {*CREW, *MORE}
+    assert not desk.person_evidence("warden").person.spared_by
+    desk.erase("warden")
+    with pytest.raises(Refused):
+        desk.person_evidence("warden")
+
+
 def test_nobody_is_taken_while_a_window_that_may_show_a_regular_cannot_be_read(cluster, tmp_path):
     desk, posts = Desk(cluster.directory), turns(4, [*CREW, *MORE, "regular"], SCAM)
     room = next(each["room"] for each in posts if each["user"] == "regular")
@@ -283,3 +299,54 @@ def test_nobody_is_taken_while_a_window_that_may_show_a_regular_cannot_be_read(c
     restart_after((tmp_path / each.name, each) for each in oldest)
     until_banned(desk, MORE)
     assert "regular" in members(desk) - banned(desk)
+
+
+def flood(period, names, after_s):
+    return [sighting(f"{period}{it}", start_of(period) + after_s + at, it, PITCH, ROOM) for at, it in enumerate(names)]
+
+
+def remark(name, ts, text="that is a scam, do not click"):
+    return sighting(f"remark{name}", ts, name, text, ROOM)
+
+
+def renamed(name, ts):
+    """Its holder goes on as "new" and the name, and a stranger may take it."""
+    return [{"ts": ts, "user": f"new{name}", "same_as": name}, {"ts": ts, "user": name, "same_as": name}]
+
+
+def test_words_that_are_sealed_by_the_verdict_count_though_they_come_after_the_range(cluster):
+    desk, end = Desk(cluster.directory), start_of(1)
+    id = desk.quarter(0, flood(0, [*CREW, *MORE, "warner", "mover", "leaver"], 840))[CREW[0]]
+    later = [remark("warner", end + 400), *renamed("mover", end + 5), remark("newmover", end + 60)]
+    cluster.save([*later, *renamed("leaver", end + 5), remark("leaver", end + 60, "good morning")])
+    cluster.close_through(end + 450)
+    body = {"verdict": "coordinated", "reason": "a raid", "shown": CREW, "newcomers": {"most": 500, "minutes": 60}}
+    desk.request("PUT", f"/v1/verdicts/{id}", json=body)
+    until_banned(desk, MORE)
+    assert {"warner", "mover"} <= members(desk) and banned(desk) == {*CREW, *MORE, "leaver"}
+
+
+def test_words_soon_after_a_newcomers_first_post_release_them_and_later_ones_do_not(cluster):
+    desk, end, others = Desk(cluster.directory), start_of(2), ["warner", "mover", "leaver", "greeter"]
+    id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
+    desk.verdict(id, "coordinated", "a raid", newcomers=100, minutes=600)
+    desk.quarter(1, flood(1, [*CREW, *MORE, *others], 840))
+    until_banned(desk, [*MORE, *others])
+    later = [remark("warner", end + 5), *renamed("mover", end + 5), remark("newmover", end + 60)]
+    later += [*renamed("leaver", end + 5), remark("leaver", end + 60, "good morning")]
+    desk.quarter(2, later, [remark("greeter", end + 400, "hello")])
+    wait_for(lambda: "warner" not in banned(desk), "the release")
+    assert banned(desk) == {*CREW, *MORE, "leaver", "greeter"}
+
+
+def test_at_its_cap_it_takes_those_who_posted_first_though_they_are_read_last(tmp_path, monkeypatch):
+    few_at_once = "from shoal.casework.verdicts import newcomers\nnewcomers.PEOPLE_AT_ONCE = 5\n"
+    (tmp_path / "sitecustomize.py").write_text(few_at_once)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig(1, clock=float(START)) as cluster:
+        desk = Desk(cluster.directory)
+        id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
+        desk.verdict(id, "coordinated", "a raid", newcomers=4, minutes=600)
+        desk.quarter(1, flood(1, [*MORE[::-1], *CREW], 840))
+        wait_for(lambda: desk.newcomers(id).intake.ended == "cap", "its cap")
+        assert banned(desk) == {*CREW, *MORE[-4:]}
