@@ -20,7 +20,7 @@ from shoal.records.table import Columns
 from shoal.traffic.network import Network
 from shoal.traffic.scenario import DEFAULT_START, Scenario
 from shoal.windows.rows import by_slot
-from shoal.windows.save.quota import UNLIMITED, Quota
+from shoal.windows.save.quota import UNLIMITED, AliasCharges, Quota
 from shoal.windows.save.tallies import SlotTally
 from shoal.windows.seal.contents import unpack
 from shoal.windows.seal.sealer import AHEAD_BYTES
@@ -52,7 +52,7 @@ def measure(requests):
         batches.append(tally.saved.noted(fresh))
         tally.saved.hold(fresh)
 
-    tally = SlotTally(SLOT, Quota(SLOT, UNLIMITED, LANE_BYTES))
+    tally = SlotTally(SLOT, Quota(SLOT, UNLIMITED, LANE_BYTES), AliasCharges())
     for parsed in requests:
         together = np.zeros(len(parsed.rows), np.int64)
         [(_, blob)], _ = parsed.deal(together, together)

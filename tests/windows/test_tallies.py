@@ -260,6 +260,32 @@ async def test_a_quiet_name_that_many_relays_report_keeps_its_fair_share_of_a_cr
     assert await save(FIRST, reported(0, ["quiet"], 1000)) == (0, {"crowded"})
 
 
+@pytest.mark.parametrize("order", ["relay by relay", "together", "newest first"])
+async def test_a_backlog_that_outgrows_the_filter_is_not_charged_for_its_copies(owner, order):
+    save, names = owner(16 << 20), [f"u{n}" for n in range(100)]  # a slot is assured 2 MiB, and takes a third of that
+    sent = list(itertools.product(range(20), range(500, 524)))
+    if order != "relay by relay":
+        sent.sort(key=lambda each: each[1], reverse=order == "newest first")
+    for relay, slot in sent:
+        assert await save(FIRST, reported(relay, names, 4, slot * 150.0)) == (400, set())
+
+
+async def test_nor_is_it_for_the_copies_of_its_aliases(owner):
+    save = owner(16 << 20)  # a window has room for 3,700 aliases
+    for _, slot in itertools.product(range(20), range(500, 530)):
+        renames = b"".join(encode(Alias(f"new{n}", slot * 150.0, "old")) for n in range(100))
+        assert (await save(FIRST, renames + said(slot, [f"u{n}" for n in range(100)], 8)))[1] == set()
+
+
+@pytest.mark.parametrize("slot", [590, 600], ids=["late", "live"])
+async def test_a_flood_still_meets_its_limit_beside_such_a_backlog(owner, slot):
+    save, names, taken = owner(32 << 20), [f"u{n}" for n in range(100)], 0
+    for turn in range(200):
+        await save(FIRST, reported(0, names, 8, (300 + turn) * 150.0))
+        taken += (await save(FIRST, reported(0, [f"{turn}-{n}" for n in range(100)], 1, slot * 150.0)))[0]
+    assert 11_000 < taken < (13_000 if slot == 600 else 19_000), "its limit is 12 MiB, and a message counts for 1 kB"
+
+
 async def busy_slot(save, slot, messages, users):
     """Ordinary talk that 20 relays report, in which a few people say far more than most. Gives what was saved."""
     random, saved = np.random.default_rng(slot), 0

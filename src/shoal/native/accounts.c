@@ -89,7 +89,7 @@ static inline void price(Pass *pass, const Item *item) {
         if (is_first(pass, item->second) && !is_new) in_tables = (prices.times_held - 2) * item->plain + prices.copy;
         break;
     case PRESENCE: break;
-    case ALIAS: pass->alias_bytes += item->size + prices.decoded_alias; break;
+    case ALIAS: pass->alias_bytes += is_new * (item->size + prices.decoded_alias); break;
     case ALIAS_NOTE: pass->alias_bytes += item->size - item->plain;
     }
     pass->lane_bytes += held + in_tables;
@@ -159,14 +159,6 @@ static PyObject *spent(PyObject *self, PyObject *bytes) {
     return answer;
 }
 
-static PyObject *forget_copies(PyObject *self, PyObject *unused) {
-    Accounts *all = (Accounts *)self;
-    if (!is_free(all->is_in_use)) return NULL;
-    free(all->met.places);
-    all->met = (Table){0};
-    Py_RETURN_NONE;
-}
-
 static PyObject *loudest(PyObject *self, void *unused) { return PyLong_FromLongLong(((Accounts *)self)->loudest); }
 
 static PyObject *of_the_loud(PyObject *self, void *unused) { return PyLong_FromLongLong(((Accounts *)self)->of_the_loud); }
@@ -198,7 +190,6 @@ static PyTypeObject accounts = {
     .tp_methods = (PyMethodDef[]){FUNCTION_OF_ONE(bill),
                                   FUNCTION_OF_ONE(charge),
                                   FUNCTION_OF_ONE(spent),
-                                  {"forget_copies", forget_copies, METH_NOARGS, NULL},
                                   {NULL}},
     .tp_getset = (PyGetSetDef[]){{"loudest", loudest}, {"of_the_loud", of_the_loud}, {"nbytes", nbytes}, {NULL}},
 };

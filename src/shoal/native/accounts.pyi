@@ -8,7 +8,7 @@ class Accounts:
 
     def __init__(self, of_slot: int, prices: tuple[int, int, int, int, int], /) -> None: ...
     def charge(self, blob: bytes, /) -> tuple[int, int]:
-        """Returns what the records cost the lane, and what their aliases take."""
+        """Returns what the records cost the lane, and what their new aliases and the notes of relays take."""
 
     def bill(self, blob: bytes, /) -> tuple[int, bytes]:
         """What they would cost the lane. For each message and alias: its bytes, held bytes, and whether it is unmet."""
@@ -16,7 +16,6 @@ class Accounts:
     def spent(self, accounts: bytes, /) -> bytes:
         """Each one's bytes and held bytes. All these numbers have 64 bits."""
 
-    def forget_copies(self) -> None: ...
     @property
     def loudest(self) -> int:
         """The most bytes of any account."""

@@ -145,7 +145,7 @@ class Quota:
         self._slot, self._most_of_name, self._most_of_loud = slot, most_of_name, most_of_loud
         self.most_of_lane, self.lane_bytes = most_of_lane, 0
         self._kept_back, self._reserve = reserve // 2, Reserve(reserve)
-        self._spending = Accounts(slot * int(_SLOT_MIXER), _PRICES)
+        self._spending, self._has_started_over = Accounts(slot * int(_SLOT_MIXER), _PRICES), False
 
     @property
     def _room_in_lane(self) -> int:
@@ -159,11 +159,17 @@ class Quota:
     def nbytes(self) -> int:
         return self._spending.nbytes
 
-    def forget_copies(self) -> int:
-        """Returns the bytes that it frees. The next copy of each message is then charged, which is safe for memory."""
-        before = self.nbytes
-        self._spending.forget_copies()
-        return before - self.nbytes
+    def start_over(self) -> int:
+        """Forgets all that was charged, and returns the bytes that this frees.
+
+        The totals must go with the messages, or each further copy would be added to them as a new one. So that the
+        limits still bound a flood, it does this only once, and only while the lane is under half full.
+        """
+        if self._has_started_over or not 0 < 2 * self.lane_bytes <= self.most_of_lane:
+            return 0
+        freed, self._has_started_over = self.nbytes, True
+        self._spending, self.lane_bytes = Accounts(self._slot * int(_SLOT_MIXER), _PRICES), 0
+        return freed
 
     def surely_takes(self, blob: bytes) -> bool:
         """Whether none of the records could be refused, whoever's they are. Their size alone usually shows that."""
@@ -191,3 +197,17 @@ class Quota:
             self._reserve.take(sender, lane_bytes)
         self.lane_bytes += lane_bytes
         return alias_bytes
+
+
+class AliasCharges:
+    """The memory that one window's aliases will take, in `total`.
+
+    It knows the aliases itself, so their copies cost nothing more after their slot's tally has been forgotten.
+    """
+
+    def __init__(self) -> None:
+        self.total, self._spending = 0, Accounts(0, _PRICES)
+
+    def charge(self, blob: bytes) -> None:
+        rows = rows_of(blob)
+        self.total += self._spending.charge(joined(blob, rows[tags_of(blob, rows) == ALIAS_TAG]))[1]

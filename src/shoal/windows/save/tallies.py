@@ -29,6 +29,7 @@ from shoal.windows.save.quota import (
     MOST_COST_A_BYTE,
     RESERVE_SHARE,
     UNLIMITED,
+    AliasCharges,
     Bill,
     Quota,
     exemptions,
@@ -57,9 +58,9 @@ LEFT_TO_THE_CLOSE_BYTES = 2 << 20
 class SlotTally:
     """One window's knowledge of one slot."""
 
-    def __init__(self, slot: int, quota: Quota) -> None:
-        self.slot, self.quota, self.saved = slot, quota, RecordSet()
-        self.offered = self.sources_read = self.alias_bytes = 0
+    def __init__(self, slot: int, quota: Quota, aliases: AliasCharges) -> None:
+        self.slot, self.quota, self.saved, self._aliases = slot, quota, RecordSet(), aliases
+        self.offered = self.sources_read = 0
         self._inherited: RecordSet | None = None
 
     @property
@@ -71,7 +72,7 @@ class SlotTally:
         """Charges what another owner took. It may be on only this disk, so a copy is saved again, and never refused."""
         if new := self.saved.meet(records):
             self._inherited = self._inherited if self._inherited is not None else RecordSet()
-            self.alias_bytes += self.quota.charge(self._inherited.add(new))
+            self._charge(self._inherited.add(new))
 
     def admit(self, records: bytes, has_alias_room: bool, sender: str) -> tuple[bytes, dict[int, Limit]]:
         """The records that are to be saved, and the accounts that are refused."""
@@ -85,8 +86,12 @@ class SlotTally:
                 refused |= exemptions(records, unpaid, taken, self.slot, refused)
             fresh = taken if len(unpaid) == len(fresh) else taken + _without(fresh, unpaid)
         unmet = self.saved.meet(fresh)  # the others are under way already, or were in a save that failed
-        self.alias_bytes += self.quota.charge(unmet, sender)
+        self._charge(unmet, sender)
         return fresh, refused
+
+    def _charge(self, records: bytes, sender: str = "") -> None:
+        if self.quota.charge(records, sender):
+            self._aliases.charge(records)
 
     def put_off(self, records: bytes) -> tuple[bytes, dict[int, Limit]]:
         """The same, when all that is not saved yet must wait."""
@@ -126,7 +131,8 @@ class _OpenWindow:
     def __init__(self) -> None:
         self.tallies: dict[int, SlotTally] = {}
         self.in_use = asyncio.Lock()
-        self.backlog_bytes = self.late_bytes = self.alias_bytes = 0
+        self.backlog_bytes = self.late_bytes = 0
+        self.aliases = AliasCharges()
         self.sealed = defaultdict[int, list[Source]](list)  # by the slots that they have records of
         self.known_bytes, self.read_to = 0, START  # of this node's own batches
         self.slots_seen, self.seals_seen, self.manifests_seen = set[int](), -1, set[str]()
@@ -175,7 +181,7 @@ class SlotTallies:
         fresh, refused, is_full = list[Admitted](), dict[int, Limit](), self._is_full(window, state)
         has_alias_room, calendar = self._has_alias_room(window, state), self._calendar
         for tally, blob in offers.items():
-            is_backlog, before, aliases_before = may_be_put_off(tally.slot, window), tally.nbytes, tally.alias_bytes
+            is_backlog, before = may_be_put_off(tally.slot, window), tally.nbytes
             if is_backlog and is_full:
                 judge = partial(tally.put_off, blob)
             else:
@@ -183,7 +189,6 @@ class SlotTallies:
                 self._update_limit(Window(window.lane, tally.slot), tally.quota, len(blob))
             admitted, its_refused = await on_a_core(len(blob), judge)
             self._lanes.note(Window(window.lane, tally.slot), tally.quota.lane_bytes)
-            state.alias_bytes += tally.alias_bytes - aliases_before
             refused |= its_refused
             if admitted:
                 may_be_erased = calendar.erased.after(tally.slot * calendar.settings.window_s)  # from under a note
@@ -206,19 +211,20 @@ class SlotTallies:
             settings, assured = self._calendar.settings, self._lanes.assured(slot)
             limits = name_bytes(settings, slot), assured, int(self._lanes.of_a_lane * LOUD_SHARE)
             quota = Quota(slot, *limits, int(assured * RESERVE_SHARE))
-            state.tallies[slot] = SlotTally(slot, Quota(slot, UNLIMITED, UNLIMITED) if settings.single_use else quota)
+            quota = Quota(slot, UNLIMITED, UNLIMITED) if settings.single_use else quota
+            state.tallies[slot] = SlotTally(slot, quota, state.aliases)
         return state.tallies[slot]
 
     def _has_alias_room(self, window: Window, state: _OpenWindow) -> bool:
-        if state.alias_bytes < LEAST_ALIAS_BYTES or self._calendar.settings.single_use:
+        if state.aliases.total < LEAST_ALIAS_BYTES or self._calendar.settings.single_use:
             return True
         page, seals = self._calendar.page, self._seals.known.values()  # a floor that waits must take no room
         first = page.settings.first_alias_slot(page.settings.floor_at(page.closed_through) * page.settings.window_s)
         taken = sum(seal.alias_bytes for seal in seals if seal.lane == window.lane and seal.slot >= first)
         for each in self._seals.listed(window.lane).overlapping(range(first, window.slot)):
             taken += each.alias_bytes * (each.stop - max(each.first, first)) // len(each.slots)
-        taken += sum(other.alias_bytes for each, other in self._windows.items() if each.lane == window.lane)
-        return state.alias_bytes < self._lanes.of_a_lane * ALIAS_SHARE - taken
+        taken += sum(other.aliases.total for each, other in self._windows.items() if each.lane == window.lane)
+        return state.aliases.total < self._lanes.of_a_lane * ALIAS_SHARE - taken
 
     def _is_full(self, window: Window, state: _OpenWindow) -> bool:
         """A result waits for its period's last window to be sealed, so that window takes only so much backlog.
@@ -238,8 +244,9 @@ class SlotTallies:
     def _forget(self, own: _OpenWindow | None = None) -> None:
         """Closed windows go. Then the oldest slots do, so that a backlog which is sent again still finds the rest.
 
+        Their quotas go first, if those can spare it. No total outlasts the set of the messages in it.
         A window that is in use is left alone, unless it is the caller's `own`. Live slots may take more than the usual
-        share, since a busy one that was forgotten would be charged again for its copies.
+        share, since a busy one that was forgotten would pass its limits.
         """
         share = MEMORY_SHARE if self._calendar.settings.clock is None else MOST_MEMORY_SHARE
         closed, memory = self._calendar.page.closed, min(self._memory, share_of_machine(self._nodes_here()))
@@ -257,7 +264,7 @@ class SlotTallies:
         held = [(tally, state) for tally, state in held if state is own or not state.in_use.locked()]
         held.sort(key=lambda each: each[0].slot)
         for tally, _ in held:
-            self._bytes -= tally.quota.forget_copies() if self._bytes > most else 0
+            self._bytes -= tally.quota.start_over() if self._bytes > most and tally.slot <= closed else 0
         for tally, state in held:
             if self._bytes > most:
                 self._bytes -= state.tallies.pop(tally.slot).nbytes
@@ -329,9 +336,8 @@ class SlotTallies:
                 if blob := by_slot(b"".join(map(blobs.unlisted, batches)), window_s).get(window.slot):
                     async with state.in_use:
                         tally = self._tally(state, window.slot)
-                        before, aliases_before = tally.nbytes, tally.alias_bytes
+                        before = tally.nbytes
                         tally.inherit(united(blob, window_s))
-                        state.alias_bytes += tally.alias_bytes - aliases_before
                         self._bytes += tally.nbytes - before
                 self._forget()
                 has_more = more is not None
