@@ -2,6 +2,9 @@
 
 Each lane reads its own messages, and takes each name for a person. Large windows are sampled by key, which keeps a
 message's copies together. The next refresh then measures the same time in full.
+
+Late records in open windows keep changing, so no such pass waits for them. A search that meets some takes a small
+`OpenSample`, and has their quarters measured with them only if that shows a wrong clock which its table lacks.
 """
 
 from collections import OrderedDict
@@ -13,19 +16,20 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.collectives.team import Team
-from shoal.identity.clocks import Clocks
+from shoal.identity.clock_table import changes
+from shoal.identity.clocks import Clocks, KnownClocks, Spans, mark_of
 from shoal.identity.measuring import ClockReadings, FirstWord, SharedReadings
 from shoal.identity.people import observe
 from shoal.identity.votes import AlikeVotes, VoteTally
 from shoal.reading.lanes import LaneWork
-from shoal.reading.objects import SavedMessages
-from shoal.reading.scan import LaneScan, Scanner, Snapshot
+from shoal.reading.objects import SavedMessages, Sought
+from shoal.reading.scan import USUAL_RECORD_BYTES, LaneScan, Scanner, Snapshot, keys_at
 from shoal.reading.steps import COUNTED_RECORD
 from shoal.records.caps import QUARTER_S
 from shoal.records.question import Question
-from shoal.records.table import Table
+from shoal.records.table import Columns, Table
 from shoal.refresh.work.examine import measuring
-from shoal.refresh.work.scope import Scope
+from shoal.refresh.work.scope import Scope, spans_of
 from shoal.refresh.work.stretches import quarters_of, stretch_of
 from shoal.runtime.tasks import LastAnswers
 from shoal.windows.seal.contents import stamps_beside
@@ -35,12 +39,13 @@ from shoal.windows.settings import Settings
 MOST_SAMPLED = 16_000  # of a lane's records in and around a quarter
 MOST_QUARTERS = 96  # the newest. More wait for a refresh only after an upgrade, or in a quick replay
 MOST_KEPT_BYTES = 16 << 20  # of samples
+MOST_OPEN_SAMPLED = 1_024  # of a lane's late records
 
 _Packed = list[tuple[str, list[int], bytes]]
 
 
 class MeasureClocks(msgspec.Struct, frozen=True):
-    """In the times of the windows from `scope.measured_to` on, and in the spans that are `waiting` for a reissue."""
+    """In the times of the windows from `scope.measured_to` on, and in the spans that are `waiting` to be measured."""
 
     snapshot: Snapshot
     waiting: tuple[tuple[int, int], ...]
@@ -87,9 +92,52 @@ def table_with(scope: Scope, readings: Readings, settings: Settings) -> Clocks:
     """The scope's table of wrong clocks, with what every lane's readings show."""
     clocks = scope.clocks
     for quarter in sorted(readings)[-MOST_QUARTERS:]:
-        word, shared = _joined([readings[quarter]])
-        clocks = _new_readings(_times_of(quarter, scope), settings).table(clocks, word, Team.solo(), shared)
+        clocks = _table(clocks, readings[quarter], _times_of(quarter, scope), settings)
     return clocks
+
+
+def _table(clocks: Clocks, readings: QuarterReadings, question: Question, settings: Settings) -> Clocks:
+    word, shared = _joined([readings])
+    return _new_readings(question, settings).table(clocks, word, Team.solo(), shared)
+
+
+class OpenSample(msgspec.Struct, array_like=True):
+    """The `readings` of some late records in open windows and of their copies, which lie in these `slots`.
+
+    They are of the read's whole range.
+    """
+
+    readings: QuarterReadings
+    slots: set[int]
+
+    @classmethod
+    async def of(cls, scan: LaneScan) -> "OpenSample":
+        every = np.uint64(1 << (sum(each.records for each in scan.open) // MOST_OPEN_SAMPLED).bit_length())
+        keys = [each.only(lambda keys: keys % every == 0) for each in keys_at(await scan.hits(Sought(), scan.open))]
+        blob = b"".join([each async for each in scan.records_under(keys, scan.windows.stretches)])
+        work = partial(cls._of_records, blob, scan.snapshot.scope, scan.settings)
+        return await scan.steps.run_in_turn(work, COUNTED_RECORD * len(blob) // USUAL_RECORD_BYTES)
+
+    @classmethod
+    def _of_records(cls, blob: bytes, scope: Scope, settings: Settings) -> "OpenSample":
+        slots = (Columns.of(blob).ts // settings.window_s).astype(np.int64)
+        return cls(_readings(blob, set(), scope, settings), set(slots.tolist()))
+
+    @classmethod
+    def joined(cls, parts: Sequence["OpenSample"]) -> "OpenSample | None":
+        slots = {slot for each in parts for slot in each.slots}
+        return cls(QuarterReadings.joined([each.readings for each in parts]), slots) if parts else None
+
+    def unmeasured(self, scope: Scope, settings: Settings) -> Spans:
+        """Its slots in which it shows an error that the scope's table lacks."""
+        known, window_s = KnownClocks(scope.clocks), settings.window_s
+        shown = changes(scope.clocks, _table(scope.clocks, self.readings, Question(scope.start, scope.end), settings))
+
+        def is_news(ts: int) -> bool:
+            then = (each for each in shown if each.since <= ts < each.until)
+            return not all(any(map(each.is_near, known.at_all(mark_of(each.relay), ts))) for each in then)
+
+        return spans_of([slot for slot in sorted(self.slots) if is_news(max(slot * window_s, scope.start))], settings)
 
 
 def _times_of(quarter: int, scope: Scope) -> Question:
@@ -113,6 +161,8 @@ class LaneClocks:
 
     async def _of_lane(self, asked: MeasureClocks, lane: int) -> Readings:
         scan, scope = await self._scanner.scan(asked.snapshot, lane), asked.snapshot.scope
+        if scope.open.slots:
+            await scan.read_open()
         window_s, retained = scan.settings.window_s, quarters_of(scope.start, scope.end)
         new = await scan.windows.sources(scan.windows.stretches, scope.measured_to // window_s)
         spans = *asked.waiting, *((each.first * window_s, (each.last + 1) * window_s) for each in new)

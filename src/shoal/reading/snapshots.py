@@ -12,12 +12,12 @@ from typing import TypeVar
 
 from msgspec.structs import astuple, replace
 
-from shoal.identity.clocks import Clocks
+from shoal.identity.clocks import FOREVER, Clocks
 from shoal.identity.twins import TwinLink, TwinLinks
-from shoal.reading.clocks import LaneClocks, MeasureClocks, table_with
+from shoal.reading.clocks import LaneClocks, MeasureClocks, OpenSample, table_with
 from shoal.reading.scan import Scanner, Snapshot
 from shoal.refresh.archive.entries import Head
-from shoal.refresh.queries import NotSealed, waiting_spans
+from shoal.refresh.queries import Findings, NotSealed, waiting_spans
 from shoal.refresh.service import Refresher
 from shoal.refresh.twin_search import FoundLinks
 from shoal.refresh.work.scope import Scope
@@ -74,6 +74,26 @@ class Snapshots:
         doubts = [TwinLink(start, end)] * prompt.are_lacking
         return Snapshot(scope, (*links, *doubts), self._calendar.page.erasure_step)
 
+    async def with_open(self, snapshot: Snapshot, sample: OpenSample, allow_missing: bool, is_prompt: bool) -> Snapshot:
+        """With what its late records in open windows show of clocks, if the sample says that they show something."""
+        scope, settings, queries = snapshot.scope, self._calendar.settings, self._refresher.queries
+        if not (spans := await asyncio.to_thread(sample.unmeasured, scope, settings)):
+            return snapshot
+        asked = MeasureClocks(replace(snapshot, scope=replace(scope, measured_to=FOREVER)), spans)
+        prompt, measure = _PromptFindings(self, self._keeper.load), partial(self._measure, asked)
+        prompt.are_lacking = (is_prompt := is_prompt and settings.clock is None) and self._keeper.load.is_shedding
+        clocks = await (prompt.in_time(measure, scope.clocks) if is_prompt else measure())
+        links = snapshot.links
+        if clocks != scope.clocks:
+            findings = _WithClocks(prompt if is_prompt else self, clocks)
+            scope, links = await queries.scope_with_links(
+                scope.start, scope.end, allow_missing, findings, may_be_shed=False
+            )
+        doubts = [e for e in snapshot.links if not e.plain.most] + [
+            TwinLink(scope.start, scope.end)
+        ] * prompt.are_lacking
+        return Snapshot(scope, tuple(dict.fromkeys((*links, *doubts))), snapshot.erasure_step)
+
     async def current_clocks(self) -> Clocks:
         """The findings for all that is sealed, or the lead's if the others cannot be had just now."""
         page, head = self._calendar.page, self._refresher.archive.head
@@ -122,13 +142,13 @@ class Snapshots:
         return await self._links_given.get(_key(call), find, _is_whole)
 
     async def _give_clocks(self, call: GiveClocks) -> Clocks:
-        async def measure() -> Clocks:
-            found = await self._scanner.lanes.ask(self.lane_clocks.work, call.asked)
-            if not found.by:
-                raise RetryLater(found.trouble or "no lane could measure the clocks")
-            return await asyncio.to_thread(table_with, call.asked.snapshot.scope, found.value, self._calendar.settings)
+        return await self._clocks_given.get(call.asked, partial(self._measure, call.asked))
 
-        return await self._clocks_given.get(call.asked, measure)
+    async def _measure(self, asked: MeasureClocks) -> Clocks:
+        found = await self._scanner.lanes.ask(self.lane_clocks.work, asked)
+        if not found.by:
+            raise RetryLater(found.trouble or "no lane could measure the clocks")
+        return await asyncio.to_thread(table_with, asked.snapshot.scope, found.value, self._calendar.settings)
 
     async def keep_current(self) -> None:
         """So that the first read after a window has closed need not wait for its findings."""
@@ -151,12 +171,12 @@ class _PromptFindings:
 
     async def links(self, slots: Sequence[int], is_deep: bool, page: Page) -> FoundLinks:
         self.are_lacking = bool(slots) and self._load.is_shedding  # a pass would make the refresh later still
-        return await self._in_time(partial(self._snapshots.links, slots, is_deep, page), FoundLinks([]))
+        return await self.in_time(partial(self._snapshots.links, slots, is_deep, page), FoundLinks([]))
 
     async def clocks(self, head: Head, page: Page, links: TwinLinks) -> Clocks:
-        return await self._in_time(partial(self._snapshots.clocks, head, page, links), head.clocks)
+        return await self.in_time(partial(self._snapshots.clocks, head, page, links), head.clocks)
 
-    async def _in_time(self, find: Callable[[], Awaitable[T]], stored: T) -> T:
+    async def in_time(self, find: Callable[[], Awaitable[T]], stored: T) -> T:
         if self.are_lacking:
             return stored
         now = asyncio.get_running_loop().time
@@ -169,6 +189,22 @@ class _PromptFindings:
         await asyncio.sleep(max(self._patience_s, LOOK_EVERY_S))
         while not (self._load.is_refreshing or self._load.is_shedding):
             await asyncio.sleep(LOOK_EVERY_S)
+
+
+class _WithClocks:
+    """Other findings, with this table of clocks in place of theirs."""
+
+    def __init__(self, others: Findings, clocks: Clocks) -> None:
+        self._others, self._clocks = others, clocks
+
+    def as_of(self, page: Page, end: float) -> Page:
+        return self._others.as_of(page, end)
+
+    async def links(self, slots: Sequence[int], is_deep: bool, page: Page) -> FoundLinks:
+        return await self._others.links(slots, is_deep, page)
+
+    async def clocks(self, head: Head, page: Page, links: TwinLinks) -> Clocks:
+        return self._clocks
 
 
 def _key(call: GiveLinks) -> Hashable:

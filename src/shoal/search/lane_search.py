@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from shoal.identity.name_table import NameTable, ResolvedNames
 from shoal.native import blobs
+from shoal.reading.clocks import OpenSample
 from shoal.reading.objects import Hits, Sought, WantedKeys
 from shoal.reading.scan import USUAL_RECORD_BYTES, KeysAt, LaneScan, Snapshot, all_keys, keys_at
 from shoal.reading.steps import COUNTED_RECORD
@@ -80,6 +81,8 @@ class LaneSearch:
         own = self._settings.names_by_lane(names, first).get(scan.lane) if names else None
         self._may_match = not names or bool(own)
         self._lookup = Lookup.of(replace(plan.sought, names=frozenset(own)) if own else plan.sought)
+        self._has_open_copies = False
+        self.open_sample: OpenSample | None = None  # once it has tallied, if a match has a copy in an open window
         self.take_room: Callable[[int], None] = lambda _: None
 
     async def begin(self, resolved: ResolvedNames) -> None:
@@ -149,7 +152,9 @@ class LaneSearch:
             found = await self._matches(self._blocks, self._fresh, may_sum=not self._plan.aliases)
             number = len(found.rows.ts) + sum(len(each.keys) for each in found.hits.values())
             suspects = None if found.summed or number > most_suspects else await self._suspects(found)
-            return await self._tally(found), suspects, number + sum(each.most for each in found.summed)
+            tally = await self._tally(found)
+            self.open_sample = await OpenSample.of(self.scan) if self._has_open_copies else None
+            return tally, suspects, number + sum(each.most for each in found.summed)
 
         return await self._with_sound_blocks(read) if self._may_match else (MatchTally(), Suspects(), 0)
 
@@ -223,6 +228,8 @@ class LaneSearch:
             work = partial(_indexed, rows, summed, all_keys(recounted), self._lookup.is_exact, self._asked, self._names)
             parts, more = await steps.run_in_turn(partial(work, window_s), len(rows.ts) + BLOCK_WORK * len(summed))
             recounted += more
+        if self.scan.open and recounted and not self._has_open_copies:
+            self._has_open_copies = bool(await self.scan.hits_under(recounted, self.scan.open))
         whole, is_odd = MatchTally(), rows.flagged & ODD > 0
         skipped = AlreadySummed(tuple((e.start, e.end) for e in summed)).but_for(rows.keys[is_odd], rows.ts[is_odd])
         for stretch in self._stretches(recounted):

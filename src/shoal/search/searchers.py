@@ -12,6 +12,7 @@ import numpy as np
 
 from shoal.arrays.runs import blocks, distinct
 from shoal.identity.name_table import ResolvedNames
+from shoal.reading.clocks import OpenSample
 from shoal.reading.lanes import Gathered, LaneWork, OwnTrouble
 from shoal.reading.objects import WantedKeys
 from shoal.reading.scan import KeysAt, Scanner, all_keys
@@ -46,6 +47,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
     """`late` has each lane's digest of its late records. Some lane `may_share` a person with another.
 
     There are up to so many `matches`. Their suspects are `listed` if they are few, and all lanes had them at hand.
+    Lanes that have copies of them in open windows give an `open_sample`.
     """
 
     tally: MatchTally
@@ -55,6 +57,7 @@ class LanesSearched(msgspec.Struct, array_like=True):
     listed: Suspects | None = None
     may_share: bool = False
     has_too_many: bool = False
+    open_sample: OpenSample | None = None
 
 
 class GiveSuspects(msgspec.Struct, array_like=True):
@@ -205,8 +208,8 @@ class Searchers:
             if str(error) != TOO_MANY:
                 raise
             return LanesSearched(MatchTally(), Covered.merged([], len(plan.runs)), has_too_many=True)
-        late = {lane: search.late_digest}
-        return LanesSearched(tally.capped(MOST_BUSIEST), covered, late, matches, listed, search.may_share)
+        tally, late = tally.capped(MOST_BUSIEST), {lane: search.late_digest}
+        return LanesSearched(tally, covered, late, matches, listed, search.may_share, open_sample=search.open_sample)
 
     async def _give_suspects(self, asked: GiveSuspects, lane: int) -> Suspects:
         async with self._search_of(asked.plan, lane) as search:
@@ -232,6 +235,7 @@ def _merged(plan: SearchPlan, parts: list[LanesSearched]) -> LanesSearched:
         Suspects.merged(lists) if are_few else None,
         any(part.may_share for part in parts),
         any(part.has_too_many for part in parts),
+        OpenSample.joined([part.open_sample for part in parts if part.open_sample]),
     )
 
 

@@ -195,6 +195,14 @@ class MessageSearch:
         lane_pages = tuple(_share_of(each, 1 if asked.people else lanes) for each in (asked.older + 1, asked.newer))
         plan = SearchPlan(0, snapshot, runs_of(scope, calendar.page), sought, wanted, (lane_pages[0], lane_pages[1]))
         found, people, names = await self._with_full_pages(plan, asked)
+        if found.open_sample:
+            snapshot = await self._snapshots.with_open(
+                snapshot, found.open_sample, asked.allow_missing, asked.is_prompt
+            )
+            plan = replace(plan, snapshot=snapshot)
+        if snapshot.scope != scope:
+            plan = replace(plan, runs=runs_of(scope := snapshot.scope, calendar.page))
+            found, people, names = await self._with_full_pages(plan, asked)
 
         tally = _with_few_to_resolve(found.tally)
         sides = tally.before.entries[: asked.older], tally.after.entries[: asked.newer]
