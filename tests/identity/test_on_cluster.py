@@ -106,6 +106,7 @@ def test_a_listing_is_refused_until_an_earlier_window_with_its_aliases_is_back()
         cluster.save([alias("guest", END - 10, "ann")])
         cluster.close_through(END)
         cluster.latest()
+        cluster.close_through(END + 150)  # as above
         for name in cluster.names:
             cluster.kill(name)
         away = {path: path.read_bytes() for path in cluster.directory.rglob("aliases-*")}
