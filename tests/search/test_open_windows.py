@@ -51,15 +51,14 @@ def test_so_it_does_on_the_wall_clock():
     perform(script)
 
 
-@known("A query of rooms goes by the findings of the sealed windows alone.")
-def test_so_does_a_query_of_rooms():
+@pytest.mark.parametrize("start", [START, START - 1800], ids=["on one node", "by the team"])
+def test_so_does_a_query_of_rooms(start):
     with rig(1, clock=float(START), lanes=1) as cluster:
         cluster.save(right := talk())
         cluster.close_through(END)
         wait_for_review(cluster, END)
         cluster.save(slow_copies(right, -100))
-        messages = cluster.query(START, END, rooms=[right[0]["room"]])["messages"]
-    assert messages == 70
+        assert cluster.query(start, END, rooms=[right[0]["room"]])["messages"] == 70
 
 
 @known("Until the next refresh, clocks are measured only by copies under one name.")

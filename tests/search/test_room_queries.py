@@ -21,7 +21,7 @@ def test_one_node_answers_as_the_team_does(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import sys, shoal.search.room_queries as r\n"
         "usual = r.RoomQueries.answer\n"
-        "async def answer(self, job): return None if self._name == 'n1' else await usual(self, job)\n"
+        "async def answer(self, job): return job if self._name == 'n1' else await usual(self, job)\n"
         "r.RoomQueries.answer = answer"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

@@ -71,10 +71,10 @@ class Findings(Protocol):
 
 
 class InRooms(NamedTuple):
-    """A query of some rooms goes by these `findings`. It is first tried `alone`, which may give None."""
+    """A query of some rooms goes by these `findings`. It is first tried `alone`, which may leave it to the team."""
 
     findings: Findings
-    alone: Callable[[Job], Awaitable[Result | None]]
+    alone: Callable[[Job], Awaitable[Result | Job]]
 
 
 @dataclass
@@ -163,8 +163,8 @@ class Queries:
 
         async def run(job: Job) -> Result | None:
             job = replace(job, unless_inputs=(kept and kept.inputs) or None)
-            made = await in_rooms.alone(job) if in_rooms else None
-            made = made or await without_its_gaps(self._run_job, job, self._calendar.settings)
+            left, settings = await in_rooms.alone(job) if in_rooms else job, self._calendar.settings
+            made = left if isinstance(left, Result) else await without_its_gaps(self._run_job, left, settings)
             if made and made.inputs:
                 self._keep(key, made, erased)
             return made or kept or last

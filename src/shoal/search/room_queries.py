@@ -20,6 +20,7 @@ from shoal.detector.long_range import LONGEST_WHOLE_S
 from shoal.identity.name_table import NameTable
 from shoal.identity.people import unnamed_aliases
 from shoal.native import blobs
+from shoal.reading.clocks import OpenSample
 from shoal.reading.lanes import LaneWork
 from shoal.reading.objects import SavedMessages
 from shoal.reading.scan import USUAL_RECORD_BYTES, Snapshot
@@ -72,6 +73,7 @@ class RoomRecords(msgspec.Struct, array_like=True):
     windows: list[CoveredWindow] = []
     unnamed_aliases: int = 0
     presences: list[bytes] = []
+    open_sample: OpenSample | None = None  # of the lanes that have any of them in an open window
 
     @property
     def nbytes(self) -> int:
@@ -90,8 +92,11 @@ class RoomQueries:
     def forget(self) -> None:
         self._answers.clear()
 
-    async def answer(self, job: Job) -> Result | None:
-        """None if the job is one for the team."""
+    async def answer(self, job: Job) -> Result | Job:
+        """Or else the job for the team, which also measures what the late records in open windows show of clocks."""
+        return await self._alone(job) or replace(job, measures_from=0)
+
+    async def _alone(self, job: Job) -> Result | None:
         page, question, began = self._calendar.page, job.question, asyncio.get_running_loop().time()
         settings, scope = page.settings, job.looking_back(page).scope
         windows = len(settings.slots(scope.start, scope.end)) * settings.lanes
@@ -100,6 +105,8 @@ class RoomQueries:
         asked = GiveRooms(Snapshot(scope, job.links, page.erasure_step), question.rooms)
         found = await self._scanner.lanes.ask(self._giving, asked)
         if found.unanswered or not (records := found.value).is_whole:
+            return None
+        if records.open_sample and await asyncio.to_thread(records.open_sample.unmeasured, scope, settings):
             return None
         survey = Survey(
             self._calendar, self._casework.excerpts, replace(self._refresher.archive.head, clocks=job.clocks)
@@ -137,18 +144,20 @@ class RoomQueries:
         scan, scope = await self._scanner.scan(asked.snapshot, lane), asked.snapshot.scope
         await scan.read_open()
         own, found = scan.settings.slots(scope.start, scope.end), RoomRecords(is_whole=True)
-        most_bytes = MOST_BYTES * UNEVEN // max(scan.settings.lanes, UNEVEN)
+        most_bytes, late = MOST_BYTES * UNEVEN // max(scan.settings.lanes, UNEVEN), list[Source]()
 
         def keep(some: list[Source], parts: list[tuple[bytes, bytes, list[Heard]]]) -> None:
             for source, (records, presences, heard) in zip(some, parts, strict=True):
                 is_own = source.overlaps(own) or source in scan.open
                 found.heard.update(heard * is_own)
+                late.extend([source] * (source in scan.open and bool(records)))
                 if found.nbytes <= most_bytes:
                     (found.own if is_own else found.nearby).append(records)
                     found.presences += [presences] * (is_own and bool(presences))
 
         await scan.read(await scan.sources(scan.windows.stretches), partial(_in_rooms, asked.rooms), keep)
         table = await scan.aliases()
+        found.open_sample = await OpenSample.of(scan) if late and found.nbytes <= most_bytes else None
         if scan.windows.lacked or found.nbytes > most_bytes:
             return RoomRecords()
         sealed = await self._refresher.reader.lane(
@@ -191,6 +200,7 @@ def _merged(_: GiveRooms, parts: list[RoomRecords]) -> RoomRecords:
         [window for each in parts for window in each.windows],
         sum(each.unnamed_aliases for each in parts),
         [blob for each in parts for blob in each.presences],
+        OpenSample.joined([each.open_sample for each in parts if each.open_sample]),
     )
 
 
