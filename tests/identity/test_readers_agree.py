@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from tests.identity.scenes import Saved
 from tests.identity.test_corrected_times import FIRST, HOUR, seen_by_all
 from tests.search.test_equals_scan import wait_for_review
@@ -36,6 +38,24 @@ def test_a_range_that_corrects_a_stamp_reads_its_far_copy_too():
             "the periods to count it once",
         )
         long_result(cluster, lambda each: (each["to"], each["messages"]) == (end, total))
+
+
+@pytest.mark.parametrize(
+    "error", [-HOUR, pytest.param(-400, marks=known("A range measures only the stamps that lie in it."))]
+)
+def test_a_newly_wrong_clocks_own_line_is_listed_before_any_refresh_has_measured_it(error):
+    start = FIRST + HOUR
+    shared = [each for ts in range(start + 10, start + 100, 5) for each in seen_by_all(ts, ts, "wrong", error)]
+    with rig(1, clock=FIRST, lanes=1) as cluster:
+        cluster.save([sighting("first", start - 10, "ann")])
+        cluster.close_through(start)
+        wait_for_review(cluster, start)
+        cluster.save([*shared, sighting("lone", start + 50 + error, "bob", relay="wrong")])
+        cluster.close_through(start + 150)
+        ranges = (FIRST, start), (start, start + 150)
+        listed = [[each["ts"] for each in cluster.messages(*span) if each["id"] == "lone"] for span in ranges]
+        counts = [cluster.query(*span)["messages"] for span in ranges]
+    assert (listed, counts) == ([[], [start + 50]], [1, len(shared) // 3 + 1])
 
 
 def passing_errors(seed):

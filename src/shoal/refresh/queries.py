@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from shoal.identity.clocks import FOREVER, Clocks
 from shoal.identity.twins import TwinLink, TwinLinks, are_capped
+from shoal.records.caps import QUARTER_S
 from shoal.records.question import Question
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.versions import Archive
@@ -209,7 +210,7 @@ class Queries:
     async def scope_with_links(
         self, start: int, end: int, allow_missing: bool, findings: Findings | None = None, *, may_be_shed: bool = True
     ) -> tuple[Scope, TwinLinks]:
-        """Without `findings`, its clocks are the lead's, and the reader must measure the windows since."""
+        """Without `findings`, its clocks may be only the lead's, and the reader must measure the windows since."""
         page = await self._calendar.refresh()
         settings = page.settings
         slots, closed_through = settings.slots(start, end), (page.closed + 1) * settings.window_s
@@ -231,7 +232,8 @@ class Queries:
         known = findings.as_of(page, end) if findings else page
         found, doubts = await self.new_links(start, end, head, known, allow_missing, findings)
         links = (*head.links, *found, *doubts)
-        clocks = await findings.clocks(head, known, (*head.links, *found)) if findings else head.clocks
+        shown_by = findings or self._far_findings(head, found)
+        clocks = await shown_by.clocks(head, known, (*head.links, *found)) if shown_by else head.clocks
         elsewhere = look_elsewhere(start, end, closed_through, links, clocks, page, open_slots.slots)
         since = look_back_retained(start, end, page)
         measured_to = lead_measured_to(head, since, look_ahead(end, closed_through, settings), settings)
@@ -240,6 +242,15 @@ class Queries:
         scope = replace(scope, twinned=twinned.rows, gaps=twinned.gaps)
         scope = with_only_the_edge_of_open_slots(scope, links, page) if findings else scope
         return scope, tuple(link for link in links if any(link.across(start, end)) or are_capped((link,), start, end))
+
+    def _far_findings(self, head: Head, found: TwinLinks) -> Findings | None:
+        """A reader measures only its own range, and a far clock's stamps lie in another, which lets go of them.
+
+        The findings take a pass over every lane, so they are fetched only beside copies a quarter of an hour apart.
+        """
+        unmeasured = (*found, *(head.links if head.stale or head.deferred or head.overflow else ()))
+        is_far = any(each.plain.most >= QUARTER_S for each in unmeasured) and not self._calendar.settings.is_upgrading
+        return self.in_rooms.findings if is_far and self.in_rooms else None
 
     async def new_links(
         self, start: int, end: int, head: Head, page: Page, allow_missing: bool, findings: Findings | None
