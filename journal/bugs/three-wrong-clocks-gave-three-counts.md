@@ -7,7 +7,7 @@
 | Scenes | Quarters, hours and the whole differ | Measuring again differs |
 |---|---|---|
 | 88 with errors that last throughout | 0 | 0 |
-| 100 with passing errors, in which most of each message's relays are right | 0 | 1 |
+| 100 with errors that may pass or drift, in which most of each message's relays are right | 0 | 1 |
 | 100 with passing errors, and messages that only wrong clocks saw | 8 before the fix, and 0 after | 9 |
 
 ## A range corrected a stamp without reading its copies
