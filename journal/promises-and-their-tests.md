@@ -706,7 +706,7 @@ The same model compared the tests that had changed for this release with their e
 | The retry in `test_backup_histories.py` | It is looser by one documented case. A listing may break off once for each time that the node logs the end of an erasure. What the listing must hold is unchanged. |
 | Virtual time in `tests/refresh/test_watermarks.py` | It is as strict, and also fails on an error in the loop. Four bugs were planted in the source, and these tests caught each. |
 | Newcomers in the whole-node simulation | It was too loose. It took any number of newcomers, from either crew, and even after a different verdict. It now refuses all three, and 28 seeds passed. |
-| The fault trials | No limit, rate or seed has changed. They get more CPU, since each waits for 1.2 cores a node. The rolling upgrades from 0.4.0 and 0.5.0 gave way to one from 0.6.0, as the product's did. `every-disk-full` also waits until no disk is listed as full. |
+| The fault trials | No limit, rate or seed has changed. They get more CPU, since each waits for 1.2 cores a node. The rolling upgrades from 0.4.0 and 0.5.0 gave way to one from 0.6.0, as the product's did. |
 | The trials' checker | It is looser in three narrow ways. A late record may land 6 s further on while its node lists full disks. A slow relay's copy that nothing settles may have its corrected time. A trial that was cut short may have a window down after its last status, if acknowledgements had paused. |
 | `test_decisions_model.py` | It checks as much or more, but allows more time. Expiry may take up to 80 periods, and it waits for a rule to be applied. |
 | The live feed in `test_generate.py` | It asks for a feed that is under 3 s behind, in place of a moment with nothing under way. In the end everything must still be saved. |

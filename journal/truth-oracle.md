@@ -60,3 +60,4 @@ So the allowance is now for just the calls that began before that node's own sta
 A status that comes late widens it, and can never fail the trial. In one run it ended 5.1 to 5.9 s after the restart, where the cluster was healthy after 7.3 s. Three nodes were still listed at 3.9 s.
 It still covers all lanes, since the oracle does not know a name's lane. Each range's newest version must have every message, as before.
 Intake could instead hold back a rerouted record's receipt until its slot is the next one, but that adds up to 6 s to saving just when a crew is lost.
+It [now does so after full disks](bugs/a-receipt-came-slots-before-its-window.md), and this wider allowance is gone.

@@ -153,9 +153,3 @@ def periods(settings, start, end):
 def periods_with(settings, times):
     """The range of each refresh that covers one of these times, in order."""
     return sorted({period for second in set(map(int, times)) for period in periods(settings, second, second)})
-
-
-def lists_no_full_disk(call):
-    """Of a call for a node's status. That does not say whether a node that is down is listed."""
-    causes = {each["cause"] for each in call["answer"]["troubles"]} if call["status"] == 200 else None
-    return causes is not None and causes.isdisjoint(("disks_full", "nodes_down"))

@@ -4,7 +4,7 @@ import asyncio
 
 from benchmarks.regions import ZONES, zone_of
 from tests.promises import network
-from tests.promises.history import lists_no_full_disk, missing_windows, now
+from tests.promises.history import missing_windows, now
 
 
 async def everything_killed(stage):
@@ -32,13 +32,6 @@ async def every_disk_full(stage):
     stage.note("filled every disk")
     await asyncio.sleep(1.5 * stage.every_s)
     await _all_restart(stage, stage.nodes, meanwhile=lambda node: node.free_disk())
-
-    async def until_it_lists_none(node):
-        while not lists_no_full_disk(await stage.client.status(node.name)):
-            await asyncio.sleep(0.3)
-
-    async with stage.patiently("every node to list no disk as full"):
-        await asyncio.gather(*map(until_it_lists_none, stage.nodes))
 
 
 async def one_link_cut(stage):

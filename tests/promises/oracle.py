@@ -23,7 +23,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 
-from tests.promises.history import RECEIPTS, lists_no_full_disk, periods_with
+from tests.promises.history import RECEIPTS, periods_with
 from tests.promises.traffic import SLOW_S
 
 # Just after a crew is lost, its records pass over the slots opened ahead with it. See docs/internals/testing.md.
@@ -66,7 +66,6 @@ class Sighting:
     sent: float = math.inf  # when the first call began that could have saved it
     acknowledged: float = math.inf
     on_time: bool = False  # acknowledged as saved in the window of its own ts
-    rerouted_until: float = 0.0  # the last moment at which its call may have met a list of full disks
     copied_by: tuple = ()  # any of these relays may have sent it, in place of `relay`
     truth: dict = field(default_factory=dict)
 
@@ -128,8 +127,6 @@ class Oracle:
         if any(0 <= sighting.acknowledged - began <= REROUTED_FOR_S for began in self._ordeals):
             ahead = (open_slot + step + 1 for step in range(math.ceil(OPENED_AHEAD_S / self.window_s)))
             open_slot = max(self._passed_over.intersection(ahead), default=open_slot)
-        else:
-            open_slot = max(open_slot, (sighting.rerouted_until + self.clock_lead_s + OPENED_AHEAD_S) // self.window_s)
         return (open_slot + 2) * self.window_s <= read_through  # one slot of slack, for a clock that is a little ahead
 
     def holders(self, person, end, read_through, has_gaps=False, asked=-math.inf):
@@ -198,26 +195,6 @@ def _slots_with_an_idle_lane(history):
     return {window["start"] // history.settings["window_s"] for window in windows if not window.get("records")}
 
 
-def _rerouting_past_full_disks(history):
-    """After every disk was full, nodes are taken off that list in turn. The last two may be most of a crew.
-
-    A node that still lists them sends that crew's records past the slots that were opened ahead. It has stopped by the
-    time that its own status lists none.
-    """
-    notes = {each["what"]: each["at"] for each in history.of("fault")}
-    started = notes.get("started them", math.inf) if "filled every disk" in notes else math.inf
-    cleared = defaultdict(lambda: started + REROUTED_FOR_S)
-    for call in history.of("status"):
-        if call["began"] > started and lists_no_full_disk(call):
-            cleared[call["node"]] = min(cleared[call["node"]], call["ended"])
-
-    def until(call):
-        may_be = started < call["ended"] and call["began"] < cleared[call["node"]]
-        return min(call["ended"], cleared[call["node"]]) if may_be else 0.0
-
-    return until
-
-
 def _said(sighting):
     _, room, text = sighting.content
     return sighting.id, room, sighting.truth.get("whole", text)
@@ -280,7 +257,6 @@ def _sightings(history):
         for batch in history.of("batch")
     }
     erased = {erasure["user"] for erasure in history.erasures}  # their messages may count or not
-    rerouted_until = _rerouting_past_full_disks(history)
     for call in history.of("send"):
         if call["status"] is None and call["answer"].startswith("ClientConnectorError"):
             continue  # nothing was sent
@@ -290,8 +266,7 @@ def _sightings(history):
             if sighting and line not in rejected:
                 sighting.sent = min(sighting.sent, call["began"])
                 if receipt and sighting.name not in erased:
-                    if call["ended"] < sighting.acknowledged:
-                        sighting.acknowledged, sighting.rerouted_until = call["ended"], rerouted_until(call)
+                    sighting.acknowledged = min(sighting.acknowledged, call["ended"])
                     sighting.on_time |= receipt["late"] == 0
     return [sighting for batch in batches.values() for sighting in batch if sighting and sighting.sent < math.inf]
 

@@ -7,13 +7,11 @@ import pytest
 
 from tests.promises.checker import PROMISES, violations
 from tests.promises.history import FORMAT, History
-from tests.promises.oracle import Oracle
 from tests.promises.out_of_time import CUT_OFF, NO_ANSWER, only_ran_out_of_time
 
 SETTINGS = {"lanes": 2, "window_s": 10, "every_s": 20, "horizon_s": 20, "grace_s": 2, "retain_s": 1000}
 PERIOD = {"from": 100, "to": 120}
 LONG = 100_000_000_001
-FULL_DISKS = "filled every disk", "started them"
 FEWER_LANES = {"before": 140, "lanes": 2}
 
 
@@ -505,21 +503,6 @@ def test_a_settled_run_is_excused_only_what_was_put_off_every_time(spoil, is_onl
 
 def test_a_node_that_is_away_may_be_listed_as_down():
     assert caught(add_drill(honest())) == set()
-
-
-@pytest.mark.parametrize(
-    ("node", "cleared_at", "is_excused"), [("n0", 126, True), ("n0", 124, False), ("n1", 124, True)]
-)
-def test_a_late_record_may_pass_over_slots_only_while_its_node_lists_full_disks(node, cleared_at, is_excused):
-    """Carol's line is acknowledged by n0 at 125, and the version that reads through 140 lacks it."""
-    events = honest() | {what: {"kind": "fault", "at": 120, "what": what} for what in FULL_DISKS}
-    answer(events, "status")["troubles"] = []
-    events["cleared"] = call("status", cleared_at, None, answer(events, "status") | {"now": cleared_at}) | {
-        "node": node
-    }
-    oracle = Oracle(History(list(events.values())))
-    (carol,) = (each for each in oracle.messages if each.name == "carol")
-    assert oracle.saved_by(carol, 150) and oracle.saved_by(carol, 140) != is_excused
 
 
 def test_overlapping_calls_may_see_either_version():

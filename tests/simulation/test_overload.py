@@ -14,7 +14,7 @@ from shoal.refresh.lead.review import Review
 from shoal.refresh.lead.schedule import OVERDUE_AFTER_S
 from shoal.refresh.overload import LONGEST_AFTERMATH_S
 from shoal.runtime.errors import LedgerFull
-from shoal.windows.liveness import Liveness
+from shoal.windows.liveness import OPEN_AHEAD_S, Liveness
 from shoal.windows.outages import HEARTBEAT_KEY
 from shoal.windows.save.batching import Batcher
 from shoal.windows.seal.sealer import Sealer
@@ -104,6 +104,25 @@ def test_a_late_record_lies_at_most_one_slot_past_its_acknowledgement(slow_for_s
         assert saved_in <= SETTINGS.slot(clients.now()) + 1
 
     perform(script)
+
+
+def test_so_does_one_that_passes_over_slots_that_were_opened_with_disks_which_are_full():
+    async def script(world, clients):
+        full, node = world.ready()[:2], world.ready()[4]
+        for each in full:
+            world.promises.faulty.add(each.name)
+            each.machine.full = 1
+        while len(node.calendar.page.standings.full) < len(full):
+            ahead = range(SETTINGS.slot(clients.now()), SETTINGS.slot(clients.now() + OPEN_AHEAD_S) + 1)
+            await world.ask(node, lambda ahead=ahead: node.calendar.open(ahead))
+            await asyncio.sleep(0.1)
+        assert await clients.send(node, [clients.line(clients.now() - 5) for _ in range(40)])
+        saved_in = max(window.slot for window, records in world.promises.history.acknowledged.items() if records)
+        assert ahead[-1] <= saved_in <= SETTINGS.slot(clients.now()) + 1
+        for each in full:
+            each.machine.full = 0
+
+    perform(script, nodes=5)
 
 
 @pytest.mark.parametrize(("is_late", "is_starved"), [(True, False), (False, True)])

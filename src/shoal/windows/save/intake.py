@@ -32,6 +32,7 @@ from shoal.windows.settings import MOST_SKIPPED, Window
 
 RETRY_FOR_S = 4.0
 RETRY_PAUSE_S = 0.25
+MOST_HELD_S = 8.0  # a receipt waits so long for its slot to be the next, after its records have passed over full disks
 UNTIMELY = "ts is"  # how the reason begins, for a line that is too old or too far ahead
 ERASED = "this user has been erased, and the record is from before then; if it is another's, send their alias first"
 
@@ -176,7 +177,7 @@ class Intake:
         Backlog that its `collected` window cannot take goes back to the first open one. A recovery relies on that.
         """
         loop, settings, moved = asyncio.get_running_loop(), self._calendar.settings, dict(collected)
-        give_up_at, aim_at, refused = None, 0.0, dict[int, Limit]()
+        give_up_at, aim_at, refused, past_full_disks = None, 0.0, dict[int, Limit](), 0
         while pending:
             for own in [own for own, first in collected.items() if moved[own] != first]:
                 del moved[own], collected[own]
@@ -194,6 +195,8 @@ class Intake:
             sent = pieces.windows(pending, moved, self._calendar.settings)
             if onward := self._rerouting.moves(pending, sent):
                 moved, give_up_at = moved | onward, None
+                if self._calendar.page.standings.full and settings.clock is None:
+                    past_full_disks = max(past_full_disks, *(window.slot for window in onward.values()))
                 await self._rerouting.announce(onward)
                 continue
             if (unsaved := await self._rerouting.outcome(submit, _regrouped(pending, sent))) is None:
@@ -220,6 +223,8 @@ class Intake:
                 await asyncio.sleep(RETRY_PAUSE_S)
         if aim_at:  # what is acknowledged lies no further ahead than the next slot, unless it is collected
             await asyncio.sleep((settings.slot(aim_at) - 1) * settings.window_s - self._now())
+        if past_full_disks and 0 < (wait_s := (past_full_disks - 1) * settings.window_s - self._now()) <= MOST_HELD_S:
+            await asyncio.sleep(wait_s)
         return moved, refused
 
     def _first_aim(self) -> float:
