@@ -14,9 +14,9 @@ def describe(call):
 
 
 def receipts_add_up(history, oracle):
-    lines = {batch["number"]: batch["lines"] for batch in history.of("batch")}
+    batches = {batch["number"]: list(map(parsed, batch["lines"])) for batch in history.of("batch")}
     for call in history.receipts():
-        receipt, sent = call["answer"], [parsed(line) for line in lines[call["request"]]]
+        receipt, sent = call["answer"], batches[call["request"]]
         rejected = {entry["line"] for entry in receipt["rejected"]}
         bad = {number for number, record in enumerate(sent, 1) if not record}
         wronged = {line for line in rejected - bad if not oracle.may_have_expired(sent[line - 1]["ts"], call["ended"])}

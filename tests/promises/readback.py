@@ -70,18 +70,27 @@ class Readback:
         self.waiting_for = f"every window up to {last} to be sealed"
         await asyncio.sleep(last - now())
         await self._ask(self.client.query, {"from": live[0][0], "to": last})
-        for start, end in self.periods:
-            self.waiting_for = f"a complete result for {start} to {end} that agrees with a query"
-            query = await self._ask(self.client.query, {"from": start, "to": end})
-            # A query that says that it lacks expired twins counts more than the version that still had them.
-            lacks_twins = query["status"] == 200 and query["answer"]["coverage"]["clocks_capped"]
-            if query["status"] == 200 and not (lacks_twins and oracle.has_expired_any(now())):
-                counts = [(query["answer"][field],) * 2 for field in ("messages", "users")]
-            else:
-                counts = count_bounds(oracle.expect(start, end, now(), math.inf))
-            while counts[0][0] and (not self._published(start, end, *counts) or self._has_copies(oracle, start, end)):
-                if not await self._next_version():
-                    await asyncio.sleep(0.3)
+        queries = []  # one is asked ahead, since a long trial has many ranges
+        try:
+            for place, (start, end) in enumerate(self.periods):
+                for since, until in self.periods[len(queries) : place + 2]:
+                    queries.append(asyncio.create_task(self._ask(self.client.query, {"from": since, "to": until})))
+                self.waiting_for = f"a complete result for {start} to {end} that agrees with a query"
+                await self._until_it_agrees(oracle, start, end, await queries[place])
+        finally:
+            for each in queries:
+                each.cancel()
+
+    async def _until_it_agrees(self, oracle, start, end, query):
+        # A query that says that it lacks expired twins counts more than the version that still had them.
+        lacks_twins = query["status"] == 200 and query["answer"]["coverage"]["clocks_capped"]
+        if query["status"] == 200 and not (lacks_twins and oracle.has_expired_any(now())):
+            counts = [(query["answer"][field],) * 2 for field in ("messages", "users")]
+        else:
+            counts = count_bounds(oracle.expect(start, end, now(), math.inf))
+        while counts[0][0] and (not self._published(start, end, *counts) or self._has_copies(oracle, start, end)):
+            if not await self._next_version():
+                await asyncio.sleep(0.3)
 
     def _has_copies(self, oracle, start, end):
         """Whether the newest version counts copies whose twins were retained when it came, as the checker will ask."""
