@@ -24,7 +24,8 @@ from shoal.windows.store.objects import Objects
 KIND = "twins2"  # a change to the rules for keywords needs a new one
 KEY_BYTES = 20
 CHILDREN_AT_ONCE = max(memory_limit() >> 30, 1)
-MOST_IN_MEMORY = memory_limit() // 256 // KEY_BYTES  # keys of small objects, for which a file would cost more
+MOST_IN_MEMORY = memory_limit() // 128 // KEY_BYTES  # keys of small objects, for which a file would cost more
+MOST_READ_AGAIN = 2 / 3  # of those may be of files, since every query's search goes through them all
 
 
 class ObjectKeys(NamedTuple):
@@ -60,7 +61,7 @@ class TwinKeys:
         self._calendar, self._objects, self._seals, self._derived = calendar, objects, seals, derived
         self.in_child: Callable[[Callable[[], ObjectKeys]], Awaitable[ObjectKeys]] = asyncio.to_thread
         self.ready_tables: Callable[[Source], Prepared | None] = lambda _: None
-        self._small, self._keys_in_memory, self._floor = dict[DerivedName, ObjectKeys](), 0, 0
+        self._in_memory, self._keys_in_memory, self._floor = dict[DerivedName, ObjectKeys](), 0, 0
         self._making = Once[DerivedName, ObjectKeys | None]()
         self._room = asyncio.Semaphore(CHILDREN_AT_ONCE)
         derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
@@ -68,21 +69,27 @@ class TwinKeys:
     async def of(self, source: Source) -> ObjectKeys | None:
         """Of one window's object, or None if that cannot be read."""
         name = DerivedName(KIND, source.lane, source.first, source.slot, source.objects[0].digest)
-        if name in self._small:
-            return self._small[name]
+        if name in self._in_memory:
+            return self._in_memory[name]
         return await self._making.run(name, partial(self._read_or_make, name, source))
 
     async def _read_or_make(self, name: DerivedName, source: Source) -> ObjectKeys | None:
         if sections := await self._derived.read(name):
-            return ObjectKeys.of_sections(*sections)
+            read = ObjectKeys.of_sections(*sections)
+            if self._keys_in_memory + len(read.keys.key) < MOST_READ_AGAIN * MOST_IN_MEMORY and not source.is_small:
+                self._hold(name, read)
+            return read
         if (indexed := await self._make(source)) is None:
             return None
         if source.is_small and self._keys_in_memory < MOST_IN_MEMORY:
-            self._small[name] = indexed
-            self._keys_in_memory += len(indexed.keys.key)
+            self._hold(name, indexed)
         else:
             await self._derived.write(name, await asyncio.to_thread(indexed.sections), replaces=False)
         return indexed
+
+    def _hold(self, name: DerivedName, indexed: ObjectKeys) -> None:
+        self._in_memory[name] = indexed
+        self._keys_in_memory += len(indexed.keys.key)
 
     async def _make(self, source: Source) -> ObjectKeys | None:
         """Large objects take turns, since each needs a child, and many searches may be under way."""
@@ -108,8 +115,8 @@ class TwinKeys:
         self._keep(lambda name: name.key in digests)
 
     def _keep(self, is_wanted: Callable[[DerivedName], bool]) -> None:
-        self._small = {name: indexed for name, indexed in self._small.items() if is_wanted(name)}
-        self._keys_in_memory = sum(len(each.keys.key) for each in self._small.values())
+        self._in_memory = {name: indexed for name, indexed in self._in_memory.items() if is_wanted(name)}
+        self._keys_in_memory = sum(len(each.keys.key) for each in self._in_memory.values())
 
     async def _is_current(self, name: DerivedName) -> bool:
         seal = await self._seals.get(Window(name.lane, name.last))

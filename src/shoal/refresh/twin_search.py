@@ -89,6 +89,12 @@ class FoundLinks(NamedTuple):
         return max(since, min(starts)) if self.unread else None
 
 
+class _Listed(NamedTuple):
+    seal: Seal
+    runs: list[range]
+    sources: list[Source]
+
+
 def least_apart_s(page: Page) -> int:
     """Copies that are closer than this are within the horizon of every retained range."""
     settings = page.settings
@@ -117,6 +123,7 @@ class TwinSearch:
         self.handlers: Handlers = {FindTwins: self._find}
         self._searches = dict[tuple[int, bool], dict[Hashable, asyncio.Task[_Found]]]()
         self._asked_at = dict[asyncio.Task[_Found], float]()  # of those that are under way
+        self._listed = dict[int, dict[Window, _Listed]]()  # by lane, for the last call. Askers repeat theirs
         self._turns = defaultdict[int, asyncio.Lock](asyncio.Lock)
 
     async def links(
@@ -252,7 +259,14 @@ class TwinSearch:
         sealed = [each async for each in paced(windows) if self._seals.is_sealed(each)]
         seals = await self._seals.all_at_hand(sealed)
         unlisted = sorted(set(sealed).difference(seal.window for seal in seals))
-        return [source async for seal in paced(seals) for source in self._sources_in(seal, [*held, rest])], unlisted
+        runs, before, listed = [*held, rest], self._listed.get(lane, {}), dict[Window, _Listed]()
+        async for seal in paced(seals):
+            known = before.get(seal.window)
+            is_same = known and known.runs == runs and known.seal == seal
+            listed[seal.window] = known if known and is_same else _Listed(seal, runs, self._sources_in(seal, runs))
+        if not call.is_deep:
+            self._listed[lane] = listed
+        return [source for each in listed.values() for source in each.sources], unlisted
 
     def _sources_in(self, seal: Seal, runs: Iterable[range]) -> list[Source]:
         left, cuts = without_lost(seal), (range(run.start, min(run.stop, seal.slot + 1)) for run in runs)
@@ -262,6 +276,7 @@ class TwinSearch:
         """An erasure has rewritten the other objects."""
         self.keys.forget_all_but(digests)
         self._searches.clear()
+        self._listed.clear()
 
 
 def _takes_from(run: range, page: Page, slot: int) -> bool:
