@@ -14,7 +14,7 @@ class Node:
 
     def __init__(self, **caches):
         self.held = dict(caches)
-        self.budget = MemoryBudget(lambda: 100 - sum(self.held.values()))
+        self.budget = MemoryBudget(lambda: 100 - sum(self.held.values()), lambda: 10)
         self.budget.caches.append(lambda: [self._cache(name) for name in caches if name in self.held])
 
     def _cache(self, name):
@@ -82,3 +82,27 @@ async def test_one_query_always_starts_with_all_its_seats_and_others_only_if_the
     assert list(node.held) == ["next_refresh", "first", "small"]
     await node.start("second seat", Rank.QUERY, 40, attempt="first")
     assert list(node.held) == ["first", "second seat"] and isinstance(small.exception(), NoMemory)
+
+
+@pytest.mark.parametrize("rank", [Rank.REFRESH, Rank.REISSUE])
+async def test_the_one_query_outlasts_a_small_version_until_that_grows(rank):
+    node = Node()
+    query = await node.start("query", Rank.QUERY, 0)
+    node.held["query"] = 105
+    await node.start("version", rank, 5)
+    assert list(node.held) == ["query", "version"]
+    node.held["version"] = 10
+    await settled()
+    assert isinstance(query.exception(), NoMemory) and list(node.held) == ["version"]
+
+
+async def test_a_further_query_becomes_the_one_when_that_ends_and_a_later_one_gives_way_to_it():
+    node = Node()
+    first = await node.start("first", Rank.QUERY, 0)
+    await node.start("long", Rank.QUERY, 0)
+    first.cancel()
+    await settled()
+    later = await node.start("later", Rank.QUERY, 0)
+    node.held["long"] = 105
+    await settled()
+    assert isinstance(later.exception(), NoMemory) and list(node.held) == ["long"]

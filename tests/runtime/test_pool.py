@@ -172,6 +172,16 @@ def test_threads_take_long_turns_only_on_one_core_and_only_while_asked(pool, mon
     assert sys.getswitchinterval() == pytest.approx(usual_s)
 
 
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux takes turns")
+def test_taking_turns_keeps_a_policy_that_the_operator_has_set(pool, monkeypatch):
+    changed = []
+    monkeypatch.setattr(os, "sched_getscheduler", lambda _: os.SCHED_IDLE)
+    monkeypatch.setattr(os, "sched_setscheduler", lambda *args: changed.append(args))
+    pool.take_turns(True)
+    pool.take_turns(False)
+    assert not changed
+
+
 @pytest.mark.skipif(not psutil.LINUX, reason="only Linux has inboxes")
 async def test_children_that_all_write_to_each_other_at_once_do_not_block_and_keep_no_sockets(pool):
     sizes, files = [1, PIECE_BYTES, PIECE_BYTES + 1, 12 << 20], []

@@ -27,7 +27,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import AskDelivery, WatermarkBoard, WithDelivery, without_delivery
-from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
+from shoal.refresh.work.budget import SMALL_JOB_BYTES, MemoryBudget, Rank, Tenant
 from shoal.refresh.work.early import EarlyPasses
 from shoal.refresh.work.hosting import Hosting
 from shoal.refresh.work.last_windows import LastWindows
@@ -134,7 +134,10 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        budget = self.budget = MemoryBudget(lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here))
+        budget = self.budget = MemoryBudget(
+            lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here),
+            lambda: 0 if keeper.backlog_queue.is_in_use else self.pool.new_child_bytes() + SMALL_JOB_BYTES,
+        )
         budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
         # Without room for a reissue beside them, a mate's tables would be evicted and made again in every period.
         self.tables.room_for_spares = lambda: budget.room_for(Rank.MATES_TABLE) - self.residences.bytes_a_seat

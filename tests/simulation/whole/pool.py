@@ -137,5 +137,8 @@ class Pool:
     def idle_bytes(self):
         return 0
 
+    def new_child_bytes(self):
+        return 0
+
     def sample_memory(self):
         return 0

@@ -17,6 +17,7 @@ T = TypeVar("T")
 
 LOOK_EVERY_S = 0.5
 LONGEST_WAIT_S = 30.0
+SMALL_JOB_BYTES = 32 << 20  # which the reserve has room for, unless a backlog is coming in
 
 
 class Rank(IntEnum):
@@ -34,7 +35,7 @@ class Rank(IntEnum):
     IDLE = auto()  # children that only keep their pages warm
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class Tenant:
     """It has `held` so many bytes, and is expected to reach `wanted`. A node's seats in one `attempt` are one job."""
 
@@ -54,9 +55,14 @@ class NoMemory(Exception):
 
 
 class MemoryBudget:
-    """`free_bytes` is what the node could take now, which may be negative. Each of the `caches` lists its tenants."""
+    """`free_bytes` is what the node could take now, which may be negative. Each of the `caches` lists its tenants.
 
-    def __init__(self, free_bytes: Callable[[], int]) -> None:
+    A refresh or a reissue of up to `small_bytes` does not evict the one query. It needs none of that memory, and a
+    query that takes longer than a period would never finish.
+    """
+
+    def __init__(self, free_bytes: Callable[[], int], small_bytes: Callable[[], int] = lambda: 0) -> None:
+        self._small_bytes = small_bytes
         self.caches = list[Callable[[], Iterable[Tenant]]]()
         self._free_bytes, self._jobs = free_bytes, list[Tenant]()
         self._freed, self._watching = Signal(), Once[None, None]()
@@ -85,7 +91,15 @@ class MemoryBudget:
             return await first_value(work(), _raise_once(evicted))
         finally:
             self._jobs.remove(job)
+            self._promote()
             self._freed.fire()
+
+    def _promote(self) -> None:
+        """The oldest query is the one. Or a long one could be evicted for each short one that came after it."""
+        queries = [job for job in self._jobs if job.rank in (Rank.QUERY, Rank.FURTHER_QUERY)]
+        if all(job.rank is Rank.FURTHER_QUERY for job in queries):
+            for job in queries:
+                job.rank = Rank.QUERY if job.attempt == queries[0].attempt else job.rank
 
     def _make_room(self) -> None:
         """Evicts each tenant, from the last, until those ahead of it can have what they were promised."""
@@ -95,7 +109,7 @@ class MemoryBudget:
             short -= each.promised
             if short <= 0 or each.rank < Rank.QUERY:
                 return
-            if each.rank > Rank.QUERY or self._is_behind_a_version(each):
+            if each.rank > Rank.QUERY or self._has_a_large_version():
                 short -= each.held()
                 each.evict()
                 self._freed.fire()
@@ -108,6 +122,10 @@ class MemoryBudget:
 
     def _is_behind_a_version(self, job: Tenant) -> bool:
         return any(other.rank < min(job.rank, Rank.QUERY) for other in self._jobs)
+
+    def _has_a_large_version(self) -> bool:
+        versions = [max(job.held(), job.wanted) for job in self._jobs if job.rank < Rank.QUERY]
+        return bool(versions) and max(versions) >= self._small_bytes()
 
     async def _watch(self) -> None:
         """What has just been freed takes a moment to show."""

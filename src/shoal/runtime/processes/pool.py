@@ -311,6 +311,10 @@ class Pool:
     def idle_bytes(self) -> int:
         return sum(usage.private_bytes(child.pid) for child in self._idle)
 
+    def new_child_bytes(self) -> int:
+        """What a child seems to hold before it has done anything, though it shares all of that."""
+        return usage.private_bytes(self._forker.pid) if self._forker.pid else 0
+
     def end_idle(self) -> None:
         while self._idle:
             self._idle.pop().kill()
@@ -319,6 +323,7 @@ class Pool:
         """While it is on, no thread of the node or its children takes a core from another just because it has woken.
 
         Each then has more to do in its turn, and less of a contested core is lost in switching. Only Linux has this.
+        A policy that the operator has set, such as SCHED_IDLE, stays.
         On a single core, threads also leave each other the GIL for longer: whoever is made to give it up loses the core
         too. On several, the loop would instead wait that long after each system call.
         """
@@ -329,7 +334,8 @@ class Pool:
                 with contextlib.suppress(psutil.Error, OSError):
                     for thread in psutil.Process(pid).threads():
                         with contextlib.suppress(ProcessLookupError):
-                            os.sched_setscheduler(thread.id, policy, os.sched_param(0))
+                            if os.sched_getscheduler(thread.id) in (os.SCHED_OTHER, os.SCHED_BATCH):
+                                os.sched_setscheduler(thread.id, policy, os.sched_param(0))
 
     def _pids(self) -> list[int]:
         kept = (each.child for each in self._residents if each.child and each.child.is_alive)
