@@ -112,6 +112,17 @@ def test_a_lead_with_nothing_left_to_do_leaves_the_next_refresh_to_another():
     assert not node.state.is_at_work(node.head.term)
 
 
+@pytest.mark.parametrize(
+    ("is_overloaded", "waited_s", "may_begin"), [(False, 30, True), (True, 30, False), (True, 60, True)]
+)
+def test_a_lead_that_refuses_records_puts_off_a_reissue_beside_a_refresh(is_overloaded, waited_s, may_begin):
+    node = Node(in_turn(150)[0], is_shedding=True, is_overloaded=is_overloaded)
+    assert (node.tell() or node.until_it_acts()) == ["start claim"]
+    assert node.win_claim() == ["start refresh"]
+    node.tell(at=153.0, stale=(90,))
+    assert ("start reissue" in node.finish("refresh", at=153.0 + waited_s, done=150, reviewed=150)) == may_begin
+
+
 def test_a_refresh_neither_waits_for_a_reissue_nor_ends_it():
     node = reissuing(90)
     assert node.until_it_acts() == ["start claim"] and node.now < 150 + GRACE_S

@@ -7,6 +7,7 @@ import pytest
 
 from shoal.node.http.records import _first_records
 from shoal.runtime.network import RetryLater
+from shoal.windows.load import NodeLoad
 from shoal.windows.save import backlog, waiting
 from tests.support.cluster import json_lines
 from tests.support.scripted import START, sighting
@@ -20,7 +21,7 @@ async def all_have_run():
 
 async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
     is_refreshing, started, finish = [True], [], [asyncio.Event() for _ in range(6)]
-    queue = backlog.BacklogQueue(lambda: is_refreshing[0])
+    queue = backlog.BacklogQueue(lambda: is_refreshing[0], NodeLoad(bool))
 
     async def send(number):
         async with queue.turn(8 << 20):
@@ -46,7 +47,7 @@ async def test_backlog_goes_in_turn_and_gives_way_without_stopping(monkeypatch):
 
 
 async def test_a_turn_that_is_ended_early_lets_the_next_in_once():
-    queue = backlog.BacklogQueue(lambda: True)
+    queue = backlog.BacklogQueue(lambda: True, NodeLoad(bool))
     async with contextlib.AsyncExitStack() as stack:
         async with queue.turn(8 << 20) as end:
             end()
@@ -100,7 +101,11 @@ async def test_a_full_queue_turns_away_the_sender_that_has_most_waiting():
 
 async def reached(senders, turns):
     """Each sender has a first time and the seconds that a request covers. Gives the times after so many turns."""
-    queue, times, left = backlog.BacklogQueue(lambda: True), [first for first, _ in senders], iter(range(turns))
+    queue, times, left = (
+        backlog.BacklogQueue(lambda: True, NodeLoad(bool)),
+        [first for first, _ in senders],
+        iter(range(turns)),
+    )
 
     async def send(sender):
         for _ in left:

@@ -84,12 +84,12 @@ class Results:
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, examine, errors)
         upkeep = self.upkeep = Upkeep(calendar, archive, self.review, ranges, self.publisher)
         lead_check = LeadCheck(network, liveness)
-        self.lead = Lead(
-            name, calendar, lead_check, liveness, archive, ranges, upkeep, self.churn, lambda: keeper.load.is_shedding
+        self.lead = Lead(name, calendar, lead_check, liveness, archive, ranges, upkeep, self.churn, keeper.load)
+        self.overload = Overload(
+            calendar, keeper.load, lambda: self.lead.late_s, lambda: self.lead.overdue_by_calendar_s
         )
-        self._overload = Overload(calendar, keeper.load, lambda: self.lead.late_s)
         self.queries = Queries(
-            calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery, self.lead.query_turn
+            calendar, liveness, archive, recall, self.twins, self.overload, run_job, ask_delivery, self.lead.query_turn
         )
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
         keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
@@ -100,7 +100,7 @@ class Results:
             "follow the results": self.archive.follow,
             "lead refreshes": self.lead.run,
             "file the groups": self.filing.run,
-            "watch its load": self._overload.watch,
+            "watch its load": self.overload.watch,
         }
 
 
@@ -116,7 +116,7 @@ class Refresher(Results):
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around, self.watermarks.as_of_now)
         self.pool = new_pool(planner.own_cores)
-        self._overload.on_shedding = self.pool.take_turns
+        self.overload.on_shedding = self.pool.take_turns
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self._name, chains = name, AliasChains(name, calendar, network, self.reader)

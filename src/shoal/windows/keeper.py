@@ -16,6 +16,7 @@ from shoal.windows.leaving import Leaving
 from shoal.windows.liveness import Liveness
 from shoal.windows.load import NodeLoad
 from shoal.windows.outages import OutageWatch
+from shoal.windows.save.admission import LiveQueue
 from shoal.windows.save.backlog import BacklogQueue, may_give_way
 from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.crew import CrewMember
@@ -63,7 +64,7 @@ class Keeper:
     ) -> None:
         self.me, self.name = me, me.name
         self.calendar, self.ledger, self.network, self.disk = calendar, ledger, network, disk
-        self.load: NodeLoad = NodeLoad(lambda: self.backlog_queue.is_slowing)
+        self.load: NodeLoad = NodeLoad(lambda: self.backlog_queue.is_slowing, lambda: self.live_queue.is_tight)
         self.storage = Storage(me.name, calendar, ledger, network, disk, self.load)
         self.objects, self.seals = self.storage.objects, self.storage.seals
         self.member = CrewMember(me.name, calendar, ledger, network, disk, self.seals, life=wall())
@@ -97,7 +98,8 @@ class Keeper:
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.load.is_shedding)
         self.owner.on_saved = self.intake.on_saved = self._outage_watch.note_saving
         self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)
-        self.backlog_queue = BacklogQueue(self._must_backlog_give_way)
+        self.backlog_queue = BacklogQueue(self._must_backlog_give_way, self.load)
+        self.live_queue = LiveQueue(self.load)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)
         self.second_opinion = SecondOpinion(
             calendar, network, self.liveness, self.sealer, self.objects, self.open_windows

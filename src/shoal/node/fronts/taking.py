@@ -28,7 +28,8 @@ async def take(parts: Parts, gathering: Gathering) -> GatheringTaken:
             parts.eraser.follower.require_caught_up()
             if token and not acts_as(token.role).isdisjoint(SENDING_ROLES) and not parts.keeper.view.is_aside:
                 try:
-                    counts = await _save_live(parts, gathering, token.name)
+                    async with parts.keeper.live_queue.saving(gathering.body_bytes, token.name):
+                        counts = await _save_live(parts, gathering, token.name)
                     saved = counts if parts.access.gate.honours(token) else saved
                 except RetryLater as error:
                     refusal = "" if parts.keeper.rerouting.is_cut_off() else str(error)

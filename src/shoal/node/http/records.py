@@ -47,7 +47,7 @@ from shoal.runtime.tasks import spawn
 from shoal.runtime.threads import PARSING, on_a_core
 from shoal.windows.save.backlog import is_backlog
 from shoal.windows.save.intake import ERASED, UNTIMELY
-from shoal.windows.save.waiting import READ_AHEAD_BYTES
+from shoal.windows.save.waiting import READ_AHEAD_BYTES, TurnedAway
 
 MOST_BODY_BYTES = 16 << 20
 SLICE_BYTES = 1 << 20
@@ -80,7 +80,16 @@ async def save_records(request: web.Request) -> web.StreamResponse:
     request[ARRIVED] = time.perf_counter()
     if (parts := request.app[READINESS].parts) and (size := request.content_length or 0) < MOST_CONVOYED_BYTES:
         await parts.keeper.convoys.join(size)
-    return await _save_records(request)
+    if parts and parts.keeper.load.pause:
+        await parts.keeper.load.pause.wait()
+    try:
+        return await _save_records(request)
+    except TurnedAway as error:
+        if not (parts and (parts.keeper.live_queue.is_tight or parts.keeper.backlog_queue.is_tight)):
+            raise
+        reason = str(error)  # the error itself would keep the body
+    await request.app[ROOMS].refusals.wait()
+    raise TurnedAway(reason)
 
 
 @allow(*SENDING_ROLES)
@@ -130,8 +139,13 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
     async def hold(amount: int) -> None:
         hold_body(amount)
 
+    async def read_live(relay: str | None = None, front: bytes = b"") -> bytes:
+        if len(body := await read_body(request, MOST_BODY_BYTES, hold, front)) > SMALL_BYTES:
+            await stack.enter_async_context(keeper.live_queue.saving(len(body), (request.remote, relay)))
+        return body
+
     if not SMALL_BYTES < size <= MOST_BODY_BYTES:
-        return await read_body(request, MOST_BODY_BYTES, hold)
+        return await read_live()
     with contextlib.ExitStack() as unadmitted:
         front, first = await _read_front(request, unadmitted.enter_context(rooms.long_fronts.share()))
         size = len(front) if (has_ended := request.content.at_eof()) else size
@@ -141,7 +155,7 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
             is_live = has_ended  # such as one line with no line feed. Nothing more of it can come slowly
         if is_live or size <= SMALL_BYTES:
             unadmitted.close()
-            return await read_body(request, MOST_BODY_BYTES, hold, front)
+            return await read_live(first.relay_names[-1], front)
         unzipped = min(size * UNZIPS_TO, MOST_BODY_BYTES) if front.startswith(GZIP_MARK) else 0
         sender = request.remote, first.relay_names[-1]
         weight = keeper.backlog_queue.weight_for(sender, first.ts.item(-1)) if len(first.rows) else 1.0
@@ -158,9 +172,11 @@ async def _read_in_turn(request: web.Request, stack: contextlib.AsyncExitStack) 
         try:
             await hold_backlog(read_ahead)
             unadmitted.close()
-            return await read_body(request, MOST_BODY_BYTES, hold_both, front)
+            body = await read_body(request, MOST_BODY_BYTES, hold_both, front)
         finally:
             stalled.cancel()
+        stack.enter_context(keeper.backlog_queue.limit.timing(len(body)))
+        return body
 
 
 async def _read_front(request: web.Request, hold: Callable[[int], None]) -> tuple[bytes, Parsed]:

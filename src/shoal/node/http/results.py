@@ -107,7 +107,8 @@ async def read_result(request: web.Request) -> web.Response:
 async def run_query(request: web.Request) -> web.Response:
     queries, query = parts_of(request).refresher.queries, await read_json(request, Query)
     answer = partial(queries.answer, *query.seconds, allow_missing=query.allow_missing, is_short=bool(query.coverage))
-    return json(await in_rooms_meant(request, tuple(map(str, query.rooms or ())), answer))
+    async with parts_of(request).refresher.overload.giving_way():
+        return json(await in_rooms_meant(request, tuple(map(str, query.rooms or ())), answer))
 
 
 @routes.get("/v1/messages")
@@ -116,10 +117,13 @@ async def list_messages(request: web.Request) -> web.StreamResponse:
     asked, rooms = read_parameters(request, Export), request.app[ROOMS]
     with rooms.listings.share() as take, rooms.listing_memory.share() as take_memory:
         take(1)
-        return await _list_messages(request, asked, ListingMemory(take_memory))
+        async with parts_of(request).refresher.overload.giving_way():  # for as long as a refusal can have a status
+            pieces = await _listing(request, asked, ListingMemory(take_memory))
+            first = await anext(pieces, None)
+        return await stream_lines(request, pieces, first=first)
 
 
-async def _list_messages(request: web.Request, asked: Export, memory: ListingMemory) -> web.StreamResponse:
+async def _listing(request: web.Request, asked: Export, memory: ListingMemory) -> AsyncIterator[bytes]:
     parts = parts_of(request)
     scope = await parts.refresher.queries.scope(*asked.seconds, asked.allow_missing)
     lanes = await export.survey(
@@ -129,16 +133,18 @@ async def _list_messages(request: web.Request, asked: Export, memory: ListingMem
     missing = sum(len(lane.alias_gaps) + sum(each.state == "missing" for each in lane.windows) for lane in lanes)
     await parts.refresher.queries.confirm(scope, 0 if asked.allow_missing else missing)
     settings, objects = parts.keeper.calendar.settings, parts.keeper.objects
-    lines = export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory, asked.facts)
-    return await stream_lines(request, lines)
+    return export.lines(settings, objects, scope, lanes, asked.start, asked.end, memory, asked.facts)
 
 
 async def stream_lines(
-    request: web.Request, pieces: AsyncIterator[bytes], headers: dict[str, str] | None = None
+    request: web.Request,
+    pieces: AsyncIterator[bytes],
+    headers: dict[str, str] | None = None,
+    first: bytes | None = None,
 ) -> web.StreamResponse:
-    """Answers with JSON Lines, or whatever the `headers` say, as they come."""
+    """Answers with JSON Lines, or whatever the `headers` say, as they come. `first` is a piece already taken."""
     response = web.StreamResponse(headers=headers or {"Content-Type": "application/jsonl"})
-    lines = await anext(pieces, None)  # what goes wrong up to here can still have a status of its own
+    lines = await anext(pieces, None) if first is None else first  # an error up to here has a status of its own
     try:
         reset_if_closed(request, is_on=True)  # HTTP/1.0 has no other way to show that a body is broken
         await response.prepare(request)

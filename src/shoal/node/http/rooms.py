@@ -7,6 +7,7 @@ from aiohttp import web
 from shoal.node.http.backlog_room import BacklogRoom
 from shoal.refresh.listing_memory import MOST_LISTING_BYTES
 from shoal.runtime.room import Room
+from shoal.windows.save.admission import RefusalPace
 
 MOST_BYTES_IN_FLIGHT = 64 << 20
 MOST_BACKLOG_BYTES = 40 << 20  # of those, which leaves room for the largest body of live records
@@ -23,6 +24,7 @@ class RequestRooms:
         self.backlog = BacklogRoom(MOST_BACKLOG_BYTES, f"this node is reading all the backlog that it can; {again}")
         self.long_fronts = Room(MOST_FRONT_BYTES, f"this node is busy with very long first lines; {again}")
         self.bad_lines = Room(2 * MOST_REJECTED, f"this node is busy with lines that are not records; {again}")
+        self.refusals = RefusalPace()
         self.listings = Room(MOST_LISTINGS, f"this node is giving {MOST_LISTINGS} listings already; ask again shortly")
         self.searches = Room(MOST_SEARCHES, f"this node has {MOST_SEARCHES} searches already; ask again shortly")
         self.searching = asyncio.Semaphore(SEARCHES_AT_ONCE)

@@ -6,7 +6,7 @@ import contextvars
 import itertools
 import logging
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ from shoal.runtime.network import Handlers, RetryLater
 from shoal.runtime.tasks import PASSING, Signal, first_done, keep_trying
 from shoal.windows.calendar import Calendar
 from shoal.windows.liveness import Liveness
+from shoal.windows.load import NodeLoad
 
 log = logging.getLogger(__name__)
 
@@ -54,10 +55,10 @@ class Lead:
         ranges: Ranges,
         upkeep: Upkeep,
         churn: Churn,
-        is_shedding: Callable[[], bool],
+        load: NodeLoad,
     ) -> None:
         self._name, self._calendar, self._liveness, self._archive = name, calendar, liveness, archive
-        self._ranges, self._upkeep, self._churn, self._is_shedding = ranges, upkeep, churn, is_shedding
+        self._ranges, self._upkeep, self._churn, self._load = ranges, upkeep, churn, load
         self._lead_check = lead_check
         self.handlers: Handlers = {IsLeading: self._is_leading, **lead_check.handlers}
         self._loop, self._context = asyncio.get_running_loop(), contextvars.copy_context()
@@ -81,7 +82,7 @@ class Lead:
         The calendar cannot say that on a replay clock, or when periods without records pass unpublished.
         """
         since = self._state.due_since
-        return max(self._overdue_by_calendar_s(), 0.0 if since is None else self._loop.time() - since)
+        return max(self.overdue_by_calendar_s, 0.0 if since is None else self._loop.time() - since)
 
     @property
     def late_s(self) -> float:
@@ -89,9 +90,10 @@ class Lead:
         state = self._state
         is_waiting = bool(state.head.stale) and self._calendar.settings.clock is None
         since = min(state.front_since, state.passed_since) if state.passed_over else state.front_since
-        return max(self._overdue_by_calendar_s(), (self._loop.time() - since) * is_waiting)
+        return max(self.overdue_by_calendar_s, (self._loop.time() - since) * is_waiting)
 
-    def _overdue_by_calendar_s(self) -> float:
+    @property
+    def overdue_by_calendar_s(self) -> float:
         return schedule.overdue_s(self._archive.head.done, self._calendar.page, self._liveness.now())
 
     async def _is_leading(self, call: IsLeading) -> bool:
@@ -148,7 +150,8 @@ class Lead:
             members=calendar.placement().names,
             may_lead=is_running and liveness.has_company and not self._churn.is_stopping,
             may_lead_long=is_running_long and self._long is not None and self._long.is_ours(calendar.page),
-            is_shedding=self._is_shedding(),
+            is_shedding=self._load.is_shedding,
+            is_overloaded=self._load.is_overloaded(),
             travel_s=liveness.travel_s(),
         )
 
@@ -196,7 +199,7 @@ class Lead:
             case "review":
                 await self._upkeep.review(head, turn_to_write)
             case "recovery":
-                await self._upkeep.recover(head, turn_to_write, with_twins=not self._is_shedding())
+                await self._upkeep.recover(head, turn_to_write, with_twins=not self._load.is_shedding)
             case "long check" if self._long:
                 return await self._long.check()
             case "long" if self._long:

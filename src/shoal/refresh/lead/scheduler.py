@@ -35,6 +35,7 @@ TRAVELS_TO_DIAL = 8  # one-way trips that a first question takes, with its link'
 LONGEST_REST_S = 10.0
 LONGEST_UNREVIEWED_S, LONGEST_UNREVIEWED_WHEN_BEHIND_S = 30, 120
 LONGEST_REVIEW_S = 900  # or a period. A step takes seconds, and no refresh would end one that hangs
+REISSUE_WAITS_IN_OVERLOAD_S = 60  # beside a refresh it doubles the lag, and more late records are coming
 MOST_IDLE_SHARE = 0.25  # of a period, that reissues give up in order to stay clear of the next refresh
 TIMER_SLACK_S = 0.002
 
@@ -76,6 +77,7 @@ class Observation(NamedTuple):
     may_lead: bool = True  # it has company, and is not stopping
     may_lead_long: bool = False
     is_shedding: bool = False
+    is_overloaded: bool = False  # it is offered more live records than it can save in time
     travel_s: float = 0.0  # to its farthest mate
 
 
@@ -361,6 +363,9 @@ class _Step:
         """A replay makes all its first results first, unless that keeps messages on the disks well past their time."""
         state, page = self.state, self.page
         if self.due:
+            can_wait = job.kind == "reissue" and self.now < state.front_since + REISSUE_WAITS_IN_OVERLOAD_S
+            if can_wait and self.seen.is_overloaded and self.seen.is_shedding:
+                return False
             may_overlap = self.is_live or retention.is_starved(self.head, page)
             return job.kind != "recovery" and state.served <= 1 and may_overlap
         if job.kind != "reissue" or state.served <= 1 or not self.is_live:

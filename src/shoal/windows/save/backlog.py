@@ -9,6 +9,8 @@ from collections.abc import Callable, Hashable
 
 from shoal.runtime.memory import memory_limit
 from shoal.windows.calendar import Page
+from shoal.windows.load import NodeLoad
+from shoal.windows.save.admission import BACKLOG_AIM_S, SavingLimit
 from shoal.windows.save.waiting import FairQueue
 from shoal.windows.settings import Settings, Window
 
@@ -83,8 +85,12 @@ class Collector:
 
 
 class BacklogQueue(FairQueue):
-    def __init__(self, must_give_way: Callable[[], bool]) -> None:
-        super().__init__(lambda: MOST_BYTES_GIVING_WAY if must_give_way() else MOST_BYTES, "batches of backlog")
+    def __init__(self, must_give_way: Callable[[], bool], load: NodeLoad) -> None:
+        def most_bytes() -> int:
+            return min(MOST_BYTES_GIVING_WAY if must_give_way() else MOST_BYTES, self.limit.nbytes)
+
+        super().__init__(most_bytes, "batches of backlog")
+        self.limit = SavingLimit(load, BACKLOG_AIM_S, MOST_BYTES_GIVING_WAY, MOST_BYTES, self.tighten)
         self._recent = deque[tuple[Hashable, float]](maxlen=RECENT_REQUESTS)
 
     def weight_for(self, sender: Hashable, ts: float) -> float:

@@ -1,4 +1,4 @@
-"""Requests wait here for a turn, with their bodies unread. Their senders get equal shares of the bytes."""
+"""Requests wait here for a turn. Their senders get equal shares of the bytes."""
 
 import asyncio
 import contextlib
@@ -14,7 +14,8 @@ import numpy as np
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 
-LONGEST_WAIT_S = 15.0
+LONGEST_WAIT_S, TIGHT_WAIT_S = 15.0, 3.0
+TIGHT_FOR_S = 15.0
 IN_USE_FOR_S = 3.0
 MOST_WAITING = 256
 MOST_BUFFERED_BYTES = min(96 << 20, memory_limit() // 96)
@@ -41,6 +42,9 @@ class FairQueue:
     This is fair queueing. Each sender has a virtual time, which grows with the bytes that it has been granted. The
     earliest goes first, and when the queue is full the latest is turned away. A sender that has been idle, or turned
     away, is at the queue's own virtual time, which grows by each sender's share of a grant.
+
+    A request that gets its turn just before its sender gives up is saved for nothing. So once a sender has waited in
+    vain, the queue is *tight* for as long as it turns others away: only as many bytes wait as it lets in, briefly.
     """
 
     def __init__(self, most_bytes: Callable[[], int], what: str) -> None:
@@ -48,7 +52,7 @@ class FairQueue:
         self._waiting, self._buffered_bytes = list[_Request](), 0
         self._next: _Request | None = None  # the earliest of them, if that is known
         self._now, self._times = 0.0, dict[Hashable, float]()
-        self._asked_at = -math.inf
+        self._asked_at = self._tight_until = -math.inf
 
     @property
     def is_in_use(self) -> bool:
@@ -59,12 +63,20 @@ class FairQueue:
     def is_slowing(self) -> bool:
         return bool(self._waiting)
 
+    @property
+    def is_tight(self) -> bool:
+        return asyncio.get_running_loop().time() < self._tight_until
+
+    def tighten(self) -> None:
+        self._tight_until = asyncio.get_running_loop().time() + TIGHT_FOR_S
+
     @contextlib.asynccontextmanager
     async def turn(self, size: int, sender: Hashable = None, weight: float = 1.0) -> AsyncIterator[Callable[[], None]]:
         """Gives the call that ends the turn early. The sender gets `weight` shares. Raises TurnedAway."""
         loop = asyncio.get_running_loop()
-        self._asked_at, request = loop.time(), _Request(sender, size, weight, loop.create_future())
-        if not self._waiting and self._has_room(request):
+        self._asked_at = asked_at = loop.time()
+        request = _Request(sender, size, weight, loop.create_future())
+        if has_room := not self._waiting and self._has_room(request):
             self._let_in(request, senders=1)
         else:
             self._waiting.append(request)
@@ -83,10 +95,16 @@ class FairQueue:
 
         try:
             if not request.is_granted.done():
-                await asyncio.wait([request.is_granted], timeout=LONGEST_WAIT_S)
+                await asyncio.wait([request.is_granted], timeout=TIGHT_WAIT_S if self.is_tight else LONGEST_WAIT_S)
             if not (request.is_granted.done() and request.is_granted.result()):
+                if self.is_tight:
+                    self.tighten()
                 raise TurnedAway(f"too many {self._what} are waiting here; send this one again shortly")
             yield end
+        except asyncio.CancelledError:
+            if not has_room and loop.time() > asked_at + TIGHT_WAIT_S:
+                self.tighten()
+            raise
         finally:
             end()
 
@@ -121,8 +139,14 @@ class FairQueue:
         self._bytes += request.size
         request.is_granted.set_result(True)
 
+    def _is_overfull(self) -> bool:
+        if len(self._waiting) > MOST_WAITING or self._buffered_bytes > MOST_BUFFERED_BYTES:
+            return True
+        is_long = len(self._waiting) > 1 and self.is_tight
+        return is_long and sum(each.size for each in self._waiting) > self._most_bytes()
+
     def _trim(self) -> None:
-        while len(self._waiting) > MOST_WAITING or self._buffered_bytes > MOST_BUFFERED_BYTES:
+        while self._is_overfull():
             ahead, turns = defaultdict[Hashable, float](float), list[tuple[float, int]]()
             for place, each in enumerate(self._waiting):
                 turns.append((self._time_of(each) + ahead[each.sender], place))
