@@ -53,3 +53,5 @@ Its batches are all small, so admission does not touch them. The nodes take 60 t
 nodes' calls have 7 to 8% each. A wide margin needs everything to cost about half, so it keeps its excuse.
 
 One run misled us. Under `chrt --idle` the nodes left that policy when they first shed work, and so ran ahead of etcd and never seemed late again. A node now keeps a policy that it was given.
+
+On a core so slow that small batches take 10 s anyway, the pause takes some of them past their sender's 15 s. In one such run of `short-of-cpu`, 3 to 21% of the calls were given up in each half minute. We have no run without the pause beside it.
