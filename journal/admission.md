@@ -35,7 +35,8 @@ Each row is one run, on a core that a full run of the tests also used, so only l
 | The limit, and records pause for a late result | 11 to 19 | About 65 s |
 | The limit, the pause, and queries are ended | 8 to 11, and no range was passed over | 42 s, and the cluster was healthy 3 s later |
 
-A backlog alone neither ends queries nor begins the pause early. Each window takes only so much of it, so a pause would lengthen the backlog by as much.
+Only a node that refuses live records pauses, or ends queries. Each window takes only so much backlog, so a pause would lengthen a backlog by as much. At first every node that shed work paused for an overdue result.
+In a run of `short-of-cpu` on a very slow core, small batches then took 10 s, and in the end nearly all passed their sender's 15 s. We had no run without the pause beside it, but it can only have added to that.
 
 A reissue that began beside the refreshes then took the lag from 6 or 9 s to 15 or 26 s, and the overload lasted 79 s. With reissues put off it lasted 58 s, with lags of 8 to 15 s. The machine had four times as much work as cores in both runs.
 
@@ -43,9 +44,9 @@ With 600 relays that never back off, three nodes on one core acknowledged 15,000
 
 ## What it costs
 
-- While a node sheds work and the newest result is late, an acknowledgement can take 3 s longer. A refusal can take 7 s longer.
+- While a node refuses live records and the newest result is due, an acknowledgement can take 3 s longer. A refusal can take 7 s longer.
 - A fresh node lets in 16 MiB of live records at first, and needs a round of saves for each doubling. We have not timed ingest or a large catching up with the limit.
-- Bodies of up to 16 KiB are not limited, since refusing one costs what saving it does. Requests that a front serves are limited, but do not pause.
+- Bodies of up to 16 KiB are not limited, since refusing one costs what saving it does. So on a core that is slow enough, small batches alone can still outlast their senders. Requests that a front serves are limited, but do not pause.
 
 ## What stands in the way of `short-of-cpu`
 
@@ -53,5 +54,3 @@ Its batches are all small, so admission does not touch them. The nodes take 60 t
 nodes' calls have 7 to 8% each. A wide margin needs everything to cost about half, so it keeps its excuse.
 
 One run misled us. Under `chrt --idle` the nodes left that policy when they first shed work, and so ran ahead of etcd and never seemed late again. A node now keeps a policy that it was given.
-
-On a core so slow that small batches take 10 s anyway, the pause takes some of them past their sender's 15 s. In one such run of `short-of-cpu`, 3 to 21% of the calls were given up in each half minute. We have no run without the pause beside it.

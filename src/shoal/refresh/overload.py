@@ -95,7 +95,7 @@ class Overload:
             self.on_shedding(must_shed)
             while self._queries and load.holds_up_result and load.is_overloaded():
                 self._queries.pop().reschedule(0)
-            is_awaited = self._newest_overdue_s() > (0 if load.is_overloaded() else late_after_s)
+            is_awaited = load.is_overloaded() and self._newest_overdue_s() > 0
             self._pause_records(must_shed and is_awaited and _is_in_a_pause(self._newest_overdue_s()))
 
     def _pause_records(self, is_wanted: bool) -> None:

@@ -10,7 +10,7 @@ from shoal.records.receipt import Receipt
 from shoal.refresh import overload
 from shoal.refresh.lead.driver import Lead
 from shoal.refresh.queries import Queries
-from shoal.windows.save.admission import LEAST_LIVE_BYTES, LONGEST_REFUSAL_S
+from shoal.windows.save.admission import LEAST_LIVE_BYTES, LONGEST_REFUSAL_S, LiveQueue
 from shoal.windows.save.intake import Intake
 from tests.simulation.whole.node import SECRET
 from tests.simulation.whole.scenario import FIRST_WHOLE_SEED, world_for
@@ -128,6 +128,7 @@ def test_a_late_result_has_half_of_the_time_to_itself_and_no_more(monkeypatch, l
         began, lag_s = world.loop.now, 10 * 2 * overload.PAUSE_S
         overdue_s = property(lambda _: lag_s + lag_grows_by * (world.loop.now - began))
         monkeypatch.setattr(Lead, "overdue_by_calendar_s", overdue_s)
+        monkeypatch.setattr(LiveQueue, "is_tight", True)
         for _ in range(2):
             await flood.measure(after_s=1, for_s=overload.PAUSE_S - 1)
             assert not flood.answers
