@@ -27,7 +27,7 @@ from shoal.refresh.queries import Queries
 from shoal.refresh.twin_keys import TwinKeys
 from shoal.refresh.twin_search import TwinSearch
 from shoal.refresh.watermarks import AskDelivery, WatermarkBoard, WithDelivery, without_delivery
-from shoal.refresh.work.budget import MemoryBudget, Rank, Tenant
+from shoal.refresh.work.budget import SMALL_JOB_BYTES, MemoryBudget, Rank, Tenant
 from shoal.refresh.work.early import EarlyPasses
 from shoal.refresh.work.hosting import Hosting
 from shoal.refresh.work.last_windows import LastWindows
@@ -84,12 +84,12 @@ class Results:
         ranges = Ranges(calendar, liveness, archive, self.review, self.publisher, examine, errors)
         upkeep = self.upkeep = Upkeep(calendar, archive, self.review, ranges, self.publisher)
         lead_check = LeadCheck(network, liveness)
-        self.lead = Lead(
-            name, calendar, lead_check, liveness, archive, ranges, upkeep, self.churn, lambda: keeper.load.is_shedding
+        self.lead = Lead(name, calendar, lead_check, liveness, archive, ranges, upkeep, self.churn, keeper.load)
+        self.overload = Overload(
+            calendar, keeper.load, lambda: self.lead.late_s, lambda: self.lead.overdue_by_calendar_s
         )
-        self._overload = Overload(calendar, keeper.load, lambda: self.lead.late_s)
         self.queries = Queries(
-            calendar, liveness, archive, recall, self.twins, self._overload, run_job, ask_delivery, self.lead.query_turn
+            calendar, liveness, archive, recall, self.twins, self.overload, run_job, ask_delivery, self.lead.query_turn
         )
         self.handlers: Handlers = self.lead.handlers | errors.handlers | self.twins.handlers | archive.groups.handlers
         keeper.storage.catalogs.append(ResultCatalog(archive, calendar.settings.founding_lanes))
@@ -100,7 +100,7 @@ class Results:
             "follow the results": self.archive.follow,
             "lead refreshes": self.lead.run,
             "file the groups": self.filing.run,
-            "watch its load": self._overload.watch,
+            "watch its load": self.overload.watch,
         }
 
 
@@ -116,7 +116,7 @@ class Refresher(Results):
         keeper.intake.on_late = self.watermarks.note_late
         super().__init__(keeper, lambda job: attempts.run(job), self.watermarks.around, self.watermarks.as_of_now)
         self.pool = new_pool(planner.own_cores)
-        self._overload.on_shedding = self.pool.take_turns
+        self.overload.on_shedding = self.pool.take_turns
         self.twins.keys.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self.reader.checkpoints.in_child = lambda work: self.pool.run(work, NICENESS["reissue"])
         self._name, chains = name, AliasChains(name, calendar, network, self.reader)
@@ -134,7 +134,10 @@ class Refresher(Results):
         self._indexer = Indexer(
             *stored, lambda: not (keeper.load.is_refreshing or keeper.load.is_shedding), self.twins.keys.in_child
         )
-        budget = self.budget = MemoryBudget(lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here))
+        budget = self.budget = MemoryBudget(
+            lambda: free_bytes_at_best(self.pool.sample_memory, keeper.nodes_here),
+            lambda: 0 if keeper.backlog_queue.is_in_use else self.pool.new_child_bytes() + SMALL_JOB_BYTES,
+        )
         budget.caches += self.tables.spares, lambda: [Tenant(Rank.IDLE, self.pool.idle_bytes, self.pool.end_idle)]
         # Without room for a reissue beside them, a mate's tables would be evicted and made again in every period.
         self.tables.room_for_spares = lambda: budget.room_for(Rank.MATES_TABLE) - self.residences.bytes_a_seat
