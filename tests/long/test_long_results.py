@@ -8,6 +8,7 @@ import pytest
 import shoal as api
 from shoal.refresh.long.hour import CountedHour
 from shoal.windows.derived import read_sections
+from shoal.windows.seal.seals import MOST_SMALL_RECORDS
 from tests.support.campaigns import HOUR, SETTINGS, at, chat, crew_of, drops_in, long_result, play
 from tests.support.cluster import rig, shoal, shoal_json, wait_for
 from tests.support.scripted import START, member_lists, sighting
@@ -98,6 +99,19 @@ def test_late_records_a_dead_lead_lost_files_and_new_lanes_change_only_what_they
         assert [run["lanes"] for run in grown["coverage"]["short"]["runs"]] == [4, 5]
         assert member_lists(grown) == member_lists(result)
         assert grown["messages"] == result["messages"] + len(chat(range(14, 17), "alpha"))
+        verified(cluster)
+
+
+@pytest.mark.parametrize("parts", [1, 3])
+def test_large_windows_from_before_the_lanes_grew_are_counted(parts, tmp_path, monkeypatch):
+    with_room(tmp_path, monkeypatch, f"parts_for = lambda *_: {parts}")
+    crowd = [sighting(f"m{n}", at(0) + n / 100, f"user{n}") for n in range(2 * MOST_SMALL_RECORDS)]
+    with rig(1, lanes=1, **SETTINGS) as cluster:
+        play(cluster, range(1), more=crowd)
+        cluster.join("n1")
+        grown = play(cluster, range(1, 4))
+        assert [run["lanes"] for run in grown["coverage"]["short"]["runs"]] == [1, 2]
+        assert grown["messages"] == len(crowd) + len(chat(range(4)))
         verified(cluster)
 
 

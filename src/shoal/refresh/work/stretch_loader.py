@@ -75,7 +75,9 @@ class StretchLoader:
             reading, unnamed = self._ask(asked)
             parts, nearby = self._made(reading)
         dealt = [
-            unpack(stored, only) for each, stored in (*reading.parts, *reading.nearby) if self._seating.is_dealt(each)
+            unpack(self._stored(source, given), only)
+            for source, given in (*reading.parts, *reading.nearby)
+            if self._seating.is_dealt(source)
         ]
         parts += team.hand_over([Reading(late=dealt)]).parts
         around = scope.nearby(self._settings)._replace(stubs=[Stubs.of_table(e.table, e.stamps) for e in nearby])
