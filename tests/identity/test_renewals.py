@@ -1,6 +1,7 @@
 """Somebody who keeps speaking stays one person for longer than an alias lasts."""
 
 import random
+from itertools import product
 
 import pytest
 
@@ -12,6 +13,7 @@ from shoal.identity.repeats import standing
 from shoal.records.lifetime import Lifetime
 from shoal.records.question import Question
 from shoal.records.record import Alias
+from shoal.records.reported import reported_by
 from tests.cluster.test_backup import restored
 from tests.erasure.test_finding import publish, rename
 from tests.identity.test_people import count, rows, said
@@ -78,6 +80,48 @@ def test_a_freeing_that_comes_after_a_renewal_still_ends_the_alias():
     saved += renewed(saved, (890, 890), 900)
     unexpired = holders_of([each for each in saved if each.ts > 400], LIFE, 1400)
     assert [unexpired.at("bob", ts).name for ts in (200, 1400)] == ["ann", "bob"]
+
+
+STORIES = {
+    "a rename": [(500, "ann", "bob")],
+    "a second rename": [(10, "ann", "al"), (500, "al", "bob")],
+    "a rename that is soon followed by another": [(500, "ann", "al"), (600, "al", "bob")],
+    "a name that changes hands": [(500, "bob", "cy"), (500, "ann", "bob")],
+}
+
+
+@pytest.mark.parametrize(
+    ("story", "lags"),
+    [*product(STORIES, [(0.6,), (0.3, 0.6), (0.6, 30), (59,)]), *product(list(STORIES)[:-1], [(1.5,)])],
+)  # test_open_bugs.py has the last story with relays 1.5 s apart, which is wrong before anything expires
+def test_a_speaker_is_the_same_person_when_only_the_later_reports_of_their_rename_are_left(story, lags):
+    saved = sent = [
+        reported_by(Alias(user, ts + 0.25 + lag, old), [f"lags {lag}"])
+        for ts, old, new in STORIES[story]
+        for user in (new, old)
+        for lag in (0, *lags)
+    ]
+    for now in range(700, 1700, 100):
+        saved = saved + renewed(saved, (now - 10, now - 10), now)
+    line = said("bob", 1650.0)
+    expected = rows(count([line], sent, retain_s=10**6, question=Question(1600, 1700)))
+    assert expected[0][0].startswith("ann ")
+    for oldest in (500 + lag for lag in (0, *lags, 61)):
+        asked = {"question": Question(1600, 1700), "since": oldest + LIFE.seconds}
+        assert rows(count([line], saved, retain_s=LIFE.seconds, **asked)) == expected
+        left = [each for each in saved if each.ts >= oldest]
+        holders = holders_of(left, LIFE, 1700)
+        assert holders.shown(holder := holders.at("bob", 1650)) == expected[0][0]
+        givings = {each for each in standing(left, KnownClocks(())) if each.user == "bob" != each.same_as}
+        assert max(givings, key=lambda each: each.ts) in holders.givings_to(holder)
+
+
+def test_a_rename_within_a_minute_of_one_that_only_renewals_keep_still_takes_the_name():
+    """Ann passes through the name, and Zelda takes it. Only Ann's aliases are renewed."""
+    saved = [Alias("al", 10.0, "ann"), Alias("bob", 20.0, "al"), Alias("al", 20.0, "al"), Alias("al", 30.0, "zelda")]
+    saved += renewed(saved, (590, 590), 600)
+    holders = holders_of([each for each in saved if each.ts > 15], LIFE, 1020)
+    assert [holders.at(name, 1015).name for name in ("bob", "al")] == ["ann", "zelda"]
 
 
 @pytest.mark.parametrize("where", ["--central", "--nodes=2"])
