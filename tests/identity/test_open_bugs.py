@@ -2,6 +2,8 @@
 
 import shoal
 from shoal.records.question import Question
+from shoal.records.record import Alias
+from shoal.records.reported import reported_by
 from tests.identity.test_contract import lines_of
 from tests.identity.test_people import count, path, rows, said
 from tests.identity.test_rules import AT, CUT, LONG
@@ -14,6 +16,13 @@ from tests.test_known_issues import known
 def test_two_renames_at_one_instant_are_the_same_persons_in_every_range():
     near, far = (rows(count([said("c")], path("abc", 60, 0), since=since)) for since in (50, 90))
     assert near == far
+
+
+@known("The second relay's freeing stands after one second, while its giving is a repeat for two.")
+def test_a_name_changes_hands_at_one_instant_on_relays_that_are_between_one_and_two_seconds_apart():
+    halves = ("cy", "bob"), ("bob", "bob"), ("bob", "ann"), ("ann", "ann")
+    sent = [reported_by(Alias(user, ts, old), [str(ts)]) for user, old in halves for ts in (50.25, 51.75)]
+    assert rows(count([said("bob")], sent))[0][0].startswith("ann ")
 
 
 @known("A first version is made before the window with the whole text has closed.")
