@@ -106,7 +106,8 @@ class RoomQueries:
         found = await self._scanner.lanes.ask(self._giving, asked)
         if found.unanswered or not (records := found.value).is_whole:
             return None
-        if records.open_sample and await asyncio.to_thread(records.open_sample.unmeasured, scope, settings):
+        sample = records.open_sample
+        if await asyncio.to_thread(sample.unmeasured, scope, settings) if sample else ():
             return None
         survey = Survey(
             self._calendar, self._casework.excerpts, replace(self._refresher.archive.head, clocks=job.clocks)
