@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options that were tried
 says what was true when it was written, and [the manual](../README.md#documents) says what is true now. Entries about single bugs are in
 [bugs/](bugs/README.md).
 
-Most of release 0.7.0 entered the history as four large commits, dd17b47e to 30c2f49b, and its small steps before those were lost. An entry may name such a step, which git
+Most of release 0.7.0 entered the history as one large commit, c951251b, and its small steps before that were lost. An entry may name such a step, which git
 then cannot show. The name still tells which figures came from one build, but the code of a design that lost in that time has gone.
 
 ## The whole design
@@ -117,6 +117,7 @@ then cannot show. The name still tells which figures came from one build, but th
 - [The groups cover what the judge accepted, and a raid is judged whole](cover.md)
 - [Nobody is a member on plain words alone](marks.md)
 - [The search by facts](search-by-facts.md)
+- [Facts accuse nobody](facts-accuse-nobody.md)
 
 ## Faults and overload
 
@@ -138,6 +139,8 @@ then cannot show. The name still tells which figures came from one build, but th
 - [One supervisor for a node's endless loops](supervised-duties.md)
 - [Fault trials on a slow machine](trials-on-slow-machines.md)
 - [Two trials that failed on a slower machine](trials-that-ran-out-of-time.md)
+- [Admission under overload](admission.md)
+- [Full runs of the tests, and why they failed](full-runs.md)
 
 ## Speed and size
 
@@ -191,6 +194,7 @@ then cannot show. The name still tells which figures came from one build, but th
 - [Finding a room whatever its capitals](rooms-in-any-case.md)
 - [What a rule decided is in the group's record](rule-decisions-in-records.md)
 - [One log of decisions about people](one-log-of-decisions.md)
+- [Who a decision is about, when a rename arrives late](late-renames.md)
 
 ## Input and the manual
 

@@ -3,9 +3,13 @@
 Each entry records one bug, its cause and its fix. [The design decisions](../README.md) are listed apart.
 
 - [After a backlog, a small node refused nearly every query for good](a-backlog-starves-queries-of-memory.md)
+- [A backup could not be updated after a second restore](a-backup-could-not-be-updated-after-a-second-restore.md)
+- [A backup with many feeds never started](a-backup-with-many-feeds-never-started.md)
 - [An erasure or a look-up held all the messages of its names](a-busy-name-was-read-whole.md)
 - [A campaign's page led to a case that was not kept](a-campaigns-page-led-to-a-case-that-was-not-kept.md)
+- [A capped verdict took newcomers by the alphabet](a-capped-verdict-took-newcomers-by-the-alphabet.md)
 - [The ledger's files had a kept case's keywords as plain text](a-cases-keywords-were-plain-in-the-ledger.md)
+- [A chain of renames shed a release](a-chain-of-renames-shed-a-release.md)
 - [A colleague's draft or claim went silently](a-colleagues-draft-or-claim-went-silently.md)
 - [A conversation lacked the names that lines were said under](a-conversation-lacked-the-names-that-lines-were-said-under.md)
 - [A damaged last copy was deleted](a-damaged-last-copy-was-deleted.md)
@@ -13,40 +17,64 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A draft changed by itself](a-draft-changed-by-itself.md)
 - [A dropped interim version lived on in a cache](a-dropped-interim-version-lived-on-in-a-cache.md)
 - [A disk that could not be erased still gave its old objects](a-failed-disk-served-erased-objects.md)
+- [A flipped bit made a window that never was, and the node never caught up](a-flipped-bit-made-a-window-that-never-was.md)
 - [A verdict's form counted somebody whom the verdict left out](a-form-counted-somebody-whom-it-left-out.md)
 - [A form named one analyst and recorded another](a-form-named-one-analyst-and-recorded-another.md)
+- [A greeting hid a crew's phishing](a-greeting-hid-a-crews-phishing.md)
 - [A greeting hid raiders who padded their text](a-greeting-hid-raiders-who-pad.md)
 - [A group's page and exports made a partial result look whole](a-groups-page-and-exports-made-a-partial-result-look-whole.md)
+- [A late rename moved a verdict to a stranger](a-late-rename-moved-a-verdict.md)
 - [A follower vouched for a log that it had never been able to open](a-log-that-was-never-opened-was-vouched-for.md)
+- [A long backlog was charged for every copy, and partly rejected for good](a-long-backlog-was-charged-for-every-copy.md)
+- [A member with a full disk deleted its sound ledger](a-member-with-a-full-disk-deleted-its-ledger.md)
 - [A name in an earlier range opened a stranger's account](a-name-in-an-earlier-range-opened-a-strangers-account.md)
+- [A name that changes hands stays free, if two relays are between one and two seconds apart](a-name-that-changed-hands-stayed-free.md)
 - [A query counted without the aliases of windows that came back under it](a-query-lacked-returned-aliases.md)
 - [A query took its rooms exactly](a-query-took-its-rooms-exactly.md)
 - [A query's pool took a part's id](a-querys-pool-took-a-parts-id.md)
+- [Asking after a silent node was counted as analysis](a-question-after-a-silent-node-counted-as-analysis.md)
+- [After full disks, a receipt came several slots before its window](a-receipt-came-slots-before-its-window.md)
+- [A rename's later report made the person a stranger one retention later](a-renames-later-report-outlived-its-first.md)
 - [A repeated claim or change of a webhook undid a colleague's](a-repeated-claim-or-change-of-a-webhook-undid-a-colleagues.md)
+- [A restarted owner made a test's lost window again](a-restarted-owner-made-a-tests-lost-window-again.md)
+- [A restore showed somebody whose erasure was under way](a-restore-showed-somebody-whose-erasure-was-under-way.md)
 - [A restore undid verdicts with no event](a-restore-undid-verdicts-with-no-event.md)
 - [A restore undid an erasure and a revocation that were made over HTTP](a-restore-undid-what-was-asked-over-http.md)
 - [A restore without the old ledger sent no events](a-restore-without-the-ledger-sent-no-events.md)
+- [A restored cluster's key was on one disk](a-restored-clusters-key-was-on-one-disk.md)
 - [A row that a long result had opened closed by itself](a-row-that-a-long-result-opened-closed.md)
 - [A row that an interim version had opened closed by itself](a-row-that-an-interim-version-opened-closed.md)
+- [A search lost messages whose ids were used again](a-search-lost-messages-whose-ids-were-used-again.md)
+- [A search missed a tag that only a copy in the next block had](a-search-missed-a-tag-on-a-copy-in-the-next-block.md)
+- [On a split's smaller side, a slow companion was listed as down](a-slow-companion-was-listed-as-down.md)
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
 - [A restore on the wall clock erased a stranger](a-slow-restore-erased-a-stranger.md)
 - [A slow relay that was too small for the sample gave messages its time](a-small-slow-relay-gave-its-time.md)
 - [A feed ended when its disk filled in the middle of a write](a-spool-could-not-roll-back.md)
+- [A standing ban lost its only case](a-standing-ban-lost-its-only-case.md)
 - [One line from a third relay hid the gap between two others](a-third-relay-hid-a-pairs-gap.md)
+- [A verdict took in somebody who warned](a-verdict-took-in-somebody-who-warned.md)
+- [A verdict took in somebody whom the group's maker had left out](a-verdict-took-in-somebody-whom-the-maker-left-out.md)
 - [A watch took a broken link as text](a-watch-took-a-broken-link-as-text.md)
 - [A window that was written off hid renamed people from searches](a-write-off-hid-renamed-people.md)
 - [A replacement that was given up replaced a healthy node later](abandoned-replacement-replaced-a-node.md)
 - [Real renames were taken for a wrong clock's copies](aliases-named-no-relay.md)
 - [The allowlist hid whoever took a listed bot's name](allowlist-hid-a-names-next-holder.md)
 - [An account's figures were untrue](an-accounts-figures-were-untrue.md)
+- [Granting an appeal hid everybody's evidence](an-appeal-hid-everybodys-evidence.md)
 - [An archiver's id outranked the speaker's](an-archivers-id-outranked-the-speakers.md)
+- [A verdict of the first two releases covered members who came later](an-early-verdict-covered-later-members.md)
+- [An edited Matrix reply had the words that it quoted](an-edited-reply-had-the-words-that-it-quoted.md)
 - [An erased name stayed in watches and rules](an-erased-name-stayed-in-watches-and-rules.md)
 - [One erasure filled every disk, and the cluster then refused all records](an-erasure-filled-the-disks.md)
 - [A command's error wrote a user's escape codes to the terminal](an-error-steered-the-terminal.md)
 - [A departure from a rule counted in only one series](an-escape-counted-in-only-one-series.md)
 - [An expired `@ann` opened `ann`](an-expired-name-opened-the-bare-one.md)
 - [An export differed from its page](an-export-differed-from-its-page.md)
+- [An imported verdict gave the ban tool a name that its raider had left](an-imported-verdict-banned-a-name-that-had-been-left.md)
+- [An old host emptied a restored cluster](an-old-host-emptied-a-restored-cluster.md)
 - [An older verdict overruled a newer exception](an-older-verdict-overruled-a-newer-exception.md)
+- [An overloaded node acknowledged nothing](an-overloaded-node-acknowledged-nothing.md)
 - [A first result that counted too many was never reissued](an-owed-reissue-never-came.md)
 - [The text of a window that could not be sealed outlived `--retain`](an-unsealed-windows-text-outlived-retain.md)
 - [An update dropped the verdicts of a backup that 0.5.0 had taken](an-update-dropped-an-older-releases-verdicts.md)
@@ -125,6 +153,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Some dates were guessed against the day order](day-order-ignored.md)
 - [One dead connection stopped a feed for good](dead-connection-stopped-feed.md)
 - [A disk that died under a running node gave its mates no proof](dead-disk-gave-no-proof.md)
+- [On Debian 12's Python, some links and words were misread](debians-python-misread-links.md)
 - [Element's decryption errors were read as users' text](decryption-errors-read-as-text.md)
 - [Late records waited for files that had been deleted](deleted-copies-stayed-in-doubt.md)
 - [Sites that differ in digits joined unrelated crews](digits-joined-unrelated-crews.md)
@@ -175,6 +204,8 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [An etcd leader with a slow disk or processor kept its role](etcd-leader-on-a-slow-machine.md)
 - [Two etcd members that joined together hung](etcd-members-hung-joining-together.md)
 - [A restart and one lost disk ended the ledger](etcd-restart-gave-up-a-good-disk.md)
+- [Events about one id overtook each other](events-about-one-id-overtook-each-other.md)
+- [Every refresh evicted a small node's one query](every-refresh-evicted-the-one-query.md)
 - [The evidence for a version of 0.1.0 lacked a renamed member](evidence-of-the-first-release-lacked-a-member.md)
 - [A withdrawal passed for taking back an exception](exception-lost-to-the-order-of-verdicts.md)
 - [An exception for a hidden member was dropped](exception-of-a-hidden-member-was-dropped.md)
@@ -233,6 +264,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [The only machine believed a leap that its feed contradicted](idle-nodes-believed-a-leap.md)
 - [Two user ids that differ only in case are one person](ids-that-differ-in-case.md)
 - [Indexes outlived the release that made them](indexes-outlived-their-release.md)
+- [Innocent crowds that shared an attack's facts were groups](innocent-crowds-were-cohorts.md)
 - [`send` lost or changed several kinds of input, with exit 0](inputs-changed-by-send.md)
 - [An international site was not found by its own spelling](international-site-was-not-found.md)
 - [An interrupted erasure was not recorded](interrupted-erasure-was-not-recorded.md)
@@ -264,6 +296,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A search with very many matches counted cut copies](large-search-missed-cut-copies.md)
 - [A line said just before a rename counted twice](last-line-before-rename-counted-twice.md)
 - [Late finds in the readers](late-finds-in-the-readers.md)
+- [Late joins were taken for nothing](late-joins-were-taken-for-nothing.md)
 - [Nodes of 0.2.0 that started after the upgraded ones stopped much of ingest](late-old-nodes-stopped-ingest.md)
 - [Late records beside a lost window were never counted](late-records-beside-a-lost-window-were-never-counted.md)
 - [Late records expired uncounted because another window of their range was lost](late-records-expired-behind-a-lost-window.md)
@@ -298,6 +331,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [The newest long result left out late records](long-result-left-out-late-records.md)
 - [A long result split a renamed person whose line only a slow clock saw](long-result-split-a-renamed-person.md)
 - [A long result gave benign bots a crew's id](long-result-swapped-ruled-ids.md)
+- [Every long result failed after the lanes grew](long-results-failed-after-growth.md)
 - [Long results never expired after some restores](long-results-never-expired-after-a-restore.md)
 - [A long result took in a quoter whom the period left out](long-results-took-in-quoters.md)
 - [The only machine listed its long stop wrongly](long-stop-was-listed-wrongly.md)
@@ -401,6 +435,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A failed read made a node forget an object](read-errors-unlisted-objects.md)
 - [A read was answered and never audited](read-went-out-unlogged.md)
 - [Readers of one window saw different marks](readers-saw-different-marks.md)
+- [Reads lacked the newest findings on clocks](reads-lacked-the-newest-findings-on-clocks.md)
 - [Reasons were true of other people than the members](reasons-were-of-other-people.md)
 - [A refresh waited behind tables that were out of date](refresh-waited-behind-old-tables.md)
 - [Refusals in the console gave no way on](refusals-in-the-console-gave-no-way-on.md)
@@ -413,6 +448,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A reissue gave a ruled group a new id](reissue-gave-a-ruled-group-a-new-id.md)
 - [A reissue hid the kept case](reissue-hid-the-kept-case.md)
 - [A reissue that only learnt more of a clock was published](reissue-repeated-its-version.md)
+- [A reissue was compared with a group's latest words](reissue-was-compared-with-later-words.md)
 - [Relays a few seconds apart split everybody who renamed](relays-apart-split-a-renamer.md)
 - [Two releases read one search differently](releases-read-a-search-differently.md)
 - [Two releases could share one analysis](releases-shared-an-analysis.md)
@@ -420,6 +456,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A renamed group shed its id when its aliases expired](renamed-group-shed-its-id-when-aliases-expired.md)
 - [Renamed members shed their verdict, and strangers inherited it](renames-shed-a-verdict.md)
 - [A renewal that was stopped locked the ledger](renew-cut-short-locked-the-ledger.md)
+- [Repair used up a full node's reserve](repair-used-up-a-full-nodes-reserve.md)
 - [A repeated drain failed just as its node left](repeated-drain-failed-as-the-node-left.md)
 - [A second erasure with the same time erased nothing](repeated-erasure-with-a-time-erased-nothing.md)
 - [A repeated verdict overruled a colleague](repeated-verdict-overruled-a-colleague.md)
@@ -507,16 +544,19 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A shown name outranked the user's id](shown-name-outranked-the-users-id.md)
 - [A restored cluster ran out of memory at a restart](skipped-numbers-filled-memory.md)
 - [A Slack link took in its label](slack-link-took-its-label.md)
+- [Slack's events counted a message twice](slacks-events-counted-a-message-twice.md)
+- [A slot that was opened ahead was taken to have begun](slot-opened-ahead-was-taken-for-begun.md)
 - [Slowly sent backlog shut out live records](slow-backlog-shut-out-live-records.md)
 - [Slow backlogs refused each other](slow-backlogs-refused-each-other.md)
-- [A slot that was opened ahead was taken to have begun](slot-opened-ahead-was-taken-for-begun.md)
 - [A slow clock's copies counted before the right ones were sealed](slow-clock-counted-open-messages-early.md)
 - [A starting node refused live lines by its own clock](slow-clock-refused-live-lines.md)
 - [One slow disk held up every result](slow-disk-held-up-results.md)
 - [A slow link to etcd's leader stopped the results](slow-etcd-leader-stopped-results.md)
 - [A slow node's heartbeat invented outages](slow-heartbeat-invented-outages.md)
 - [A node with a slow processor was never noticed](slow-processor-went-unnoticed.md)
+- [Beside many small crews, ordinary talkers were a group](small-crews-made-talkers-a-group.md)
 - [A small second zone got no copy](small-second-zone-got-no-copy.md)
+- [Somebody who had taken their name back was banned again](somebody-who-took-their-name-back-was-banned-again.md)
 - [A row's second place for its room was used too late](spare-room-came-too-late.md)
 - [A sparse file beside the log hung a feed](sparse-file-hung-feed.md)
 - [Search and watches missed spellings that open a site](spellings-of-a-link-were-missed.md)
@@ -543,9 +583,12 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A call that got a 2xx answer was repeated without end](taken-webhook-call-repeated.md)
 - [Those with the least evidence were ranked as the strongest](talkers-ranked-strongest.md)
 - [Texts were compared as names are](texts-compared-as-names.md)
+- [The busiest spammers were missed](the-busiest-spammers-were-missed.md)
+- [The import of verdicts made one person of a raider and a stranger](the-import-made-one-person-of-a-raider-and-a-stranger.md)
 - [The queue showed verdicts that had been given up](the-queue-showed-verdicts-that-were-given-up.md)
 - [The queue's draft lost its groups](the-queues-draft-lost-its-groups.md)
 - [Three texts under one id displaced strangers' messages](three-texts-displaced-strangers.md)
+- [Beside three wrong clocks, periods, a long result and a query had three counts](three-wrong-clocks-gave-three-counts.md)
 - [A date or the time of day beside it was dropped](time-of-day-dropped.md)
 - [Groups with no keywords depended on the processor](timing-groups-depended-on-the-processor.md)
 - [Rooms with an id and a title were one room](titled-rooms-were-one-room.md)
@@ -567,6 +610,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [Two bad disks before the upgrade is finished](two-disks-before-the-upgrade-is-finished.md)
 - [Two drains revoked two of three etcd members](two-drains-broke-the-ledger.md)
 - [Two groups of one version shared one verdict](two-groups-shared-one-verdict.md)
+- [Two holders of one name got one number](two-holders-of-a-name-got-one-number.md)
 - [A two-line text before the time column was cut](two-line-text-before-the-time.md)
 - [Two old images of disks sealed short windows](two-old-images-sealed-short-windows.md)
 - [With two relays, a cut copy counted twice](two-relays-cut-copies.md)
@@ -609,9 +653,9 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A rename stamped 450 and 451 split a person](whole-second-rename-split-a-person.md)
 - [A whole time was joined to the column beside it](whole-time-joined.md)
 - [Japanese, Chinese and Thai words were not found](words-without-spaces-were-not-found.md)
+- [Writers of a backup's records spoilt each other's draft](writers-of-a-backups-records-spoilt-each-others-draft.md)
 - [Three native modules freed with the wrong allocator](wrong-allocator.md)
 - [One relay's wrong clock dropped other relays' renames](wrong-clock-dropped-real-renames.md)
 - [Two relays with one wrong clock outvoted the right ones](wrong-relays-outvoted-right-ones.md)
 - [A rotated log of several zstd frames was read short](zstd-frames-read-short.md)
 - [Zulip's messages had no room, and some of Telegram's notices counted](zulip-rooms-and-telegram-notices.md)
-- [A reissue was compared with a group's latest words](reissue-was-compared-with-later-words.md)
