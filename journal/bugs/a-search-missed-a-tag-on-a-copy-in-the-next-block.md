@@ -8,3 +8,6 @@
 The same rule serves a word that only the longer of two copies has.
 
 **Test.** `test_the_tagged_copy_is_in_a_block_and_the_counted_one_in_a_slot_with_none` in `tests/search/test_tags.py`.
+
+**A fault of the first fix.** A row that does not count may have a time in the block before its own. It then took its message out of that block's exemption from recounts, and a later page's total was 1,543 for 1,338.
+The existing comparison of searches with scans showed that. Only rows inside their own block's time now do so.

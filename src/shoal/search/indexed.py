@@ -50,6 +50,7 @@ class IndexRows(NamedTuple):
     nick: Rows
     room: Rows
     is_settled: Mask
+    is_inside: Mask  # its own block's time, as a copy that does not count need not be
     names: list[str]
     nicks: list[str]
     rooms: list[str]
@@ -57,29 +58,30 @@ class IndexRows(NamedTuple):
     @classmethod
     def of(cls, parts: Iterable[tuple[BlockMatches, NDArray[np.void]]], with_nicks: bool = False) -> "IndexRows":
         names, nicks, rooms = (defaultdict[str, int](count().__next__) for _ in range(3))
-        columns: list[Sequence[Array]] = [[np.empty(0, each) for each in ("u8", "f8", "i4", "i4", "i4", "?")]]
+        columns: list[Sequence[Array]] = [[np.empty(0, each) for each in ("u8", "f8", "i4", "i4", "i4", "?", "?")]]
 
         def numbered(known: dict[str, int], strings: list[str], places: Array) -> Array:
             return np.fromiter(map(known.__getitem__, strings), np.int32, len(strings)).take(places)
 
-        for (block, _, _, is_settled, _), rows in (each for each in parts if len(each[1])):
+        for (block, start, end, is_settled, _), rows in (each for each in parts if len(each[1])):
             speakers, speaker = np.unique(rows["speaker"], return_inverse=True)
             own_rooms, room = np.unique(rows["room"], return_inverse=True)
             name = numbered(names, block.names(speakers.tolist()), speaker)
             nick = numbered(nicks, block.nicks(speakers.tolist()), speaker) if with_nicks else name
             room = numbered(rooms, block.rooms(own_rooms.tolist()), room)
-            columns.append((rows["key"], rows["ts"], name, nick, room, np.full(len(rows), is_settled)))
-        flagged, ts, name, nick, room, settled = map(np.concatenate, zip(*columns, strict=True))
-        return cls(flagged, ts, name, nick, room, settled, list(names), list(nicks), list(rooms))
+            is_inside = (rows["ts"] >= start) & (rows["ts"] < end)
+            columns.append((rows["key"], rows["ts"], name, nick, room, np.full(len(rows), is_settled), is_inside))
+        flagged, ts, name, nick, room, settled, inside = map(np.concatenate, zip(*columns, strict=True))
+        return cls(flagged, ts, name, nick, room, settled, inside, list(names), list(nicks), list(rooms))
 
     @property
     def keys(self) -> Numbers:
         return self.flagged & KEY_BITS
 
     def take(self, rows: Mask) -> "IndexRows":
-        columns: Sequence[Array] = self[:6]
-        flagged, ts, name, nick, room, is_settled = (each[rows] for each in columns)
-        return IndexRows(flagged, ts, name, nick, room, is_settled, self.names, self.nicks, self.rooms)
+        columns: Sequence[Array] = self[:7]
+        flagged, ts, name, nick, room, is_settled, is_inside = (each[rows] for each in columns)
+        return IndexRows(flagged, ts, name, nick, room, is_settled, is_inside, self.names, self.nicks, self.rooms)
 
     def hits(self) -> Hits:
         return Hits(self.keys, stable_hashes(self.names)[self.name])

@@ -230,7 +230,7 @@ class LaneSearch:
             recounted += more
         if self.scan.open and recounted and not self._has_open_copies:
             self._has_open_copies = bool(await self.scan.hits_under(recounted, self.scan.open))
-        whole, is_odd = MatchTally(), rows.flagged & ODD > 0
+        whole, is_odd = MatchTally(), (rows.flagged & ODD > 0) & rows.is_inside
         skipped = AlreadySummed(tuple((e.start, e.end) for e in summed)).but_for(rows.keys[is_odd], rows.ts[is_odd])
         for stretch in self._stretches(recounted):
             spans = stretch.stretches(self._settings)
