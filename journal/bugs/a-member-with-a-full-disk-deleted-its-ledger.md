@@ -24,3 +24,6 @@ is ahead does not remember so, and would join once the others had committed as m
 the lost writes stop, so that is slow.
 
 **Test.** `tests/ledger/test_hindered_members.py`.
+
+**A race in the fix.** A model that tested it freed the port just after a start had failed on it. The machine then looked sound, the failure counted against the disk, and two stale members formed a quorum.
+The first failure after an obstacle no longer counts. An obstacle that is gone before it has ever been seen still does. No test of the suite aims at that moment.

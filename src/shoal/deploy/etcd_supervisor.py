@@ -130,7 +130,7 @@ class Supervisor:
         self._peers.recovery, self._stalls = recovery, 0
 
     async def _keep_running(self) -> None:
-        failures, has_failed, pause_s = 0, False, 0.0
+        failures, has_failed, pause_s, self._was_hindered = 0, False, 0.0, False
         while True:
             self._state = Waiting(await self._position(), failures, recovery=self._peers.recovery.number)
             async with reporting(self._config, lambda: self._state) as self._called:
@@ -149,12 +149,16 @@ class Supervisor:
             pause_s = RESTART_S
 
     async def _find_the_fault(self) -> None:
-        """This only ever lowers the member's rank, so two that wait never both take themselves for the first."""
+        """This only ever lowers the member's rank, so two that wait never both take themselves for the first.
+
+        An obstacle may have gone just after a start failed on it, so the first failure after one does not count.
+        """
         if obstacle := await obstacle_to_etcd(self._config):
             self._state = replace(self._state, obstacle=obstacle)
             self._say(f"waiting: {obstacle}")
-        else:
+        elif not self._was_hindered:
             self._state = replace(self._state, failures=self._state.failures + 1)
+        self._was_hindered = bool(obstacle)
 
     async def _write_revocations(self) -> None:
         while True:
