@@ -105,3 +105,21 @@ def test_another_group_has_the_script_only_by_its_very_link_or_several_words():
     script = script_from(*(f"look https://videos.example/watch/{word}" for word in "abcdefgh"), marked="look")
     assert script.fits("look https://videos.example/watch/z") and not script.marks_out(["look", "videos.example/x"])
     assert all(map(script_from(*[LINE] * 8).marks_out, (["coins.example/win"], ["claim", "free", "coins", "now"])))
+
+
+def test_a_line_that_the_core_posts_on_the_side_of_its_link_is_not_its_script():
+    scam, raffle = (
+        "claim your free gift https://gifts.example/claim",
+        "entering weekly raffle https://raffle.example/in",
+    )
+    texts = [scam] * 10 + [raffle] * 3
+    posts = [said(f"bot{n}", text) for n in range(20) for text in texts]
+    script = script_of([*keywords(scam), *keywords(raffle)], posts)
+    assert script.fits(scam) and not script.fits(raffle) and not script.marks_out(keywords(raffle))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only another link tells a side line from the script")
+def test_nor_is_a_side_line_with_no_link():
+    scam, greeting = "claim your free gift https://gifts.example/claim", "good morning lovely gardeners"
+    posts = [said(f"bot{n}", text) for n in range(20) for text in [scam] * 10 + [greeting] * 3]
+    assert not script_of([*keywords(scam), *keywords(greeting)], posts).marks_out(keywords(greeting))
