@@ -184,8 +184,8 @@ def campaigns_of(accepted: Sequence[Verdict]) -> list[list[Verdict]]:
 def _with_raid(campaigns: list[list[Verdict]], raid: Verdict) -> list[list[Verdict]]:
     """A raid whose accounts mix its lines takes in the groups that are mostly those accounts, and speaks for them.
 
-    It does not if it is more doubtful than they, adds nobody, or would blend groups that differ: they keep
-    waves of their own, or push links and share no account.
+    It does not if it is more doubtful than they, adds nobody, or adds only a few who lack a group's link. Nor would it
+    blend groups that differ: they keep waves of their own, or push links and share no account.
     """
     common = dict(zip(raid.others.tolist(), raid.common.tolist(), strict=True))
 
@@ -203,7 +203,7 @@ def _with_raid(campaigns: list[list[Verdict]], raid: Verdict) -> list[list[Verdi
     keep_waves = len(lines) > 1 and any(part.pattern == "lockstep" for part in taken)
     differ = keep_waves or not _all_meet([parts for parts in lines if parts[0].linked])
     is_doubtful = any(raid.probability < min(SURE, part.probability) for part in taken)
-    is_held = any(held([part]) == raid.size for part in taken)
+    is_held = any(held([part]) >= (MOST if part.linked else 1) * raid.size for part in taken)
     if is_doubtful or is_held or differ or sum(map(held, rest)) > MINORITY * raid.size:
         return campaigns
     return [*rest, [raid, *(part for part in map(beyond, taken) if part.share)]]
