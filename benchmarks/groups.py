@@ -10,6 +10,7 @@ The nodes then file them, and all else is real.
 import argparse
 import asyncio
 import contextlib
+import math
 import os
 import statistics
 import sys
@@ -140,7 +141,7 @@ async def write_history(cluster, history, verdicts, ledger):
         case, member_list = history.verdict((number - 1) * history.groups // verdicts)
         ruled.append(RuledBefore(case.group, [(case.verdicts.standing, member_list)], number))
         store(CasePointer, number, packed_case(case, number), number=number, case=KeptCase.of(case))
-    segment, number = LogSegment(writes_for(ruled, 0)), verdicts + 1
+    segment, number = LogSegment(writes_for(ruled, 0, math.inf)), verdicts + 1
     summary, position = KeptCase(SEGMENT, None, 0, 0, (), START, 0, None, ()), len(segment.writes)
     store(CasePointer, number, segment.packed(number), number=number, case=summary, member_list=SEGMENT)
     entries[LOG_HEAD] = msgspec.json.encode(LogHead(position, verdicts, position))

@@ -152,7 +152,8 @@ class Book:
                 first = namings[0].label
                 labels = first, *_other_labels(person, namings[0])
                 ids = tuple(ids_in(namings)) if any(each.sent_as for each in namings) else ()
-                shown = ShownPerson(labels, person.number not in verdict.cover, ids, person.spoke_at)
+                shown = ShownPerson(labels, person.number not in verdict.cover, ids)
+                shown = replace(shown, spoke_at=person.spoke_at) if person.spoke_at else shown  # or it is left out
                 people.append((namings[0].number, shown.shown_at(end) if person.number in verdict.shown else shown))
         people.sort(key=lambda each: each[0])
         return [person for _, person in people]
