@@ -27,3 +27,5 @@ We also thought of letting a copy that can be corrected always give the time. Th
 **What we tried.** The plain mend is to measure only from the first new record. But neither table is the better one. In the nine scenes above, measuring again was further from the truth in seven. In twenty scenes with two relays for each message, it was nearer in nineteen, and the periods were up to 18 of 400 too high. So that mend would make the readers agree by making some queries worse, and we left it. The real fault is that a period with few ties and no majority cannot place a passing error.
 
 **Test.** `test_a_range_that_measures_again_counts_as_its_periods_do`, in the same file, is expected to fail.
+
+**Cost for long results.** An hour now also reads the twins of the stamps that it corrects. In the test with a relay in the wrong time zone, a new hour has five of twelve hours counted again, where it had four. That test's bound was changed to say so.

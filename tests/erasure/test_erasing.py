@@ -150,6 +150,7 @@ def test_under_load_and_with_a_node_down_nothing_of_theirs_is_left_and_nobody_el
         assert case["verdicts"]["rulings"][0]["reason"] == "[erased] leads"
         assert [each["users"] for each in cluster.call("GET", "/v1/allowlist").json()["entries"]] == [["user7"]]
         events = [each for each in cluster.call("GET", "/v1/audit?limit=1000").json() if "erasures" in each["call"]]
+        events = [each for each in events if each["status"] != 503]  # the command repeats such a call
         assert [(each["detail"], each["status"]) for each in events] == [('{"erasure":1}', 202), ('{"erasure":1}', 200)]
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")
         assert traces(cluster) == []

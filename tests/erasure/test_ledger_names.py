@@ -178,6 +178,6 @@ def test_only_an_admin_gives_up_the_entries_whose_key_is_lost():
         wait_for(lambda: "without the key" in cluster.status()["summary"], "the loss to be told")
         assert cluster.call("GET", verdict).status == 503 and publish(cluster, START + 900)[0]["groups"]
         assert cluster.call("DELETE", "/v1/lost-entries", role="analyst").status == 403
-        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 4}  # with the case and member list
+        assert cluster.call("DELETE", "/v1/lost-entries").json() == {"entries": 5}  # with the case and two writes
         assert allowed(cluster, "n0") == []
         wait_for(lambda: cluster.status()["healthy"], "a healthy cluster")

@@ -228,7 +228,7 @@ async def test_a_member_whose_database_has_rotted_joins_afresh(etcd, stopped):
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound" and await etcd.identity(0) != identity
 
 
-async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd):
+async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd, caplog):
     database = etcd.disk(0) / "member/snap/db"
     async with etcd.ledger(0) as ledger:
         for key, value in ("a", b"kept, and sound"), ("b", b"later"):
@@ -237,8 +237,9 @@ async def test_a_running_member_serves_no_key_that_has_just_rotted(etcd):
         with database.open("r+b", buffering=0) as file:
             for found in re.finditer(b"and sound", file.read()):
                 os.pwrite(file.fileno(), b"but wrong", found.start())
-        with pytest.raises(LedgerUnavailable, match="checksum"):
+        with pytest.raises(LedgerUnavailable):  # its last try may find the member stopped for that rot
             await ledger.get("a")
+        assert f"{etcd.urls[0]} gave a value that fails its checksum" in caplog.text
     async with etcd.ledger() as ledger:
         ledger._gateway.member = etcd.urls[0]
         assert (await patiently(ledger.get, "a")).value == b"kept, and sound"
