@@ -48,7 +48,10 @@ The profile of a node in a trial is flat, and we found no one cause for what thi
 
 The longest trials now start first, since one had run alone for the last five minutes. Each run lists the tests that came closest to a time limit.
 
-## A test that can still fail
+## Tests that can still fail
+
+All but the trials also ran once on a machine with four times as much work as cores. Two assumptions of tests were mended for that: that a command's first try gets no 503, and that a member with a rotten disk is still running at the last try.
+A siege and a long query ran out of time, and the benchmark of stragglers found its counts wrong, which we did not follow up. One cluster could not start again because its port was in use. Nothing holds a cluster's ports between two runs of `shoal up`.
 
 With three processes in ten frozen again and again, the test of an erasure on the wall clock once waited 120 s in vain for its hashes to expire. Its refreshes took longer than its period of 2 s throughout.
 An old reissue probably starved, and held expiry back. That is not confirmed. Without freezing, the wait takes a tenth of its limit.

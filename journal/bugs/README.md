@@ -46,6 +46,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A row that an interim version had opened closed by itself](a-row-that-an-interim-version-opened-closed.md)
 - [A search lost messages whose ids were used again](a-search-lost-messages-whose-ids-were-used-again.md)
 - [A search missed a tag that only a copy in the next block had](a-search-missed-a-tag-on-a-copy-in-the-next-block.md)
+- [A verdict took in a harmless crowd whose line its bots had also posted](a-side-line-banned-a-harmless-crowd.md)
 - [On a split's smaller side, a slow companion was listed as down](a-slow-companion-was-listed-as-down.md)
 - [The mark of a relay that had been slow took edits for copies](a-slow-relays-mark-took-edits.md)
 - [A restore on the wall clock erased a stranger](a-slow-restore-erased-a-stranger.md)
@@ -359,6 +360,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A time with mixed marks was given an offset](mixed-marks-gave-an-offset.md)
 - [A cut copy counted twice while releases were mixed](mixed-releases-stamps-did-not-meet.md)
 - [A moderator's comments on a record were counted as chat](moderators-comments-counted.md)
+- [Moderators were members of a crew that copied their warning](moderators-joined-a-crew-that-copied-their-warning.md)
 - [Names as people type them found nothing](names-as-people-type-them-found-nothing.md)
 - [A file vouched for the end of the lost one before it](next-file-vouched-for-a-lost-ones-end.md)
 - [On conda's Python the demo failed](no-memfd-on-conda.md)
