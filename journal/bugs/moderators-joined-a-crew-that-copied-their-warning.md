@@ -6,4 +6,4 @@
 
 **Fix.** A raid does not speak for a group with a link that already has most of its accounts. The tester proposed that rule. It does not help if those who only warn are over a fifth of them.
 
-**Test.** `test_regulars_who_paste_a_warning_are_no_members_of_a_crew_that_copies_it` in `tests/detector/test_further_scripts.py`.
+**Test.** The suite has none. The tester's scene over real chat went from six seeds of six to none, but three scenes over generated chat did not show the fault.

@@ -39,17 +39,3 @@ def test_seats_agree_on_a_crew_with_two_scripts():
     table, *_ = greeters_who_phish(2, 12, 12, 20, 2)
     groups = central(table).groups
     assert LINK in groups[0].keywords and spread(table, 3)[0].groups == groups
-
-
-def test_regulars_who_paste_a_warning_are_no_members_of_a_crew_that_copies_it():
-    chat = Chat(users=1200, seed=1)
-    bots, regulars = chat.newcomers(30), chat.newcomers(4)
-    lure, warning = [*chat.rare(6), f"https://{LINK}"], [*chat.rare(6), "https://safety.example/report"]
-    for number, bot in enumerate(bots):
-        for wave in range(10):
-            chat.say(bot, 80 * wave + chat.random.uniform(0, 9), lure, chat.random.choice(chat.rooms))
-        for wave in range(3 * (number < 10)):
-            chat.say(bot, 30 + 266 * wave + chat.random.uniform(0, 9), warning, chat.random.choice(chat.rooms))
-    for regular in regulars * 3:
-        chat.say(regular, chat.random.uniform(0, 899), warning, chat.random.choice(chat.rooms))
-    assert [each.members for each in central(chat.table()).groups if LINK in each.keywords] == [sorted(bots)]
