@@ -30,8 +30,9 @@ A model that did not write the change found it stricter, except that the watch i
 | Commit | Minutes | Failures |
 |---|---|---|
 | e5eb23cd | 61 | Six tests, because [Debian's Python misread some patterns](bugs/debians-python-misread-links.md). `long-backlog`, because [every refresh evicted the one query](bugs/every-refresh-evicted-the-one-query.md). `folding-beside-erasure-and-backup` passed its 600 s while it was being checked. |
+| f56c9324 | Stopped after 10 | `split`, because [a mate was asked the wrong question](bugs/a-mate-was-asked-the-wrong-question.md). |
 
-That run shared its machine with about seven cores of other work. In the last of those trials, acknowledgements took 1.3 to 1.9 s, so every batch was sent through three nodes, and settling and reading back took 300 s.
+The first run shared its machine with about seven cores of other work. In the last of its trials, acknowledgements took 1.3 to 1.9 s, so every batch was sent through three nodes, and settling and reading back took 300 s.
 
 ## Where the time goes
 

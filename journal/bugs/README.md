@@ -26,6 +26,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A late rename moved a verdict to a stranger](a-late-rename-moved-a-verdict.md)
 - [A follower vouched for a log that it had never been able to open](a-log-that-was-never-opened-was-vouched-for.md)
 - [A long backlog was charged for every copy, and partly rejected for good](a-long-backlog-was-charged-for-every-copy.md)
+- [A mate was asked the wrong question, and results stopped in a split](a-mate-was-asked-the-wrong-question.md)
 - [A member with a full disk deleted its sound ledger](a-member-with-a-full-disk-deleted-its-ledger.md)
 - [A name in an earlier range opened a stranger's account](a-name-in-an-earlier-range-opened-a-strangers-account.md)
 - [A name that changes hands stays free, if two relays are between one and two seconds apart](a-name-that-changed-hands-stayed-free.md)

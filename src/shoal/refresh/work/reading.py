@@ -16,7 +16,7 @@ from shoal.records.reported import PackedAliases
 from shoal.refresh.result import AliasGap, CoveredWindow
 from shoal.refresh.work.alias_reading import AliasReader
 from shoal.refresh.work.checkpoints import Checkpoints, lanes_with_names_of
-from shoal.refresh.work.lane_slots import is_needed_later, is_sought, lane_slots
+from shoal.refresh.work.lane_slots import is_needed_later, lane_slots
 from shoal.refresh.work.open_reading import OpenReader
 from shoal.refresh.work.patience import GAP_AFTER_S, MISSING_AFTER_S, Patience
 from shoal.refresh.work.scope import Scope
@@ -175,12 +175,12 @@ class _LaneRead(Generic[T, E]):
         return self._reading
 
     async def _read_covered(self, slot: int, is_listed: bool) -> None:
-        seal = await self._unless_lost(slot, MISSING_AFTER_S, with_messages=True)
+        seal = await self._unless_lost(slot, MISSING_AFTER_S)
         if is_listed or seal is None or is_needed_later(seal, self._stretches):
             self._reading.windows.append(_covered(self._reader.calendar, Window(self._lane, slot), seal))
 
     async def _read_earlier(self, slot: int) -> None:
-        if await self._unless_lost(slot, GAP_AFTER_S, with_messages=is_sought(slot, self._stretches)) is None:
+        if await self._unless_lost(slot, GAP_AFTER_S) is None:
             self._reading.alias_gaps.append(AliasGap(self._lane, slot * self._reader.calendar.settings.window_s))
 
     async def _read_before(self, earlier: list[int], with_history: bool) -> None:
@@ -197,8 +197,9 @@ class _LaneRead(Generic[T, E]):
             reading.history = NameTable.joined([reading.history, table])
             reading.alias_gaps += gaps
 
-    async def _unless_lost(self, slot: int, patience_s: float, with_messages: bool) -> Seal | None:
-        question = CanRead(Window(self._lane, slot), with_messages)
+    async def _unless_lost(self, slot: int, patience_s: float) -> Seal | None:
+        """A mate is asked for the messages too, since even a window whose own time is not sought may have late ones."""
+        question = CanRead(Window(self._lane, slot), with_messages=True)
         if question.window in self._lost:
             return None
         return await self._reader.patience.unless_lost(question, patience_s, partial(self._read, slot))
