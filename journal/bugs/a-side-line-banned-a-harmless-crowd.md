@@ -4,8 +4,10 @@
 
 **Cause.** A verdict's script was every line with the group's keywords that a quarter of its members had posted. Another group was taken to have that script if it shared any one link. Showing a crew's further scripts made that usual.
 
-**Fix.** If most of the ruled posts link to one site, those that link only to other sites are not part of the script.
+**What we tried.** If most of the ruled posts linked to one site, we left out those that linked only to others. That mended the scene, and a model that tested it broke it in three ways, so it was taken back.
+The script is learnt from distinct posts, so it counted rooms and not messages, and a scam in one room still lost. Four bots of twenty could then make a raffle's line the whole script, which banned 30 people of 30 whom the old rule left alone.
+And a crew with one line and two domains had none of its 20 newcomers taken in.
 
-**What is left.** A side line with no link is still learnt, and so is one that is most of the crew's posts. To end that, the analyst would have to choose the script, which was not built.
+**Still open.** No count tells the line that the analyst meant from a side line. A safe rule would take from another group only if it has all of the script's lines, or let the analyst choose the script.
 
-**Test.** `test_a_line_that_the_core_posts_on_the_side_of_its_link_is_not_its_script` in `tests/casework/verdicts/test_ruled_script.py`.
+**Tests.** The last two in `tests/casework/verdicts/test_ruled_script.py` are expected to fail.

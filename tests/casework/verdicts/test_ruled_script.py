@@ -107,6 +107,7 @@ def test_another_group_has_the_script_only_by_its_very_link_or_several_words():
     assert all(map(script_from(*[LINE] * 8).marks_out, (["coins.example/win"], ["claim", "free", "coins", "now"])))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a side line from the script")
 def test_a_line_that_the_core_posts_on_the_side_of_its_link_is_not_its_script():
     scam, raffle = (
         "claim your free gift https://gifts.example/claim",
@@ -118,7 +119,7 @@ def test_a_line_that_the_core_posts_on_the_side_of_its_link_is_not_its_script():
     assert script.fits(scam) and not script.fits(raffle) and not script.marks_out(keywords(raffle))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only another link tells a side line from the script")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a side line from the script")
 def test_nor_is_a_side_line_with_no_link():
     scam, greeting = "claim your free gift https://gifts.example/claim", "good morning lovely gardeners"
     posts = [said(f"bot{n}", text) for n in range(20) for text in [scam] * 10 + [greeting] * 3]

@@ -130,17 +130,6 @@ def _wordings(acts: Iterable[_Act]) -> frozenset[int]:
     )
 
 
-def _with_main_link(acts: list[tuple[str, _Text, int]]) -> list[tuple[str, _Text]]:
-    """If most posts link to one site, those that link only to others are side lines, which innocents may share."""
-    sites = [{word.kind for word in text.words if word.is_link} for _, text, _ in acts]
-    posts = Counter[int | None]()
-    for own, (_, _, times) in zip(sites, acts, strict=True):
-        posts.update(dict.fromkeys(own, times))
-    every = sum(times for _, _, times in acts)
-    main = {site for site, times in posts.items() if 2 * times > every}
-    return [act[:2] for act, own in zip(acts, sites, strict=True) if not (main and own) or own & main]
-
-
 def script_of(group_keywords: Sequence[str], posts: Iterable[Post]) -> RuledScript | None:
     """From the ruled members' messages. None unless several of them have posted the group's keywords in one way."""
     marked, own_links = set(map(keyword_hash, group_keywords)), set(map(keyword_hash, keys_of(group_keywords).links))
@@ -153,8 +142,7 @@ def script_of(group_keywords: Sequence[str], posts: Iterable[Post]) -> RuledScri
             has_enough = len(words) >= LEAST_SCRIPT_WORDS or bool(keys_of(words).links)
         return has_enough and len(words) < MOST_KEYWORDS
 
-    posted = Counter((each.user, each.text) for each in posts)
-    acts = _with_main_link([(user, _read(text), times) for (user, text), times in posted.items() if is_act(text)])
+    acts = [(user, _read(text)) for user, text in {(each.user, each.text) for each in posts} if is_act(text)]
     enough = max(FEWEST_IN_CORE, CORE_SHARE * len({user for user, _ in acts}))
 
     def usual(said: Iterable[tuple[str, K]], least: float = enough) -> frozenset[K]:
