@@ -451,6 +451,7 @@ Each entry records one bug, its cause and its fix. [The design decisions](../REA
 - [A reissue gave a ruled group a new id](reissue-gave-a-ruled-group-a-new-id.md)
 - [A reissue hid the kept case](reissue-hid-the-kept-case.md)
 - [A reissue that only learnt more of a clock was published](reissue-repeated-its-version.md)
+- [Reissues stopped when an upgrade was finished](reissues-stopped-after-an-upgrade.md)
 - [A reissue was compared with a group's latest words](reissue-was-compared-with-later-words.md)
 - [Relays a few seconds apart split everybody who renamed](relays-apart-split-a-renamer.md)
 - [Two releases read one search differently](releases-read-a-search-differently.md)

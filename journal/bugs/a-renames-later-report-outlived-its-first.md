@@ -19,3 +19,6 @@ form changes.
 
 **Tests.** `test_a_speaker_is_the_same_person_when_only_the_later_reports_of_their_rename_are_left` in
 `tests/identity/test_renewals.py`. The next test shows that a real rename within that minute stands.
+
+**The fix was taken back.** In the first full run with it, the trial `folding-beside-expiry` listed a guest name's messages under an earlier holder. Its names change hands within seconds, so dropping a name's aliases of the next minute
+is the likely cause, though we did not confirm that. A wrong holder is worse than a stranger. The fix is commit 10cbc2ec, and its test is now expected to fail.

@@ -28,4 +28,5 @@ We also thought of letting a copy that can be corrected always give the time. Th
 
 **Test.** `test_a_range_that_measures_again_counts_as_its_periods_do`, in the same file, is expected to fail.
 
-**Cost for long results.** An hour now also reads the twins of the stamps that it corrects. In the test with a relay in the wrong time zone, a new hour has five of twelve hours counted again, where it had four. That test's bound was changed to say so.
+**The first fix was taken back.** It had a long result count five of twelve hours again where it had counted four. And in the first full run with it, [reissues stopped after an upgrade](reissues-stopped-after-an-upgrade.md).
+We could not rule out that it was the cause. It is commit f73795eb, and its test is now expected to fail.

@@ -20,6 +20,7 @@ def in_periods(cluster):
     return {to: get(cluster, f"results/{number}")["messages"] for to, number in numbers.items()}
 
 
+@known("A range that corrects a stamp does not read that stamp's own copies.")
 def test_a_range_that_corrects_a_stamp_reads_its_far_copy_too():
     """The slow clock's stamp lies in one period, its corrected time in the next, and the other copy far on."""
     shared = [each for ts in range(FIRST + 800, FIRST + HOUR, 40) for each in seen_by_all(ts, ts, "slow", -700)]

@@ -132,9 +132,11 @@ class Readback:
     async def _audit(self):
         """Every retained version of this run, or else those that a fault touched and a sample of the rest."""
         since = max(self.periods[0][0] if self.periods else self.origin, now() - self.settings["retain_s"])
+        far_since = now() - self.settings["retain_s"] - self.settings["horizon_s"]  # a version's far copies expire then
         ours = [
             each for each in self.versions if each["from"] >= since and each["messages"] and not each.get("failure")
         ]
+        ours = [it for it in ours if all(start >= far_since for start, _ in it["coverage"].get("copies_elsewhere", ()))]
         self.random.shuffle(ours)
         ours.sort(key=lambda result: (not has_gaps(result), -result["cost"]["attempts"]))
         await _two_at_a_time(verify(self.client, result["version"]) for result in ours[:MOST_AUDITS])

@@ -64,13 +64,11 @@ class NameHolders:
         self._givings, latest = defaultdict[Identity, list[Alias]](list), dict[tuple[str, str], Identity]()
         in_effect = {Alias(*link[:3]): who for link, who in zip(links, people, strict=True)}
         given = {link[:2]: who for link, who in zip(links, people, strict=True) if not link.frees}
-        renewed = dict[str, Identity]()  # a report may repeat one of which only renewals are left
         for alias in sorted((each for each in aliases if each.user != each.same_as), key=lambda each: each.ts):
             if isinstance(alias, Renewal):
-                who = renewed[alias.user] = given[alias.user, alias.ts]
+                who = given[alias.user, alias.ts]
             else:
-                key = alias.user, alias.same_as
-                who = latest[key] = in_effect.get(alias) or latest.get(key) or renewed[alias.user]
+                who = latest[alias.user, alias.same_as] = in_effect.get(alias) or latest[alias.user, alias.same_as]
             self._givings[who].append(alias)
 
     def givings_to(self, who: Identity) -> list[Alias]:

@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays.runs import firsts, runs
-from shoal.identity.agreed import MOST_APART_S
 from shoal.identity.events import Hashes, NameEvent, NameEvents, NameLink, Places, Times
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import stable_hash
@@ -72,23 +71,8 @@ def _with_renewals_merged(events: NameEvents, life: Lifetime) -> NameEvents:
     starts = np.flatnonzero(firsts(events.name) | firsts(events.ts) | firsts(gives[order]))
     last, is_renewed = np.append(starts[1:], len(order)) - 1, np.logical_or.reduceat(is_renewal, starts)
     events.until[last] = is_renewed * np.maximum.reduceat(_ends(events.ts, events.until, life), starts)
-    is_merged = is_renewal.copy()
-    is_merged[last] = False
-    kept = np.flatnonzero(~is_merged)
-    return _without_leftovers(events.take(kept), is_renewal[kept])
-
-
-def _without_leftovers(events: NameEvents, has_expired: NDArray[np.bool_]) -> NameEvents:
-    """Once a renewed giving `has_expired` as it was sent, so have the other relays' slightly later reports of it.
-
-    They would pass for newer aliases, which nothing has renewed. A real one is renewed itself, or has ended the giving.
-    The events are by name, and then in order.
-    """
-    is_renewed, rows = events.until > 0, np.arange(len(events.name))
-    giving = np.maximum.accumulate(np.where(is_renewed & (events.name != events.to), rows, 0))
-    is_close = (events.name == events.name[giving]) & (events.ts - events.ts[giving] <= MOST_APART_S)
-    is_outlasted = np.nextafter(events.ts, math.inf) < events.until[giving]
-    return events.take(np.flatnonzero(is_renewed | ~(has_expired[giving] & is_close & is_outlasted)))
+    is_renewal[last] = False
+    return events.take(np.flatnonzero(~is_renewal))
 
 
 class NameTimeline:

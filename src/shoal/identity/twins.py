@@ -306,44 +306,17 @@ def far_spans(start: int, end: int, links: TwinLinks, clocks: Clocks, horizon_s:
     """Where a range's far copies are: across its links, and where a far clock's known error points.
 
     That also finds the copies under another of a person's names, and those in windows that are still open.
-    It has the stamps that are in the range once their error is off, too, and their own copies. A range that lacked
-    those would count a message which another range, that has them all, gives another time.
+    It has the stamps that are in the range once their error is off, too.
+    Of the twins that take turns, it has only those which another range may have had in its look-back.
     """
-    yield from _linked(start, end, links, horizon_s)
+    for link in links:
+        first = max(start, link.since) - 2 * horizon_s if link.in_turns else -FOREVER
+        yield from ((max(since, first), until) for since, until in link.earlier(start, end) if first < until)
+        yield from link.later(start, end)
     for each in clocks:
         since, until = max(start, each.since), min(end, each.holds_until)
         is_shown = each.is_steady and not (each.against and each.at_times)
         if since < until and is_shown and abs(each.middle) + AGREE_S > horizon_s:
             yield since - each.most - _SLACK_S, until - each.least + _SLACK_S
-    for stamps in (corrected := _corrected_into(start, end, clocks)):
-        yield stamps
-        yield from _linked(*stamps, links, horizon_s)
-    if len({each.relay for each in clocks}) > 1:
-        yield from (span for stamps in corrected for span in _unlinked(stamps, (start, end), clocks, horizon_s))
-
-
-def _linked(start: int, end: int, links: TwinLinks, horizon_s: int) -> Iterator[tuple[int, int]]:
-    """Of the twins that take turns, it has only those which another range may have had in its look-back."""
-    for link in links:
-        first = max(start, link.since) - 2 * horizon_s if link.in_turns else -FOREVER
-        yield from ((max(since, first), until) for since, until in link.earlier(start, end) if first < until)
-        yield from link.later(start, end)
-
-
-def _corrected_into(start: int, end: int, clocks: Clocks) -> list[tuple[int, int]]:
-    """The runs of stamps that may be in the range once their error is off."""
-    runs = list[tuple[int, int]]()
-    for since, until in sorted(each.stamps_for(start, end) for each in clocks if each.is_taken_off):
-        if since < until:
-            first, last = runs.pop() if runs and since <= runs[-1][1] else (since, until)
-            runs.append((int(first), int(max(last, until))))
-    return runs
-
-
-def _unlinked(
-    stamps: tuple[int, int], corrected: tuple[int, int], clocks: Clocks, horizon_s: int
-) -> Iterator[tuple[int, int]]:
-    """Where wrong clocks have copies of these stamps that are too near to be twins. The stamps may have been right."""
-    for since, until in (each.stamps_for(*true) for each in clocks for true in (corrected, stamps)):
-        if (since := max(since, stamps[0] - horizon_s)) < (until := min(until, stamps[1] + horizon_s)):
-            yield int(since), int(until)
+        if each.is_taken_off and (stamps := each.stamps_for(start, end))[0] < stamps[1]:
+            yield int(stamps[0]), int(stamps[1])

@@ -3,11 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from itertools import islice
-from math import ceil
 
 from msgspec.structs import replace
 
-from shoal.identity.clocks import true_spans
 from shoal.identity.twins import gained, joined, uncapped_in
 from shoal.refresh.archive.entries import Head
 from shoal.refresh.archive.head import MOST_UNREAD
@@ -98,14 +96,10 @@ class TwinReview:
         )
 
     async def touched(self, before: Head, after: Head, more: Iterable[Span] = ()) -> list[int]:
-        """The oldest is first, since only the range that holds a slow clock's copies can measure it.
-
-        A range also reads the twins of the stamps that it corrects.
-        """
+        """The oldest is first, since only the range that holds a slow clock's copies can measure it."""
         new = gained(before.links, after.links)
         spans = {span for each in new for span in ((each.since, each.until), *each.across(each.since, each.until))}
         spans.update(more)
-        spans.update([(int(since), ceil(until)) for each in spans for since, until in true_spans(*each, after.clocks)])
         spans.update((since, after.done) for since in {before.doubted_from} ^ {after.doubted_from} if since is not None)
         ends = await self._archive.newest_of_tiles(min(spans)[0], after.done) if spans else {}
         starts = {end: self._calendar.settings.start_of(end) for end in ends}
