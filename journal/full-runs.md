@@ -31,7 +31,7 @@ A model that did not write the change found it stricter, except that the watch i
 |---|---|---|
 | e5eb23cd | 61 | Six tests, because [Debian's Python misread some patterns](bugs/debians-python-misread-links.md). `long-backlog`, because [every refresh evicted the one query](bugs/every-refresh-evicted-the-one-query.md). `folding-beside-erasure-and-backup` passed its 600 s while it was being checked. |
 | f56c9324 | Stopped after 10 | `split`, because [a mate was asked the wrong question](bugs/a-mate-was-asked-the-wrong-question.md). |
-| 42ec9d7e | About 45 | `small-rolling-upgrade`, because [reissues stopped](bugs/reissues-stopped-after-an-upgrade.md). `folding-beside-expiry`, with [messages under an earlier holder](bugs/a-renames-later-report-outlived-its-first.md). It and `outage-longer-than-retain` also audited versions whose far copies had expired, which `verify` rightly refuses. The audit now passes over those. |
+| 42ec9d7e | 42 | `small-rolling-upgrade`, because [reissues stopped](bugs/reissues-stopped-after-an-upgrade.md). `folding-beside-expiry`, with [messages under an earlier holder](bugs/a-renames-later-report-outlived-its-first.md). It and `outage-longer-than-retain` also audited versions whose far copies had expired, which `verify` rightly refuses. The audit now passes over those. The test of a stalled feed took its traffic from the time of day, and at 5 of 45 times that we tried, a relay had too little to send. It now has a fixed span. |
 
 The first run shared its machine with about seven cores of other work. In the last of its trials, acknowledgements took 1.3 to 1.9 s, so every batch was sent through three nodes, and settling and reading back took 300 s.
 
@@ -43,7 +43,7 @@ The first run shared its machine with about seven cores of other work. In the la
 | Tests that only compute | 6 | 100 | Not noted |
 | The rest | 15 | Not noted | 219 |
 
-The figures are from one run each, on two machines. The aim of 35 minutes is missed because of the trials. They run on the wall clock, about five at a time, and fail if they are crowded. They add up to 157 minutes.
+The figures are from one run each, on two machines. In the run of 42ec9d7e, the three stages took 25, 4 and 12 minutes. The aim of 35 minutes is missed because of the trials. They run on the wall clock, about five at a time, and fail if they are crowded. In the first run, they added up to 157 minutes.
 
 The host took 1% of this virtual machine's time while all cores computed, and 20 to 29% during the trials. So it is waking cores, forking and syncing that are dear, and not computing.
 The profile of a node in a trial is flat, and we found no one cause for what this release takes beyond 0.6.0.
