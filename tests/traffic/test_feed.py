@@ -76,18 +76,23 @@ async def test_a_live_feed_backfills_never_runs_ahead_and_stops_on_a_whole_secon
 async def test_a_stalled_cluster_shows_as_backlog_bounds_the_queue_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(couriers, "BATCH_BYTES", 5000)
     monkeypatch.setattr(couriers, "QUEUED_BYTES", 0)
-    network, sink, end = Network(SCENARIO), Sink(), START + 1800  # in this span, no relay is silent for long
-    ago_s = time.time() - end
+    network, sink, now = Network(SCENARIO), Sink(), int(time.time())
     sink.open.clear()
-    feed = Feed(network, range(6), sink.save, end - 1800, end)
+    feed = Feed(network, range(6), sink.save, now - 1800, now)
     running = asyncio.create_task(feed.live())
-    await until(lambda: len(feed.report.seconds) > 2 and len(sink.sizes) == 6 * couriers.IN_FLIGHT_PER_RELAY)
-    assert feed.report.end < end - 900 and feed.report.backlog > 0
-    assert max(second.behind_s for second in feed.report.seconds.values()) > ago_s + 900
+
+    def batches_due():
+        """A full share from each relay, but for one that has been silent and has sent all that it has."""
+        held, share = feed._streams[0].couriers, couriers.IN_FLIGHT_PER_RELAY
+        return sum(share if held._queues[relay] else min(held._busy[relay], share) for relay in range(6))
+
+    await until(lambda: len(feed.report.seconds) > 2 and 0 < len(sink.sizes) == batches_due())
+    assert feed.report.end < now - 900 and feed.report.backlog > 0
+    assert max(second.behind_s for second in feed.report.seconds.values()) > 900
     sink.open.set()
     await running
     assert max(sink.sizes) <= 5000 and feed.report.ack_s(1) >= 0.5
-    assert len(count_people(sink.records)) == truth(network, end - 1800, end).unique_messages
+    assert len(count_people(sink.records)) == truth(network, now - 1800, now).unique_messages
 
 
 async def test_live_lines_pass_a_stalled_backlog_and_no_watermark_covers_a_line_that_is_yet_to_be_saved():
