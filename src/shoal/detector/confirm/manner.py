@@ -22,6 +22,7 @@ _LINK = regex.compile(
 _SITE = regex.compile(r"(?<![\w-])([\w-]++\.[a-z]{2,}+)(/(?:[^\s/]++/)*)([^\s/]++)", regex.IGNORECASE)
 _COMMAND = regex.compile(r"[!.$?/#]\w")
 _ADDRESS = regex.compile(r"@\w|[^\s:,]+[:,] ")
+_ADDRESSEE = regex.compile(r"<?@([^\s:,>]++)|([^\s:,]++)[:,] ")
 _TAG = regex.compile(r"<@[^\s>]+> ")
 _QUOTE = regex.compile(
     r"(?:>|&gt;).*\n\s*[^>\s]|\[quote\b|(?:.{0,40}\s)?[\"\u201c].{15,}[\"\u201d]\s*\w|.{15,}\s<[-=]+\s*\w"
@@ -98,7 +99,7 @@ class _Text(NamedTuple):
             pitch=selling > 1 or (selling > 0 and bool(_PRICE.search(text))),
             disguise=not text.isascii() and bool(_DISGUISE.search(text)),
         )
-        return cls(manner, _site_of(text), said)
+        return cls(manner, _site_of(text) or _addressee_of(text), said)
 
 
 def _form_of(message: Message, text: _Text) -> tuple[int, ...]:
@@ -111,7 +112,7 @@ def _longest_word(name: str) -> str:
 
 
 def forms_of(index: Index, messages: Array) -> Array:
-    """A row for each, with its `Manner` and then its site."""
+    """A row for each, with its `Manner` and then its site, which is odd, or else its addressee, who is even."""
     if index.forms is not None:
         return np.asarray(index.forms[messages])
     (each, place), read = _decoded(index, messages), functools.lru_cache(_TEXTS_KEPT)(_Text.of)
@@ -146,4 +147,10 @@ def _site_of(text: str) -> int:
     if "/" not in text or not (link := _SITE.search(text)):
         return 0
     host = link[1].lower()
-    return xxhash.xxh32_intdigest(f"{host}{link[2]}{link[3] if host in HOSTS else ''}".encode())
+    return xxhash.xxh32_intdigest(f"{host}{link[2]}{link[3] if host in HOSTS else ''}".encode()) | 1
+
+
+def _addressee_of(text: str) -> int:
+    """A hash of the name with which the text begins, or 0."""
+    name = _ADDRESSEE.match(text)
+    return xxhash.xxh32_intdigest((name[1] or name[2]).casefold().encode()) & ~1 if name else 0

@@ -13,6 +13,7 @@ from shoal.detector.chance import sigmas
 from shoal.detector.confirm.signature import ANY_TALK
 from shoal.detector.confirm.tally import FEW_LINES, Tally
 from shoal.detector.everyday import is_everyday
+from shoal.detector.index.bins import FINEST_S
 from shoal.detector.index.tokens import Index, is_address
 
 FEWEST_MEMBERS = 5
@@ -46,6 +47,8 @@ RARE = 1e-3
 
 STOCK_WORDS = 6.5
 """Several people seldom think of the same longer sentence."""
+TYPED_LINES = 3
+"""People who write their own sentences do not keep up more than so many in half a minute."""
 
 _COMMONEST = 0.95
 _NEARLY_ALL = 0.9
@@ -142,6 +145,19 @@ class Profile:
             return False
         is_stock_phrase = self.length < STOCK_WORDS and is_everyday(self.words).all()
         return bool(is_stock_phrase or (self.brief and self.own_words < min(PHRASE, self.length / 2)))
+
+    @property
+    def is_talk_with_one(self) -> bool:
+        """Whether the members share only the name of somebody whom they address, as people do who ask one helper.
+
+        Each keeps to a room, and writes new sentences of ordinary words at a person's pace, in no common waves.
+        """
+        tally, sums, others = self.tally, self.tally.sums, np.sort(self.inside)[:-1]
+        if not tally.addressee or others.max(initial=0) >= 0.5 or others.sum() >= ALONE or self.has_script:
+            return False
+        are_own = len(tally.texts.text) >= MOST * sums.sampled_acts and 2 * sums.sampled_one_offs < sums.sampled_tokens
+        is_typed = sums.acts <= TYPED_LINES * tally.by_bin.sum() * max(self.index.bins.length_s / FINEST_S, 1)
+        return bool(are_own and is_typed and sums.visits < ALONE * self.size and not self.recurs)
 
     @property
     def most_talk(self) -> int:

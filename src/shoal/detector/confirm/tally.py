@@ -148,8 +148,9 @@ class Tally:
     `words` counts the acts, `lone` the lone acts with each of those, and `leads` whatever the screen kept of the
     members. `stops` are the places of the sampled acts: part of a room's hash above a bin. `moments` counts all their
     messages by tick, if they matched `by_ticks`.
-    `manner` counts the acts that were read, and most of those link to `site`. Until the candidate is judged,
-    `texts` has only copied ones. For each sampled member, in order of value, `arrivals` has the millisecond of their
+    `manner` counts the acts that were read. Most of those link to `site`, or begin with the name of `addressee`.
+    Until the candidate is judged, `texts` has only copied ones.
+    For each sampled member, in order of value, `arrivals` has the millisecond of their
     first act, and `traits` has bit masks: one for which of `trait_words` they said, and the rest for their acts' ticks.
     `leaning` is that of the signature that they matched.
     """
@@ -169,6 +170,7 @@ class Tally:
     moments: Array
     overlaps: Overlaps
     site: int
+    addressee: int
     texts: Texts
     arrivals: Array
     traits: Array
@@ -240,7 +242,8 @@ def each(tallies: Tallies, signatures: Signatures, fewest_members: int) -> list[
             stops=stops[at][0],
             moments=moments[at][0],
             overlaps=Overlaps(*overlaps[at]),
-            site=_commonest(sites[at][0], sites[at][1], own.sampled_members),
+            site=_commonest(sites[at][0], sites[at][1] * (sites[at][0] & 1 > 0), own.sampled_members),
+            addressee=_commonest(sites[at][0], sites[at][1] * (sites[at][0] & 1 == 0), own.sampled_members),
             texts=Texts(*texts[at]),
             arrivals=sampled[at][0],
             traits=sampled[at][1],

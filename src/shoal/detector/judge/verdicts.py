@@ -34,7 +34,8 @@ def profile_of(tally: Tally, index: Index, *, learning: bool = False) -> Profile
 
 
 def _verdict(profile: Profile, probability: float, features: Array, threshold: float) -> Verdict:
-    if profile.is_a_visit and not (profile.tally.by_ticks or profile.tally.is_raid or features[_PUSHING].any()):
+    may_be_innocent = profile.is_a_visit or (probability >= threshold and profile.is_talk_with_one)
+    if may_be_innocent and not (profile.tally.by_ticks or profile.tally.is_raid or features[_PUSHING].any()):
         probability = min(probability, EVEN_ODDS)
     if probability < threshold:
         return Verdict.of(profile, _pattern(profile), probability, features, divisible=False).abridged()
