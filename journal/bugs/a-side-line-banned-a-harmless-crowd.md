@@ -8,6 +8,13 @@
 The script is learnt from distinct posts, so it counted rooms and not messages, and a scam in one room still lost. Four bots of twenty could then make a raffle's line the whole script, which banned 30 people of 30 whom the old rule left alone.
 And a crew with one line and two domains had none of its 20 newcomers taken in.
 
-**Still open.** No count tells the line that the analyst meant from a side line. A safe rule would take from another group only if it has all of the script's lines, or let the analyst choose the script.
+**Fix.** No count tells the line that the analyst meant from a side line, so none is chosen. The script notes the lines that four fifths of the ruled members all posted, and a newcomer must have posted each of them.
+Lines that share most of their words are one, so a crew with two domains loses nobody. The testers' five scenes now ban none of the 30 entrants, and all of the new bots that do what the ruled ones did.
 
-**Tests.** The last two in `tests/casework/verdicts/test_ruled_script.py` are expected to fail.
+We first meant to ask this of another group's keywords. But ruled bots that go on entering the raffle give the crowd's group their own id, and keywords are cut at 20. So it is asked of each person.
+
+**Cost.** Where all the ruled accounts posted two lines, a new account that has posted only one stays unruled, and opens the row.
+
+**What is left.** A side line that has most of the scam's words is the same line. And if over a fifth of the ruled accounts posted only the side line, the analyst has banned people for just that.
+
+**Tests.** The last three in `tests/casework/verdicts/test_ruled_script.py`.

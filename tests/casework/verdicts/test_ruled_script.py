@@ -107,20 +107,33 @@ def test_another_group_has_the_script_only_by_its_very_link_or_several_words():
     assert all(map(script_from(*[LINE] * 8).marks_out, (["coins.example/win"], ["claim", "free", "coins", "now"])))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a side line from the script")
-def test_a_line_that_the_core_posts_on_the_side_of_its_link_is_not_its_script():
-    scam, raffle = (
-        "claim your free gift https://gifts.example/claim",
-        "entering weekly raffle https://raffle.example/in",
-    )
-    texts = [scam] * 10 + [raffle] * 3
-    posts = [said(f"bot{n}", text) for n in range(20) for text in texts]
-    script = script_of([*keywords(scam), *keywords(raffle)], posts)
-    assert script.fits(scam) and not script.fits(raffle) and not script.marks_out(keywords(raffle))
+SCAM, OTHER_DOMAIN = (f"claim your free gift https://{site}.example/claim" for site in ("gifts", "presents"))
+RAFFLE, GREETING = "entering weekly raffle https://raffle.example/in", "good morning lovely gardeners"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a side line from the script")
-def test_nor_is_a_side_line_with_no_link():
-    scam, greeting = "claim your free gift https://gifts.example/claim", "good morning lovely gardeners"
-    posts = [said(f"bot{n}", text) for n in range(20) for text in [scam] * 10 + [greeting] * 3]
-    assert not script_of([*keywords(scam), *keywords(greeting)], posts).marks_out(keywords(greeting))
+def has_posted(core, texts):
+    """Each of the `core` is one ruled member's texts."""
+    posts = [said(f"bot{number}", text) for number, own in enumerate(core) for text in own]
+    script = script_of(sorted({word for each in posts for word in keywords(each.text)}), posts)
+    seen = behaviours(script, [said("pat", text) for text in texts])["pat"]
+    return bool(seen.posted_at) and seen.objection_at is None
+
+
+@pytest.mark.parametrize("side", [RAFFLE, GREETING, "your free weekly raffle is open for you all"])
+@pytest.mark.parametrize("scam", [SCAM, "message me for cheap pills today"])
+@pytest.mark.parametrize("joiners", [4, 6, 20])
+def test_whoever_posts_only_the_cores_side_line_has_not_posted_its_script(scam, side, joiners):
+    core = [[scam, *[side] * 30]] * joiners + [[scam]] * (20 - joiners)
+    assert not has_posted(core, [side] * 3) and has_posted(core, [scam, side])
+    assert has_posted(core, [scam]) == (joiners < 20)
+
+
+def test_nor_where_the_core_mixes_the_words_of_its_scam():
+    rng, words = random.Random(0), ["cheap", "pills", "casino", "bonus", "crypto", "signals", "loans", "followers"]
+    core = [[*(" ".join(rng.sample(words, 5)) for _ in range(10)), GREETING] for _ in range(20)]
+    assert not has_posted(core, [GREETING]) and has_posted(core, [GREETING, " ".join(words[:5])])
+
+
+def test_one_line_is_enough_where_the_core_changes_only_its_link_or_each_member_has_one():
+    assert all(has_posted([[SCAM, OTHER_DOMAIN]] * 20, [text]) for text in (SCAM, OTHER_DOMAIN))
+    assert all(has_posted([[SCAM], [RAFFLE], [GREETING]] * 7, [text]) for text in (SCAM, RAFFLE, GREETING))

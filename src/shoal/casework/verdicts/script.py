@@ -21,6 +21,8 @@ K = TypeVar("K", bound=Hashable)
 
 FEWEST_IN_CORE, CORE_SHARE = 3, 0.25  # so many of the ruled members must have posted a word for it to be the script's
 NEARLY_ALL, MOST_WORDINGS = 0.9, 200
+STAPLE_SHARE = 0.8  # a newcomer must have posted whatever lines so many of the ruled members all did
+MIXED = -1  # stands for the posts that are like none of the usual lines
 NUMBER = 0  # the token of any number, or of a code with several digits
 
 
@@ -79,6 +81,9 @@ class RuledScript(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Where the core kept to a few `lines`, it must also be one of those. Where it mixed its words, the post must have
     the `refrain`, and as many words as the core's had. A post also fits if it is one of the core's rarer `wordings`.
+
+    Any one of its `usual` lines may be a harmless crowd's, which the core only joined. So a person has posted the
+    script once they have posted all its `staples`, which are places in `usual`, or MIXED.
     """
 
     tokens: frozenset[int]
@@ -89,6 +94,8 @@ class RuledScript(msgspec.Struct, frozen=True, omit_defaults=True):
     fewest_words: int = 1
     most_words: int = 0
     wordings: frozenset[int] = frozenset()
+    usual: tuple[frozenset[int], ...] = ()
+    staples: frozenset[int] = frozenset()
 
     def _tokens_of(self, text: _Text) -> tuple[int, ...]:
         known = self.tokens
@@ -105,6 +112,15 @@ class RuledScript(msgspec.Struct, frozen=True, omit_defaults=True):
         if self.lines:
             return _line(tokens) in self.lines
         return self.refrain.issubset(tokens) and self.fewest_words <= len(tokens) <= self.most_words
+
+    def _line_like(self, tokens: Iterable[int]) -> int:
+        """The first of the usual lines that has most of these words, and of whose own they are most."""
+        own = self.tokens.intersection(tokens)
+        alike = (at for at, line in enumerate(self.usual) if 2 * len(own & line) > max(len(own), len(line)))
+        return next(alike, MIXED)
+
+    def line_of(self, text: str) -> int:
+        return self._line_like(self._tokens_of(_read(text))) if self.usual else MIXED
 
     def is_echoed_in(self, words: Iterable[str]) -> bool:
         """Whether these keywords have one of its links, or several of its words."""
@@ -128,6 +144,24 @@ def _wordings(acts: Iterable[_Act]) -> frozenset[int]:
     return frozenset(
         line for own, line, n in shared if n > 1 and not any(other < own and more >= n for other, _, more in shared)
     )
+
+
+def _with_staples(script: RuledScript, acts: Sequence[_Act], enough: float) -> RuledScript:
+    """A line with another link or a changed word is the same line. A script of one line needs no staples."""
+    senders = Counter(tokens for _, tokens in {(each.user, each.tokens) for each in acts})
+    learnt = script
+    for _, tokens in sorted((-count, tokens) for tokens, count in senders.items() if count >= enough):
+        if learnt._line_like(tokens) == MIXED:
+            learnt = replace(learnt, usual=(*learnt.usual, script.tokens.intersection(tokens)))
+    posters = defaultdict[int, set[str]](set)
+    for each in acts:
+        posters[learnt._line_like(each.tokens)].add(each.user)
+    staples, everybody = set[int](), {each.user for each in acts}
+    with_all = everybody
+    for line in sorted(posters, key=lambda line: (-len(posters[line]), line)):
+        if len(with_all & posters[line]) >= STAPLE_SHARE * len(everybody):
+            staples, with_all = {*staples, line}, with_all & posters[line]
+    return replace(learnt, staples=frozenset(staples)) if staples and len(posters) > 1 else script
 
 
 def script_of(group_keywords: Sequence[str], posts: Iterable[Post]) -> RuledScript | None:
@@ -155,7 +189,7 @@ def script_of(group_keywords: Sequence[str], posts: Iterable[Post]) -> RuledScri
     script = RuledScript(tokens, links)
     read = [_Act(user, script._tokens_of(text), text.marks) for user, text in acts]
     read = [each for each in read if set(each.tokens) != {NUMBER}]
-    script = replace(script, wordings=_wordings(read))
+    script = _with_staples(replace(script, wordings=_wordings(read)), read, enough)
     clean = [each for each in read if tokens.issuperset(each.tokens)]
     if len({each.user for each in clean}) < enough:
         copiers = {each.user for each in read if _line(each.tokens, each.marks) in script.wordings}
@@ -180,12 +214,12 @@ def behaviours(script: RuledScript, messages: Iterable[Post], rooms: Iterable[st
     """By person, from all their retained messages. The `rooms` are the group's.
 
     Any other message in those, or in a room where they posted the script, shows a regular or adds words of their own.
-    So does one elsewhere that has part of the script.
+    So does one elsewhere that has part of the script. Somebody who lacks one of its staples has not posted it.
     """
 
     @lru_cache(4096)
-    def reading(text: str) -> tuple[bool, bool]:
-        return script.fits(text), script.is_echoed_in(keywords(text))
+    def reading(text: str) -> tuple[bool, bool, int]:
+        return script.fits(text), script.is_echoed_in(keywords(text)), script.line_of(text)
 
     by_person, found, raided = defaultdict[str, list[Post]](list), dict[str, Behaviour](), set(rooms)
     for each in messages:
@@ -194,5 +228,6 @@ def behaviours(script: RuledScript, messages: Iterable[Post], rooms: Iterable[st
         posts = [each for each in theirs if reading(each.text)[0]]
         there, others = raided.union(each.room for each in posts), (it for it in theirs if not reading(it.text)[0])
         objections = (each.ts for each in others if each.room in there or reading(each.text)[1])
-        found[person] = Behaviour(sorted(each.ts for each in posts), min(objections, default=None))
+        has_all = script.staples <= {reading(each.text)[2] for each in posts}
+        found[person] = Behaviour(sorted(each.ts for each in posts if has_all), min(objections, default=None))
     return found
