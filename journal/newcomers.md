@@ -28,7 +28,7 @@ A raid that rotates five wordings around one link has no word that a quarter of 
 
 The first form also let another group match by a site whose pages the core varied. A raid of links to a video site would then have taken in fans who shared any video. We found that by reading. Another group now needs the very link, or three words.
 
-A stranger who pastes the text and comments on it five seconds later has, one time in six, a 30 s result between the two. So a single post in a range's last 15 s waits for the next range. Where ranges do not overlap it was at first taken at once, which banned that stranger under the default settings. Its own version is now gone through again after the next. The 15 s were chosen, and not fitted.
+A stranger who pastes the text and comments on it five seconds later has, one time in six, a 30 s result between the two. So a single post in a range's last 15 s waits for the next range. Where ranges do not overlap it was at first taken at once, which banned that stranger under the default settings. Its own version is now gone through again after the next. The 15 s were chosen, and not fitted. They [proved too short](bugs/a-verdict-took-in-somebody-who-warned.md), and are now five minutes.
 
 ## Once, whoever dies
 

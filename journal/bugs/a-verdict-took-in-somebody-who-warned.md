@@ -8,8 +8,12 @@
 The five minutes were chosen, and not fitted. They count from the first post so that a raider who has been at it for longer is not released by saying hello.
 A name may pass to somebody else after the range, so the people are now looked up under the names that they have at the end of what is read.
 
-**What is left.** Somebody whose comment comes over 15 s after their post, and is not yet sealed at the addition, is banned until the next version that is not interim. A longer wait would delay every ban of a raid.
+**A second fix.** A single post waited only 15 s for a comment, so somebody who warned later was banned until the next version. We had thought that a longer wait would delay every ban of a raid.
+But an account that posts again is taken at once, and one that does not is doing no further harm. So a single post now waits for the same five minutes, and a range in which one waits no longer holds up later ranges.
+`test_a_strangers_single_post_waits_for_the_comment_that_follows` has a warning that comes 275 s after the post. It now runs for longer, and in the tests of a release and of the cap the newcomers post twice, since they must be taken at once.
 
-**Cost.** Where ranges do not overlap, each addition's people are read once more, after the next version.
+**What is left.** Somebody who pastes the line twice before their warning is sealed is banned until the next version that is not interim. Until then, their messages are a raider's.
+
+**Cost.** An account that posts once is banned up to five minutes later, or with the next version. Where ranges do not overlap, each addition's people are read once more, after the next version.
 
 **Tests.** `test_words_that_are_sealed_by_the_verdict_count_though_they_come_after_the_range` and `test_words_soon_after_a_newcomers_first_post_release_them_and_later_ones_do_not` in `tests/casework/verdicts/test_newcomers.py`.

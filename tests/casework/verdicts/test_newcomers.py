@@ -66,12 +66,13 @@ def test_a_raid_that_is_ruled_on_at_its_first_alert_reaches_the_ban_tool_whole_t
         wait_for(lambda: all(desk.person_evidence(name).cases for name in RAIDERS[::-11]), "their cases")
 
 
-def test_a_strangers_single_post_at_a_ranges_end_waits_for_the_comment_that_follows():
+def test_a_strangers_single_post_waits_for_the_comment_that_follows():
     with rig(1, clock=float(START), window_s=30, every_s=30, horizon_s=300) as cluster:
-        desk, records = Desk(cluster.directory), [*chatter(150, START, START + 180), *raid(START + 30)]
+        desk, records = Desk(cluster.directory), [*chatter(375, START, START + 450), *raid(START + 30)]
         lines = (146, "visitor", PITCH), (153, "visitor", "who is posting that"), (146, "Single", PITCH)
+        lines += (125, "slow", PITCH), (400, "slow", "that is a scam, do not click")
         records += [sighting(f"{name}{ts}", START + ts, name, text, ROOM) for ts, name, text in lines]
-        for end in range(START + 30, START + 181, 30):
+        for end in range(START + 30, START + 451, 30):
             cluster.save([each for each in records if end - 30 <= each["ts"] < end])
             cluster.close_through(end)
             groups = desk.ending("latest", end)["groups"]
@@ -79,9 +80,12 @@ def test_a_strangers_single_post_at_a_ranges_end_waits_for_the_comment_that_foll
                 desk.verdict(groups[0]["id"], "coordinated", "a raid", newcomers=500, minutes=5)
             if end == START + 150:
                 until_banned(desk, [RAIDERS[35]])
-                assert {"visitor", "single"} <= members(desk) and not {"visitor", "Single"} & banned(desk)
+                assert {"visitor", "single", "slow"} <= members(desk)
+            if end == START + 330:
+                until_banned(desk, RAIDERS[:95])
+            assert end == START + 450 or not {"visitor", "Single", "slow"} & banned(desk)
         until_banned(desk, ["Single"])
-        assert "visitor" not in banned(desk)
+        assert not {"visitor", "slow"} & banned(desk)
 
 
 def test_such_a_post_also_waits_where_no_later_range_has_it(cluster):
@@ -305,6 +309,11 @@ def flood(period, names, after_s):
     return [sighting(f"{period}{it}", start_of(period) + after_s + at, it, PITCH, ROOM) for at, it in enumerate(names)]
 
 
+def twice(period, names, after_s):
+    posts = flood(period, names, after_s)
+    return [*posts, *({**each, "id": f"again{each['id']}", "ts": each["ts"] + 20} for each in posts)]
+
+
 def remark(name, ts, text="that is a scam, do not click"):
     return sighting(f"remark{name}", ts, name, text, ROOM)
 
@@ -330,7 +339,7 @@ def test_words_soon_after_a_newcomers_first_post_release_them_and_later_ones_do_
     desk, end, others = Desk(cluster.directory), start_of(2), ["warner", "mover", "leaver", "greeter"]
     id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
     desk.verdict(id, "coordinated", "a raid", newcomers=100, minutes=600)
-    desk.quarter(1, flood(1, [*CREW, *MORE, *others], 840))
+    desk.quarter(1, twice(1, [*CREW, *MORE, *others], 840))
     until_banned(desk, [*MORE, *others])
     later = [remark("warner", end + 5), *renamed("mover", end + 5), remark("newmover", end + 60)]
     later += [*renamed("leaver", end + 5), remark("leaver", end + 60, "good morning")]
@@ -347,6 +356,6 @@ def test_at_its_cap_it_takes_those_who_posted_first_though_they_are_read_last(tm
         desk = Desk(cluster.directory)
         id = desk.quarter(0, flood(0, CREW, 840))[CREW[0]]
         desk.verdict(id, "coordinated", "a raid", newcomers=4, minutes=600)
-        desk.quarter(1, flood(1, [*MORE[::-1], *CREW], 840))
+        desk.quarter(1, twice(1, [*MORE[::-1], *CREW], 840))
         wait_for(lambda: desk.newcomers(id).intake.ended == "cap", "its cap")
         assert banned(desk) == {*CREW, *MORE[-4:]}

@@ -54,8 +54,7 @@ from shoal.windows.calendar import Calendar
 
 CORE_READ = 500  # of the ruled members, to learn the script from
 PEOPLE_AT_ONCE = 5000
-COMMENT_S = 15  # a single post waits until so much more can be read, since its sender may be typing a comment
-AFTERTHOUGHT_S = 300  # other words so soon after a newcomer's first post release them, even if they have been taken
+AFTERTHOUGHT_S = 300  # other words so soon after a newcomer's first post speak for them, so a single post waits as long
 LONGEST_PAUSE_S = 8.0
 CASES_A_HORIZON, MOST_CASES_OWED = 2, 3
 
@@ -188,23 +187,28 @@ class Newcomers:
         return sorted({each.end: each for each in own}.values(), key=lambda each: each.end)
 
     async def _take(self, intake: IntakeAtWork, head: Head) -> None:
-        """Its last range is the first that reaches the end of its time. It gives that up two horizons later."""
+        """Its last range is the first that reaches the end of its time. It gives that up two horizons later.
+
+        A range in which a single post waits holds up no later one.
+        """
         if not intake.is_open:
             return
         terms, done, timing = intake.terms, self._progress[intake.sequence].taken_from, self._calendar.page.timing
-        if (
-            is_restored := era_of(head) != terms.era
-        ) or head.done > terms.until + 2 * timing.horizon_s + timing.every_s:
+        is_late = head.done > terms.until + 2 * timing.horizon_s + timing.every_s + AFTERTHOUGHT_S
+        if (is_restored := era_of(head) != terms.era) or is_late:
             await self._end(intake, "restore" if is_restored else "time")
             return
+        is_waiting = False
         for pointer in self._newest_of_each_range(terms):
-            if pointer.version not in done:
-                with contextlib.suppress(NotRetained):
-                    if not await self._take_from(intake, pointer.version):
-                        return
+            try:
+                if pointer.version not in done and await self._take_from(intake, pointer.version):
+                    done.add(pointer.version)
+            except NotRetained:
                 done.add(pointer.version)
+            is_waiting |= pointer.version not in done
             if pointer.end >= terms.until:
-                await self._end(intake, "time")
+                if not is_waiting:
+                    await self._end(intake, "time")
                 return
 
     async def _groups_with_script(self, intake: IntakeAtWork, result: Result) -> list[Group]:
@@ -222,7 +226,7 @@ class Newcomers:
         return own + [each for each in others if not self._hiding.rule_for(each.id, version)]
 
     async def _take_from(self, intake: IntakeAtWork, version: int) -> bool:
-        """False if it must be done again after the next version, for a post in its last seconds."""
+        """False if it must be done again after the next version, for a single post that no later range has."""
         ended, settled = self._store.erasures_ended, self._progress[intake.sequence].settled
         if not (result := await self._keeping.result(version)) or result.failure or result.coverage.unread:
             return True
@@ -239,7 +243,7 @@ class Newcomers:
 
         names, first_posts = await self._store.read(unknown), dict[str, float]()
         rooms, timing = rooms_of(groups), self._calendar.page.timing
-        has_next = timing.horizon_s >= timing.every_s + COMMENT_S and result.end < intake.terms.until
+        next_start = result.end + timing.every_s - timing.horizon_s if result.end < intake.terms.until else math.inf
         read_to = max(result.end, (await self.searchable())[1]) if names else result.end
         until, is_waiting = min(result.end, intake.terms.until), False
         for first in range(0, len(names), PEOPLE_AT_ONCE):
@@ -248,13 +252,13 @@ class Newcomers:
                 if seen.objection_at is not None:
                     settled.add(_key(result, name))
                 elif times := [ts for ts in seen.posted_at if result.start <= ts < until]:
-                    if times[1:] or times[0] < read_to - COMMENT_S:
+                    if seen.posted_at[1:] or times[0] < read_to - AFTERTHOUGHT_S:
                         first_posts[name] = times[0]
-                    else:
+                    elif times[0] < next_start:
                         is_waiting = True
         if chosen := sorted(first_posts, key=lambda name: (first_posts[name], name)):
             await self.writes.add(intake.sequence, result, groups, chosen, read_to, ended)
-        return has_next or not is_waiting
+        return not is_waiting
 
     async def _behaviours(
         self, terms: IntakeTerms, people: Sequence[Called], end: int, rooms: Iterable[str]
