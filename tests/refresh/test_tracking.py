@@ -302,6 +302,15 @@ def test_renamed_members_are_the_same_when_their_aliases_expire():
     assert shift.publish(2, new) == [(id, Track("continuing", 900, 1, [], []))]
 
 
+@pytest.mark.parametrize("order", ["abcde", "edcba", "abdec"])
+def test_so_are_those_who_went_through_many_names(order):
+    shift, old = Shift(), formerly(people(0, 10), 500)
+    ids = {one: [f"{letter.upper()}{at}" for letter in order] for at, one in enumerate(old)}
+    names = {one: sorted(map(str.lower, own)) for one, own in ids.items()}
+    [(id, _)] = shift.publish(1, old, other_names=names, sent_as=ids)
+    assert shift.publish(2, [own[-1].lower() for own in ids.values()]) == [(id, Track("continuing", 900, 1, [], []))]
+
+
 def test_a_group_of_later_holders_is_not_found_again_among_the_earlier_ones():
     shift, names = Shift(), people(0, 10)
     [(id, _)] = shift.publish(3, names, held_since=dict.fromkeys(names, 1000))

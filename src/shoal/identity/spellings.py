@@ -20,7 +20,7 @@ class Spellings:
 
     def __init__(self) -> None:
         self._shown_at = defaultdict[str, dict[str, float]](dict)
-        self.sent_as = defaultdict[str, set[str]](set)
+        self.sent_as = defaultdict[str, dict[str, float]](dict)  # each with the time of its last message
 
     def add(self, table: Table) -> None:
         latest = dict[tuple[str, str, str], float]()  # most people show the same in every message
@@ -29,7 +29,8 @@ class Spellings:
                 latest[key] = each.ts
         for (person, name, shown), ts in latest.items():
             nick, spelling = nick_and_spelling(shown)
-            self.sent_as[person].add(spelling or name)
+            ids, id = self.sent_as[person], spelling or name
+            ids[id] = max(ts, ids.get(id, ts))
             if nick:
                 own = self._shown_at[person]
                 own[nick] = max(ts, own.get(nick, ts))
@@ -40,7 +41,12 @@ class Spellings:
         """Last, the ids of those of these people who only joined or left."""
         silent = stable_hashes(people - self.sent_as.keys())
         for each in presences.decoded(np.flatnonzero(is_in(presences.name, silent))):
-            self.sent_as[each.user].add(each.sent_as)
+            self.sent_as[each.user][each.sent_as] = 0.0
+
+    def ids(self) -> dict[str, list[str]]:
+        """In the order of their last messages, for those who have any beside their name."""
+        others = ((person, own) for person, own in self.sent_as.items() if own.keys() != {person})
+        return {person: sorted(sorted(own), key=own.__getitem__) for person, own in others}
 
     def nicks(self) -> dict[str, list[str]]:
         """Sorted, for those who showed any."""

@@ -334,7 +334,7 @@ class Result(msgspec.Struct, kw_only=True):
         A result without `sent_as` has only folded names, and does not say whether the first of them spoke as well.
         """
         if self.sent_as is not UNSET:
-            return self.sent_as.get(member, [member])
+            return sorted(self.sent_as.get(member, [member]))
         return sorted(likely_ids(member, self.spoken_names(member)))
 
     @property

@@ -335,7 +335,7 @@ def _with_names(result: Result, spellings: Spellings) -> Result:
         other_names={name: others for name in spoken if (others := sorted(spoken[name] | shown[name]))},
         nicks=nicks,
         names_among_nicks={name: both for name in spoken if (both := sorted(spoken[name] & shown[name]))} or UNSET,
-        sent_as={name: sorted(ids) for name, ids in spellings.sent_as.items() if ids != {name}},
+        sent_as=spellings.ids(),
     )
 
 

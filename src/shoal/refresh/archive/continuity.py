@@ -27,7 +27,11 @@ NO_NOTE = NameNote()
 
 def notes_on(result: Result) -> dict[str, NameNote]:
     def spoken_under(member: str) -> tuple[str, ...]:
-        return tuple(result.spoken_names(member)[:MOST_NAMES_NOTED])
+        """The last that they used, since they may still have those."""
+        if len(names := result.spoken_names(member)) > MOST_NAMES_NOTED and result.sent_as:
+            turn = {result.name_key(id): at for at, id in enumerate(result.sent_as.get(member, ()))}
+            names = sorted(names, key=lambda name: -turn.get(name, -1))
+        return tuple(sorted(names[:MOST_NAMES_NOTED]))
 
     members = {*result.held_since, *result.other_names}
     notes = {name: NameNote(result.held_since.get(name, 0.0), spoken_under(name)) for name in members}

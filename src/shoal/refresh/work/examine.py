@@ -193,8 +193,7 @@ def concluded(
 
 def names_of(members: set[str], people: Counted, spellings: Spellings) -> list[MemberNames]:
     """Of those of this seat's members who have any beside their own."""
-    nicks = spellings.nicks()
-    ids = {person: sorted(some) for person, some in spellings.sent_as.items() if some != {person}}
+    nicks, ids = spellings.nicks(), spellings.ids()
     return [
         MemberNames(
             person,
