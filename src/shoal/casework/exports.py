@@ -1,8 +1,9 @@
-"""A report as CSV or GraphML. Both spell out control characters, so only JSON has users' text exactly."""
+"""A report as CSV or GraphML. Both spell out control characters, so only ids can always be had back exactly."""
 
 import csv
 import io
-from collections.abc import Iterable, Iterator, Mapping
+import json
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from xml.etree import ElementTree
 
@@ -53,8 +54,14 @@ def _cells(facts: Facts) -> dict[str, str | int | float]:
 
 
 def _inert(text: str) -> str:
-    """A spreadsheet takes whatever follows an apostrophe as text."""
-    return "'" * fold(text).lstrip().startswith(_FORMULA_STARTS) + harmless(text)
+    """A spreadsheet takes whatever follows an apostrophe as text. A leading one is doubled, so one can be cut off."""
+    return "'" * (text.startswith("'") or fold(text).lstrip().startswith(_FORMULA_STARTS)) + harmless(text)
+
+
+def ids_cell(ids: Sequence[str]) -> str:
+    """One id as it is. Several, or one that would be spelt out or be taken for several, are a JSON list."""
+    is_plain = harmless(text := "".join(ids)) == text and not (ids[1:] or text.startswith('["'))
+    return text if is_plain else json.dumps(ids, separators=(",", ":"))
 
 
 def as_graphml(report: Report) -> bytes:
@@ -98,7 +105,7 @@ def _standings(report: Report, group: Group) -> dict[str, Facts]:
 
     def standing(member: str, ruled: str) -> Facts:
         facts = {fact: whole[fact] if ruled == "yes" else "" for fact in ("verdict", "reason")}
-        return {"ruled": ruled, **facts, "ids": " ".join(ids.get(member) or report.ids_of(member))}
+        return {"ruled": ruled, **facts, "ids": ids_cell(ids.get(member) or report.ids_of(member))}
 
     return {member: standing(member, ruled) for member, ruled in cover.by_member.items()}
 

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import asdict
 
-from shoal.casework.exports import Facts, as_table
+from shoal.casework.exports import Facts, as_table, ids_cell
 from shoal.casework.made.answers import is_made
 from shoal.casework.queue.answers import DayReport
 from shoal.casework.queue.days import day_of, day_reports, whole_days
@@ -78,8 +78,7 @@ async def _as_csv(parts: AsyncIterator[list[DecisionRow]]) -> AsyncIterator[byte
 
 
 def _cells(row: DecisionRow) -> Facts:
-    """An id may have a space in it, so several are given as JSON."""
-    ids = msgspec.json.encode(row.ids).decode() if row.ids[1:] else "".join(row.ids)
+    ids = ids_cell(row.ids)
     return _present(asdict(row) | {"at": moment(row.at), "ids": ids, "other_groups": " ".join(row.other_groups)})
 
 

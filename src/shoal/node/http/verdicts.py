@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from shoal.casework.decisions import DraftVerdict, NewVerdict
-from shoal.casework.exports import Facts, as_table
+from shoal.casework.exports import Facts, as_table, ids_cell
 from shoal.casework.report import shows_messages
 from shoal.casework.verdicts.answers import GROUP_ID, BanList, GroupId, PersonAsked, PersonDecision
 from shoal.casework.verdicts.deciding import ChangeAsked, Found
@@ -197,7 +197,13 @@ async def end_intake(request: web.Request) -> web.Response:
 def _bans_as_csv(bans: BanList) -> bytes:
     """A row for each id, since an id may have a space in it."""
     rows: Iterator[Facts] = (
-        {"id": id, "name": it.name, "person": it.person, "groups": " ".join(it.groups), "position": bans.position}
+        {
+            "id": ids_cell([id]),
+            "name": it.name,
+            "person": it.person,
+            "groups": " ".join(it.groups),
+            "position": bans.position,
+        }
         for it in bans.people
         for id in it.ids
     )
