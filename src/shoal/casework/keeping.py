@@ -296,19 +296,19 @@ class Keeping:
         origin = Origin(basis.version, basis.start, basis.end, basis.rooms, False, Filter())
         case = await self._case_of(result, group.id, origin)
         if await self._verdicts.is_imported():  # first, since nothing is done again once the case is there
-            await self._verdicts.write(partial(with_speaking_times, case, await self._times_in(case)), ended)
+            times = await asyncio.to_thread(speaking_times, case)
+            await self.note_speaking(case.report, case.report.groups[0], times, ended)
         ids = (await self._archive.restored.read()).ids_of(group.id)
         await self._store.add(case, ended, ids, basis)
         await or_none(make_way(self._store, group.id, _versions_in(case.verdicts)))
 
-    async def _times_in(self, case: CaseFile) -> dict[str, float]:
-        """For each member, one at which they held their name. The case does not wait for aliases that are away."""
-        times, report = await asyncio.to_thread(speaking_times, case), case.report
-        freed = (name for name in report.groups[0].members if name in report.held_since and not held_until(name))
-        if asked := {name: times.get(name, report.end - SHOWN_S) for name in freed}:
+    async def note_speaking(self, result: Result, group: Group, times: dict[str, float], ended: int) -> None:
+        """Gives the members a time at which they held their names. It does not wait for aliases that are away."""
+        freed = (name for name in group.members if name in result.held_since and not held_until(name))
+        if asked := {name: times.get(name, result.end - SHOWN_S) for name in freed}:
             with contextlib.suppress(TooLarge, NotRetained, RetryLater):
-                return in_first_tenures(times, await self._names.retaken(asked))
-        return times
+                times = in_first_tenures(times, await self._names.retaken(asked))
+        await self._verdicts.write(partial(with_speaking_times, result, group, times), ended)
 
     async def keep_instead(self, id: str, version: int, earlier: Mapping[int, Set[str]]) -> None:
         """Keeps the group's case in a version. Those of some earlier ones were kept for these people, and may go."""

@@ -18,6 +18,7 @@ from shoal.casework.made.answers import DraftPerson, GroupDraft, GroupSource, Ma
 from shoal.casework.members_messages import in_pieces
 from shoal.casework.order_book import new_id
 from shoal.casework.service import Casework
+from shoal.casework.verdicts.intakes import with_only
 from shoal.detector.findings import Group
 from shoal.identity.holders import Identity, NameHolders
 from shoal.identity.names import founding_name, held_until
@@ -137,6 +138,8 @@ class GroupMaker:
         )
         if unchosen := set(group.members) - hidden - set(new.members):  # first, since a repeat ends at a saved group
             await self._casework.newcomers.writes.leave_out(id, result, unchosen, by, ended)
+            times = {name: it.ts for name in unchosen if (it := found.samples.get(name)) and it.name == name}
+            await self._casework.keeping.note_speaking(result, with_only(result, unchosen, [group]), times, ended)
         group = replace(group, id=id, members=sorted(set(new.members)))
         saved = await self._casework.made.add(replace(result, groups=[group], made=made), ended)
         return await self._announced(saved, new)

@@ -282,6 +282,16 @@ def test_a_made_groups_verdict_takes_in_nobody_whom_its_maker_left_out(cluster):
         desk.person_evidence("warden")
 
 
+def test_nor_somebody_whose_rename_came_after_they_were_left_out(cluster):
+    desk, posts = Desk(cluster.directory), turns(0, [*CREW, "warden"], SCAM)
+    desk.quarter(0, posts)
+    id = desk.make_group(desk.preview_group(search=SCAM.split()[0]), "reported", excepting=["warden"]).id
+    desk.verdict(id, "coordinated", "a scam", newcomers=50, minutes=60)
+    desk.quarter(1, renamed("warden", start_of(1) - 10), turns(1, [*CREW, *MORE, "newwarden"], SCAM))
+    until_banned(desk, MORE)
+    assert len(members(desk)) == len([*CREW, *MORE]) + 1 and banned(desk) == {*CREW, *MORE}
+
+
 def test_nobody_is_taken_while_a_window_that_may_show_a_regular_cannot_be_read(cluster, tmp_path):
     desk, posts = Desk(cluster.directory), turns(4, [*CREW, *MORE, "regular"], SCAM)
     room = next(each["room"] for each in posts if each["user"] == "regular")

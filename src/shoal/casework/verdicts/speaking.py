@@ -15,6 +15,8 @@ from shoal.casework.member_list import Lineup
 from shoal.casework.verdicts.log import Appending
 from shoal.casework.verdicts.people import TableDraft
 from shoal.casework.verdicts.store import Writing
+from shoal.detector.findings import Group
+from shoal.refresh.result import Result
 from shoal.windows.erasures import Stretch
 
 
@@ -38,10 +40,10 @@ def in_first_tenures(times: Mapping[str, float], retaken: Mapping[str, Stretch])
     return {**times, **{name: max(until - 0.001, (since + until) / 2) for name, (since, until) in retaken.items()}}
 
 
-def with_speaking_times(case: CaseFile, times: Mapping[str, float], writing: Writing) -> Appending[None]:
+def with_speaking_times(result: Result, group: Group, times: Mapping[str, float], writing: Writing) -> Appending[None]:
     """Somebody keeps the time that they have for as long as they keep their name."""
     draft = TableDraft(writing.book.people)
-    lineup = Lineup.in_result(case.report, case.report.groups[0])
+    lineup = Lineup.in_result(result, group)
     for name, numbers in sorted(writing.book.identify(lineup).items()):
         if name in times and not writing.erased.is_member(name, lineup.end):
             for person in map(draft.__getitem__, numbers):
