@@ -23,6 +23,17 @@ Archive.result = unless_away
 """
 
 
+JUDGING_IS_SLOW = """
+import time
+from shoal.casework.rules import conduct, hiding
+judged_by, hiding.PEOPLE_AT_ONCE = conduct.Conduct.judged_by, 25
+def slowly(self, rules):
+    time.sleep(hiding.VERSION_PATIENCE_S / 5)
+    return judged_by(self, rules)
+conduct.Conduct.judged_by, hiding.VERSION_PATIENCE_S = slowly, 20.0
+"""
+
+
 def is_hidden(desk, period, *more):
     return desk.quarter(period, turns(period, BOTS, RAFFLE), *more)[BOTS[0]] in (desk.result().by_rule or ())
 
@@ -62,6 +73,20 @@ def test_the_queue_lists_an_escape_and_a_late_crowd_as_news_and_the_row_keeps_th
         (row,) = wait_for(lambda: desk.rows(since=start_of(3) + 1), "the reissue").values()
         assert (row.members, row.changes, row.last_seen) == (sorted(late), ["new"], start_of(3))
         assert not desk.rows(since=start_of(4))
+
+
+def test_crowds_are_hidden_however_long_they_take_together_and_each_by_its_own_posts(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(JUDGING_IS_SLOW)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    crowds = {line_of(name): crew_of(name, 12) for name in ("ant", "bee", "cat", "dog", "eel", "fox")}
+    with rig(1, clock=float(START)) as cluster:
+        desk, (first, its), posts = Desk(cluster.directory), next(iter(crowds.items())), []
+        for at, (line, crowd) in enumerate(crowds.items()):
+            desk.add_rule("ours", scripts=line, rooms=ROOMS)
+            posts += turns(0, crowd, line, 14 * at)
+        ids = desk.quarter(0, posts, turns(0, its[:3], f"{first} {PHISH}", 9)[:3])
+        hidden = wait_for(lambda: desk.result().by_rule, "the judgment")
+        assert set(hidden) == {ids[crowd[0]] for crowd in crowds.values()} - {ids[its[0]]} and len(hidden) == 5
 
 
 def test_a_rule_that_ran_out_hides_again_once_it_is_renewed():

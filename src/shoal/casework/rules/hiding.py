@@ -7,12 +7,14 @@ records, and those alone say what the queue hides and who has escaped before. So
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.casework.evidence_answer import Said
 from shoal.casework.inquiry import Inquiry
 from shoal.casework.order_book import OrderBook, keeps_orders
 from shoal.casework.rules.conduct import Conduct
@@ -29,6 +31,7 @@ from shoal.refresh.groups.standing import NO_STANDING, RuleStanding, merged
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import FIRST_LONG, Result, is_long
 from shoal.refresh.service import Results
+from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import Once, first_done, keep_trying, together
 from shoal.windows.calendar import Calendar
@@ -38,6 +41,7 @@ JUDGED = {0: "hid", FIRST_LONG: "hid-long"}  # the key of the last version judge
 MOST_HIDDEN = 10_000  # in one version, which is 400 kB of the ledger
 MOST_ADDED_BYTES = 100_000  # of links in one version
 VERSIONS_A_SCAN = 1000
+PEOPLE_AT_ONCE = 2000  # of small groups, whose messages are read together
 PAUSES_S = 0, 0.5, 2.0  # before each try at a group's messages, since a node may be stopping just then
 RECORDS_PAUSES_S = *PAUSES_S, 8.0  # longer, since a new crowd that is judged without the records stays in view
 VERSION_PATIENCE_S, READER_PATIENCE_S = 60.0, 3.0
@@ -54,8 +58,8 @@ def _series(version: int) -> int:
     return FIRST_LONG if is_long(version) else 0
 
 
-async def conduct_of(inquiry: Inquiry, result: Result, group: Group) -> Conduct:
-    messages = await inquiry.posts(result, group)
+async def conduct_of(inquiry: Inquiry, result: Result, group: Group, posts: Sequence[Said] = ()) -> Conduct:
+    messages = posts or await inquiry.posts(result, group)
     return await asyncio.to_thread(Conduct, group, messages, is_long=bool(result.long))
 
 
@@ -215,9 +219,14 @@ class RuleHiding:
         open_to = {id: some for id, some in open_to.items() if are_whole or id in records}
         hidden, added, blameless = dict[str, HiddenRow](), dict[str, list[str]](), set(open_to)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(VERSION_PATIENCE_S):
-                for group, some in sorted(fitting, key=lambda each: each[0].id not in open_to)[:MOST_HIDDEN]:
-                    if (conduct := await self._conduct(result, group)) is None:
+            async with asyncio.timeout(VERSION_PATIENCE_S) as patience:
+                first = sorted(fitting, key=lambda each: each[0].id not in open_to)[:MOST_HIDDEN]
+                now, posts = asyncio.get_running_loop().time, dict[str, list[Said]]()
+                for at, (group, some) in enumerate(first):
+                    began = now()
+                    if group.id not in posts:
+                        posts = await self._posts_of_next(result, (each for each, _ in first[at:]))
+                    if (conduct := await self._conduct(result, group, posts[group.id])) is None:
                         continue
                     kept_to, added[group.id] = await asyncio.to_thread(conduct.judged_by, some)
                     if not (kept_to := [each for each in kept_to if each.id in open_to.get(group.id, ())]):
@@ -225,6 +234,8 @@ class RuleHiding:
                     rule = next((each for each in kept_to if result.end <= each.until), None)
                     if rule and not (await self._verdicts.verdicts_on(group.id)).standing:
                         hidden[group.id] = HiddenRow(rule.id, len(group.members))
+                    if not patience.expired():  # only groups that cannot be read use it up
+                        patience.reschedule((patience.when() or began) + now() - began)
         by_id, shown = {each.id: each for each in rules}, sorted(records.keys() - blameless)
         escaped = [id for id in shown if _was_hidden(records[id], version, by_id, bool(added.get(id)))]
         if not is_long(version):
@@ -286,12 +297,26 @@ class RuleHiding:
                     open_to.setdefault(group.id, set()).add(rule.id)
         return fitting, open_to
 
-    async def _conduct(self, result: Result, group: Group) -> Conduct | None:
-        """None if the group's messages cannot be read."""
+    async def _posts_of_next(self, result: Result, groups: Iterable[Group]) -> dict[str, list[Said]]:
+        """For the first of these and as many more as one reading can take. A group with none must be read alone."""
+        batch, people, by_person = list[Group](), set[str](), defaultdict[str, list[Said]](list)
+        for group in groups:
+            if batch and len(people) + len(group.members) > PEOPLE_AT_ONCE:
+                break
+            batch.append(group)
+            people.update(group.members)
+        if batch[1:]:
+            with contextlib.suppress(NotRetained, RetryLater, TooLarge):
+                for each in await self._inquiry.posts(result, replace(batch[0], members=sorted(people))):
+                    by_person[each.user].append(each)
+        return {group.id: [each for name in group.members for each in by_person[name]] for group in batch}
+
+    async def _conduct(self, result: Result, group: Group, posts: list[Said]) -> Conduct | None:
+        """None if the group's messages cannot be read. They are read unless its `posts` are known."""
         for pause_s in PAUSES_S:
             await asyncio.sleep(pause_s)
             try:
-                conduct = await conduct_of(self._inquiry, result, group)
+                conduct = await conduct_of(self._inquiry, result, group, posts)
             except NotRetained:
                 break
             except RetryLater:
