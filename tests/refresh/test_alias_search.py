@@ -1,10 +1,12 @@
 """A long chain of renames is followed in a few rounds, and without anybody else's aliases."""
 
+import random
 from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
 
+from shoal.identity.holders import NameHolders
 from shoal.identity.name_table import NameTable
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias
@@ -58,3 +60,26 @@ async def test_a_chain_that_no_node_has_memory_for_is_refused(monkeypatch):
     monkeypatch.setattr(alias_search, "MOST_ALIASES", 100)
     with pytest.raises(TooLarge, match="over 100 aliases"):
         await searching()[0].including({NICKS[-1]})
+
+
+async def test_a_name_is_traced_through_recycled_guest_names_without_their_other_holders(monkeypatch):
+    rng, saved, life = random.Random(0), [], Lifetime(86_400)
+    for start in range(1000, 5000, 1000):
+        for person, guest in enumerate(rng.sample(range(300), 200)):
+            names = f"person{person}", f"guest{guest}", f"away{person}", f"person{person}"
+            for step, (old, new) in enumerate(pairwise(names)):
+                ts = start + 100 * step + rng.random()
+                saved += [Alias(new, ts, old), Alias(old, ts, old)]
+
+    async def read(names, _):
+        return [each for each in saved if each.user in names]
+
+    async def look_ahead(*_):
+        return set(), False
+
+    monkeypatch.setattr(alias_search, "MOST_ALIASES", len(saved) // 10)
+    with pytest.raises(TooLarge):
+        await AliasSearch(read, look_ahead, life, ()).including({"person7"})
+    traced = await AliasSearch(read, look_ahead, life, ()).tracing({"person7"})
+    ours, whole = (NameHolders(list(each), life, 5000).links("person7") for each in (traced, saved))
+    assert ours == whole and {who.name for _, who in ours} == {"person7"}

@@ -1,6 +1,8 @@
 """Who is behind a name, by the saved aliases and nicks. A result knows only the names used in its own range."""
 
 import asyncio
+import contextlib
+import logging
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
@@ -22,9 +24,12 @@ from shoal.records.record import stable_hash, stable_hashes
 from shoal.refresh.archive.continuity import MOST_NAMES_NOTED, NameNote
 from shoal.refresh.archive.versions import Archive
 from shoal.refresh.work.scope import Scope
+from shoal.refresh.work.tables import TooLarge
 from shoal.windows.calendar import Calendar, Page
 from shoal.windows.erasures import Stretch
 from shoal.windows.seal.open_windows import OpenSlots
+
+log = logging.getLogger(__name__)
 
 
 class Person(NamedTuple):
@@ -162,12 +167,12 @@ class Names:
 
     async def tenures(self, names: Set[str], now: float) -> dict[str, Stretch]:
         """By the retained aliases, for each folded name's present holder, or for the former one that it names."""
-        holders = await self._holders(set(map(founding_name, names)))
+        holders = await self._holders_of_just(set(map(founding_name, names)))
         return await asyncio.to_thread(lambda: {name: _tenure(name, now, holders) for name in names})
 
     async def retaken(self, times: Mapping[str, float]) -> dict[str, Stretch]:
         """The first tenure of each name's holder at its time, if they had left the name and taken it back by then."""
-        holders = await self._holders(times.keys())
+        holders = await self._holders_of_just(times.keys())
         tenures = await asyncio.to_thread(lambda: {name: _tenure(name, ts, holders) for name, ts in times.items()})
         return {name: (since, until) for name, (since, until) in tenures.items() if until < times[name]}
 
@@ -230,9 +235,21 @@ class Names:
         return await asyncio.to_thread(lambda: Lineup.noted({name: noted(name) for name in notes}, end, retaken))
 
     async def changes_of_hands(self, names: set[str]) -> dict[str, list[float]]:
-        """The retained ones, for each of the names."""
-        holders = await self._holders(names)
+        """The retained ones, for each of the names. One with more aliases than memory holds up no other."""
+        try:
+            holders = await self._holders_of_just(names)
+        except TooLarge as error:
+            if len(each := sorted(names)) > 1:
+                return await self.changes_of_hands({*each[::2]}) | await self.changes_of_hands({*each[1::2]})
+            log.warning("It cannot be noted when a name was freed: %s.", error)
+            return {}
         return await asyncio.to_thread(lambda: {name: _changes_of_hands(name, holders) for name in names})
+
+    async def _holders_of_just(self, names: Set[str]) -> NameHolders:
+        """Recycled names lead to everybody's aliases, and then only those in force at the time are followed."""
+        with contextlib.suppress(TooLarge):
+            return await self._holders(names)
+        return await (await self._survey()).tracing(names)
 
     async def _survey(self, both_ways: bool = False) -> Survey:
         await self._calendar.refresh()

@@ -50,10 +50,16 @@ class Survey:
 
     async def including(self, names: Set[str], with_messages: bool = True) -> WhoSpoke:
         """And the aliases of every name that theirs lead to."""
-        aliases = await self._search.including(names)
+        return await self._with(await self._search.including(names), names if with_messages else set())
+
+    async def tracing(self, names: Set[str]) -> WhoSpoke:
+        """For a new survey. The answer is good only for who had these very names."""
+        return await self._with(await self._search.tracing(names), set())
+
+    async def _with(self, aliases: set[Alias], speakers: Set[str]) -> WhoSpoke:
         aliases.update(each for each in self.expired if each.ts < self.aliases_since)
         weight = self._weight
-        await self._hear(contested(aliases).union(names if with_messages else ()) - self._heard)
+        await self._hear(contested(aliases).union(speakers) - self._heard)
         if self._speakers is None or aliases != self.aliases or self._weight > weight:
             self.aliases, self._speakers = aliases, None
             is_heavy = self._weight > MOST_MEMORY

@@ -1,10 +1,12 @@
 """Gathers the saved aliases that say who is behind some names, from the name tables of the crews that keep them."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Set
 from typing import Literal
 
 from shoal.identity.clocks import Clocks, KnownClocks
+from shoal.identity.names import SAME_EVENT_S
 from shoal.identity.unnamed import possible_errors
 from shoal.records.lifetime import Lifetime
 from shoal.records.record import Alias
@@ -69,6 +71,25 @@ class AliasSearch:
             further = further.union(each.user for name in backwards for each in self._to.get(name, ())) - self.names
         sides = (self._of, self._to) if self._both_ways else (self._of,)
         return {alias for side in sides for name in self.names for alias in side.get(name, ())}
+
+    async def tracing(self, names: Set[str]) -> set[Alias]:
+        """Enough to say who had just these names, where `including` would reach every holder of a recycled one.
+
+        From another name it follows only the aliases that may have been in force then, by their own stamps.
+        """
+        self._rounds_left = sys.maxsize  # looking ahead knows no times
+        await self._ask(names, "own")
+        followed, further = set[Alias](), {each for name in names for each in self._of[name]}
+        while further := {each for each in further - followed if each.user != each.same_as}:
+            followed |= further
+            await self._ask({each.same_as for each in further}, "own")
+            further = {earlier for each in further for earlier in self._givings_around(each.same_as, each.ts)}
+        return {each for name in self._asked["own"] for each in self._of[name]}
+
+    def _givings_around(self, name: str, ts: float) -> list[Alias]:
+        givings = [each for each in self._of[name] if each.same_as != name and each.ts <= ts + SAME_EVENT_S]
+        last = max((each.ts for each in givings if each.ts < ts - SAME_EVENT_S), default=0.0)
+        return [each for each in givings if each.ts >= last - SAME_EVENT_S]
 
     def _goes_by_halves(self, name: str) -> bool:
         """Whether only the renames from the name can tell if one of its freeings repeats another."""
