@@ -20,6 +20,8 @@ LEAST_MARGIN = 12
 """In acts, beyond one for each member. A few members with loose times can fall into two crews by chance."""
 IN_BIN, IN_TURN = 0.4, 0.65
 """The turnout that makes a span a crew's own. A loose group breaks into many turns, so chance has more tries there."""
+IN_COMMON_WAVE = 0.6
+"""People with one link or text are one crew if more than this share joins each wave. Their order may be chance."""
 ROUNDING = 1e-9
 """Strengths that differ by a smaller share are equal."""
 STRAY = 0.02
@@ -85,6 +87,8 @@ def _parts_by_time(profile: Profile) -> list[Profile]:
     """Two parts or none. A small part's bins count, though they hold less than their share of the whole."""
     tally = profile.tally
     used = profile.busy | (tally.by_bin >= max(FEWEST_APART, SMALLEST_PART * profile.size))
+    if (profile.has_one_link or tally.text) and _all_join_each_wave(profile, used):
+        return []
     used_ticks = np.repeat(used, TICKS_PER_BIN)
     ticks = bits(tally.traits[:, 1:], len(used_ticks)) & used_ticks
     bins = _Spans(ticks, np.arange(0, len(used_ticks), TICKS_PER_BIN), ticks.view(f"u{TICKS_PER_BIN}") > 0)
@@ -100,6 +104,14 @@ def _parts_by_time(profile: Profile) -> list[Profile]:
         replace(profile, tally=replace(tally, acts_by_bin=tally.acts_by_bin * own, leaning=leaning))
         for own, leaning in parts
     ]
+
+
+def _all_join_each_wave(profile: Profile, used: Array) -> bool:
+    """A wave is a run of bins with acts, of which one is `used`."""
+    starts = runs(profile.tally.by_bin > STRAY * profile.size)[0]
+    ticks = bits(profile.tally.traits[:, 1:], len(used) * TICKS_PER_BIN)
+    turnouts = _Spans.of(ticks, starts * TICKS_PER_BIN).acted.mean(0)[np.logical_or.reduceat(used, starts)]
+    return bool(len(turnouts) > 1 and turnouts.min() > IN_COMMON_WAVE)
 
 
 def _crews_by_turns(ticks: Array) -> tuple[_Crew, ...]:
