@@ -29,4 +29,5 @@ People who are ruled on for the first time are written to the log twice, once wi
 
 - Between a verdict and its case, and for good if the messages had expired, a label still goes by the range's end. So do the verdicts of earlier releases.
 - Those whom a group's maker left out [get such a time too](bugs/a-late-rename-undid-a-makers-choice.md).
-- The allowlist, watches, erasures and group ids do not use these times.
+- So do [the allowlist's names](bugs/a-late-rename-moved-an-allowlist-entry.md), if they are members in the newest result.
+- Watches, erasures and group ids do not use these times.

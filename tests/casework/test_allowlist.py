@@ -65,6 +65,18 @@ def three_holders(cluster):
         publish(cluster, start, rename(start, BOT, name) + acting(start))
 
 
+def test_a_rename_that_arrives_after_the_listing_does_not_give_the_entry_to_the_next_holder():
+    with rig(1, clock=START) as cluster:
+        publish(cluster, START, acting(START))
+        mate = next(name for name in read(cluster, "/v1/report")["groups"][0]["members"] if name != BOT)
+        cluster.call("PATCH", "/v1/allowlist", {"add": [BOT, mate], "reason": "ours"})
+        assert BOT in publish(cluster, END, rename(END - 1, BOT, "renamed") + acting(END))["groups"][0]["members"]
+        newest = read(cluster, "/v1/report", **{"from": END, "to": END + 900})
+        assert [each["members"] for each in newest["hidden"]] == [[mate]]
+        left = cluster.call("PATCH", "/v1/allowlist", {"remove": [mate]}).json()["entries"]
+        assert [list(each["spoke_at"]) for each in left] == [[BOT]]
+
+
 def test_a_names_earlier_holders_are_shown_unless_they_are_listed_themselves():
     with rig(1, clock=START) as cluster:
         three_holders(cluster)

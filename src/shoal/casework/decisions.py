@@ -196,6 +196,7 @@ class Allowance(msgspec.Struct, omit_defaults=True):
 
     They `were_nicks` if somebody had shown each as a nick by then. Names that have been freed were theirs from
     `held_since`, or 0, and the cluster keeps the alias that says so until `remembered_until`.
+    A name in `spoke_at` means whoever had it at that earlier time, whatever renames arrive later.
     """
 
     users: list[str]
@@ -207,18 +208,25 @@ class Allowance(msgspec.Struct, omit_defaults=True):
     were_nicks: bool = False
     held_since: float | None = None
     remembered_until: float | None = None
+    spoke_at: dict[str, float] = {}
 
     @property
-    def meant_at(self) -> float:
+    def listed_at(self) -> float:
         """An old entry has only the wall clock, which is the chat's time in a live cluster."""
         return self.at if self.as_of is None else self.as_of
 
-    def means(self, since: float | None, end: float) -> bool:
+    def meant_at(self, user: str) -> float:
+        return self.spoke_at.get(user, self.listed_at)
+
+    def only(self, users: list[str]) -> "Allowance":
+        return replace(self, users=users, spoke_at={it: self.spoke_at[it] for it in users if it in self.spoke_at})
+
+    def means(self, user: str, since: float | None, end: float) -> bool:
         """Whether it is for the holder whom a range that ends then shows, with this `held_since`.
 
         A range knows no later freeing, so only its end tells of an earlier holder, unless they took the name back.
         """
-        if since is not None and since > self.meant_at:
+        if since is not None and since > self.meant_at(user):
             return False
         if self.held_since is None:
             return True
@@ -248,17 +256,15 @@ class Allowlist(msgspec.Struct):
     @property
     def accounts(self) -> dict[str, float]:
         """When each name was first listed, unless it was somebody's nick then."""
-        return {
-            user: entry.meant_at for entry in reversed(self.entries) if not entry.were_nicks for user in entry.users
-        }
+        return {user: each.listed_at for each in reversed(self.entries) if not each.were_nicks for user in each.users}
 
     def hiding(self, held_since: Mapping[str, float], end: float) -> list[Allowance]:
         """The entries as they apply to a range. They hide no other holder of a name, nor one who has freed it."""
 
         def applies(entry: Allowance, user: str) -> bool:
-            return entry.means(held_since.get(entry.shown_as(user, end)), end)
+            return entry.means(user, held_since.get(entry.shown_as(user, end)), end)
 
-        return [replace(each, users=[user for user in each.users if applies(each, user)]) for each in self.entries]
+        return [each.only([user for user in each.users if applies(each, user)]) for each in self.entries]
 
     def hidden_in(self, result: Result) -> set[str]:
         return self.hidden_among(result.held_since, result.end)
@@ -278,7 +284,7 @@ def author(decision: Ruling | Allowance) -> str:
 
 
 def _without(entries: Iterable[Allowance], names: set[str]) -> list[Allowance]:
-    return [replace(each, users=users) for each in entries if (users := [u for u in each.users if u not in names])]
+    return [each.only(users) for each in entries if (users := [u for u in each.users if u not in names])]
 
 
 def allowances_without(entries: list[Allowance], erased: "Erased") -> list[Allowance]:
@@ -314,6 +320,7 @@ class Decisions:
         nicks: Set[str] = frozenset(),
         meant: Mapping[str, Meant] = MappingProxyType({}),
         call: str | None = None,
+        spoke_at: Mapping[str, float] = MappingProxyType({}),
     ) -> Allowlist:
         """The names that were `passed_on` since they were listed are listed for their present holders too."""
         adding, removing = set(asked.add), set(asked.remove)
@@ -324,7 +331,8 @@ class Decisions:
             alike = defaultdict[tuple[bool, Meant], list[str]](list)
             for name in sorted(new):
                 alike[name in nicks, meant.get(name, Meant(as_of))].append(name)
-            apart = (replace(added, users=some, were_nicks=are, **who._asdict()) for (are, who), some in alike.items())
+            timed = replace(added, spoke_at=dict(spoke_at))
+            apart = (replace(timed.only(some), were_nicks=are, **who._asdict()) for (are, who), some in alike.items())
             entries = _without([*old.entries, *apart], removing)
             if len(msgspec.json.encode(entries)) > MOST_ALLOWLIST_BYTES:
                 raise BadDecision(f"the allowlist would be over {MOST_ALLOWLIST_BYTES >> 20} MiB; take some names off")
@@ -345,7 +353,7 @@ class Decisions:
 
         def change(_: str, value: bytes) -> bytes:
             old = msgspec.json.decode(value, type=Allowlist)
-            last_meant = {user: each.meant_at for each in old.entries for user in each.users}
+            last_meant = {user: each.meant_at(user) for each in old.entries for user in each.users}
             if not (gone := {name for name, ts in freed_at.items() if last_meant.get(name, ts) < ts}):
                 return value
             removal = Allowance(sorted(gone), LAPSED, "shoal", int(self._wall()))

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import math
-from collections import OrderedDict
-from collections.abc import Callable, Container, Hashable
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Container, Hashable, Mapping
 from functools import partial
 from pathlib import Path
+from statistics import median_low
 
 import msgspec
 from msgspec import UNSET
@@ -55,7 +56,8 @@ from shoal.casework.verdicts.people import NamedPerson
 from shoal.casework.verdicts.store import VerdictStore
 from shoal.casework.versions import Match, Matches
 from shoal.casework.watches.service import Watches
-from shoal.identity.names import former_holder, founding_name, held_until
+from shoal.detector.findings import Group
+from shoal.identity.names import SAME_EVENT_S, former_holder, founding_name, held_until
 from shoal.reading.scan import Scanner
 from shoal.reading.snapshots import Snapshots
 from shoal.records.readings import room_among
@@ -64,13 +66,15 @@ from shoal.refresh.archive.restored import SameGroups
 from shoal.refresh.queries import NotRetained
 from shoal.refresh.result import Result
 from shoal.refresh.service import Refresher
+from shoal.refresh.work.tables import TooLarge
 from shoal.runtime.duties import Duties
-from shoal.runtime.network import Handlers
+from shoal.runtime.network import Handlers, RetryLater
 from shoal.runtime.tasks import or_none, together
 from shoal.windows.erasures import Erased, due_step
 from shoal.windows.keeper import Keeper
 from shoal.windows.settings import Settings
 
+LISTING_PATIENCE_S = 5.0  # for the messages of those who are put on the allowlist
 MOST_QUERIES_KEPT = 4
 MOST_SEARCHED = 8
 
@@ -304,7 +308,7 @@ class Casework:
             evidence, messages = None, None
         hidden = {name for each in report.hidden or () for name in each.members}
         allowlisted = [
-            replace(entry, users=users)
+            entry.only(users)
             for entry in (await self.decisions.allowlist()).hiding(report.held_since, report.end)
             if (users := sorted(user for user in entry.users if entry.shown_as(user, report.end) in hidden))
         ]
@@ -335,10 +339,12 @@ class Casework:
             name
             for entry in old.entries
             for name in again.intersection(entry.users)
-            if entry.means(meant[name].held_since, math.nextafter(now, math.inf))
+            if entry.means(name, meant[name].held_since, math.nextafter(now, math.inf))
         }
         nicks = await self._nicks_among({*idle})
-        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant, call)
+        present = {name: who for name, who in meant.items() if name not in idle and who.as_of == now}
+        spoke_at = await self._speaking_times(present)
+        allowlist = await self.decisions.change_allowlist(asked, by, now, passed_on, nicks, meant, call, spoke_at)
         notes = dict.fromkeys(set(asked.remove) - old.users, "was not on the allowlist")
         notes |= idle | await self._on_earlier_holders(meant, allowlist, idle)
         return ChangedAllowlist(**asdict(allowlist), notes=dict(sorted(notes.items())))
@@ -359,6 +365,21 @@ class Casework:
             return Meant(now) if since == -math.inf else Meant(as_of, since, life.end_of(since) if since else None)
 
         return {name: meant(name) for name in names}
+
+    async def _speaking_times(self, meant: Mapping[str, Meant]) -> dict[str, float]:
+        """For those who are members in the newest result, a time at which the name's present holder posted there."""
+        if not meant or not (latest := await or_none(self._refresher.archive.latest())):
+            return {}
+        result, times = msgspec.json.decode(latest.result, type=Result), defaultdict[str, list[float]](list)
+        if members := sorted(result.members.intersection(meant)):
+            with contextlib.suppress(TimeoutError, NotRetained, TooLarge, RetryLater):
+                async with asyncio.timeout(LISTING_PATIENCE_S):
+                    posts = await self.inquiry.posts(result, Group(members=members, keywords=[], rooms=[], score=0))
+                for each in posts:
+                    since = max(meant[each.user].held_since or 0, result.held_since.get(each.user, 0))
+                    if each.name == each.user and each.ts > since + SAME_EVENT_S:
+                        times[each.user].append(each.ts)
+        return {name: median_low(own) for name, own in times.items()}
 
     async def _on_earlier_holders(
         self, meant: dict[str, Meant], allowlist: Allowlist, idle: dict[str, str]
