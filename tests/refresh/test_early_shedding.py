@@ -18,8 +18,8 @@ async def test_a_node_passes_over_its_own_lane_unless_it_sheds_work(is_shedding)
     keeper, passes = keeper_of("n1", zones=1, nodes=12), []
     keeper.calendar.urls = {member.name: member.url for member in keeper.calendar.roster.members}
     keeper.calendar.until, keeper.liveness.now = lambda _: asyncio.Future(), lambda: 899.0
-    network, archive = SimpleNamespace(sound=id), SimpleNamespace(head=Head())
-    given = keeper.calendar, network, keeper.liveness, archive, planner_of(keeper), SimpleNamespace(run_alone=run_alone)
+    worker = SimpleNamespace(run_alone=run_alone, mail=SimpleNamespace(sound=lambda *_: None))
+    given = keeper.calendar, keeper.liveness, SimpleNamespace(head=Head()), planner_of(keeper), worker
     duty = asyncio.create_task(EarlyPasses("n1", *given, lambda: is_shedding).run())
     for _ in range(20):  # nothing on the way to a pass waits for time
         await asyncio.sleep(0)

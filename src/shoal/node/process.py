@@ -25,6 +25,7 @@ from shoal.migrations.kinds import Starting
 from shoal.node import namesake, seed
 from shoal.node.assembly import Surroundings, application, assemble, duties_of, handlers_of
 from shoal.node.config import NodeConfig
+from shoal.node.courier.service import Couriers
 from shoal.node.disk_watch import DiskWatch
 from shoal.node.fronts.service import Fronts
 from shoal.node.http.connections import Connections
@@ -88,6 +89,7 @@ async def run(config: NodeConfig, me: Member, forker: Forker, peer_token: Callab
                 store,
                 audit,
                 forker,
+                connections,
                 fronts,
                 readiness,
                 peer_token,
@@ -112,6 +114,7 @@ async def _live(
     store: Store,
     audit: Audit,
     forker: Forker,
+    connections: Connections,
     fronts: Fronts,
     readiness: Readiness,
     peer_token: Callable[[], str],
@@ -163,6 +166,7 @@ async def _live(
     own_duties: Duties = {
         "watch its links": links.watch,
         "run its fronts": partial(fronts.run, parts),
+        "run its courier": Couriers(parts, config.tls, connections, peer_token, dialler.recovery).run,
         "mark the ledger": marked.keep_renewing,
         "time its disk": disk_watch.run,
         "stand still with its disk": partial(disk_watch.stand_still_when, keeper.view.until_given_up, store.stalled_s),

@@ -174,11 +174,12 @@ class Refresher(Results):
         def is_shedding() -> bool:
             return keeper.load.is_shedding
 
+        self.mail = worker.mail
         hosting = Hosting(name, network, worker.run, worker.mail.route, is_shedding)
         self.handlers |= hosting.handlers
         planner.slow_nodes, planner.quick_nodes = lambda: hosting.slow, lambda: hosting.quick
         attempts: Attempts = Attempts(name, calendar, network, keeper.liveness, planner, releases, self.churn, hosting)
-        self._early = EarlyPasses(name, calendar, network, keeper.liveness, self.archive, planner, worker, is_shedding)
+        self._early = EarlyPasses(name, calendar, keeper.liveness, self.archive, planner, worker, is_shedding)
 
     def duties(self) -> Duties:
         return super().duties() | {

@@ -28,13 +28,7 @@ class Call(msgspec.Struct, Generic[Reply], array_like=True, tag=True):
 Handlers = dict[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
 
 
-class Messenger(Protocol):
-    async def call(self, node: str, request: Call[Reply]) -> Reply:
-        """Raises RetryLater when the node refuses or falls silent. The request may still take effect later.
-
-        A node may call itself. Cancelling a call may cancel its handler.
-        """
-
+class Teller(Protocol):
     def tell(self, node: str, note: bytes, lost: asyncio.Future[str]) -> None:
         """Sends one way, perhaps twice, until `lost` is done. That gets the node's name if no route reaches it."""
 
@@ -43,6 +37,14 @@ class Messenger(Protocol):
 
     def sound(self, node: str) -> None:
         """Starts finding out whether the node is silent, so that a later call need not."""
+
+
+class Messenger(Teller, Protocol):
+    async def call(self, node: str, request: Call[Reply]) -> Reply:
+        """Raises RetryLater when the node refuses or falls silent. The request may still take effect later.
+
+        A node may call itself. Cancelling a call may cancel its handler.
+        """
 
     def is_down(self, node: str) -> bool:
         """A hint that saves time. No answer's correctness depends on it."""

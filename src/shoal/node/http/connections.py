@@ -56,13 +56,17 @@ class Tunnelled(HttpProtocol):
 
 
 class Connections:
-    """`divert` is offered each new connection with its address, and says whether it has taken it."""
+    """`divert` is offered each new connection with its address, and says whether it has taken it.
+
+    `greeted` may name some first bytes, and what takes the connections that begin with them.
+    """
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self._tls, self._open = tls, dict[web.RequestHandler, _Connection]()
         with_memory = memory_limit() // 2 // (TLS_BUFFERS_BYTES if tls else BUFFERS_BYTES)
         self._most = min(open_file_limit() // 2, with_memory, MOST_CONNECTIONS)
         self.divert: Callable[[socket.socket, str], bool] = lambda *_: False
+        self.greeted: tuple[bytes, Callable[[socket.socket], None]] | None = None
         self._draining = asyncio.Semaphore(DRAINS_AT_ONCE)
 
     @web.middleware
@@ -135,11 +139,29 @@ class Connections:
 
         async def connect() -> None:
             with contextlib.suppress(OSError):  # a reset, or a handshake that failed
+                if self.greeted and await self._is_taken_by_its_greeting(accepted):
+                    return
                 transport, _ = await loop.connect_accepted_socket(lambda: handler, accepted, ssl=tls)
                 if set_limits := getattr(transport, "set_read_buffer_limits", None):  # only TLS has this buffer
                     set_limits(READ_BUFFER_BYTES)
 
         self._open[handler] = _Connection(spawn(connect()), time.monotonic(), STALL_S)
+
+    async def _is_taken_by_its_greeting(self, accepted: socket.socket) -> bool:
+        loop, has_spoken = asyncio.get_running_loop(), asyncio.Event()
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(accepted)
+            loop.add_reader(accepted.fileno(), has_spoken.set)
+            try:
+                await has_spoken.wait()
+            finally:
+                loop.remove_reader(accepted.fileno())
+            greeting, take = self.greeted or (b"", None)
+            if take and accepted.recv(len(greeting), socket.MSG_PEEK | socket.MSG_DONTWAIT) == greeting:
+                take(accepted)
+                return True
+            on_failure.pop_all()
+        return False
 
     def _make_room(self) -> None:
         """Those that have never been used go first, and then those that have been idle longest."""

@@ -33,9 +33,9 @@ class Dispatcher:
         self._handlers = handlers
         self._decode = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers)).decode
 
-    def count(self, traffic: str, size: int) -> None:
+    def count(self, traffic: str, size: int, messages: int = 1) -> None:
         self.received[traffic] += size
-        self.messages_received[traffic] += 1
+        self.messages_received[traffic] += messages
 
     async def answer(self, call: Call[Any]) -> Any:
         """An error that nobody expected is a refusal, to this node's own callers as to those of others."""

@@ -17,7 +17,6 @@ from shoal.refresh.work.budget import NoMemory
 from shoal.refresh.work.plan import Job, Plan, links_to_open
 from shoal.refresh.work.region import Planner
 from shoal.refresh.work.worker import Worker
-from shoal.runtime.network import Messenger
 from shoal.runtime.processes.child import TaskFailed
 from shoal.runtime.tasks import PASSING, first_done
 from shoal.windows.calendar import Calendar, Page
@@ -38,14 +37,13 @@ class EarlyPasses:
         self,
         name: str,
         calendar: Calendar,
-        network: Messenger,
         liveness: Liveness,
         archive: Archive,
         planner: Planner,
         worker: Worker,
         is_shedding: Callable[[], bool],
     ) -> None:
-        self._name, self._calendar, self._network, self._liveness = name, calendar, network, liveness
+        self._name, self._calendar, self._liveness = name, calendar, liveness
         self._archive, self._planner, self._worker, self._is_shedding = archive, planner, worker, is_shedding
         self._numbers = itertools.count()
 
@@ -81,7 +79,7 @@ class EarlyPasses:
             plan, layout = self._expected(end), self._calendar.placement()
             peers = links_to_open(plan, layout, self._name) if plan else ()
             for host in filter(peers.__contains__, layout.ring_from(self._name)):
-                self._network.sound(host)
+                self._worker.mail.sound(host, "refresh")
                 await asyncio.sleep(pause_s)
 
     def _expected(self, end: int) -> Plan | None:

@@ -3,6 +3,8 @@
 A refresh sends hundreds of payloads from every node, so each goes one way with no reply. A process gives its node all
 the small payloads of a step at once, and is woken once for all that it awaits. The processes of one seat write
 straight to each other. What to send to which replica is decided in collectives/replicas.py.
+
+Where the node has a courier, a refresh's mailboxes are in that process, so that no payload waits for the node's loop.
 """
 
 import asyncio
@@ -12,16 +14,16 @@ import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Protocol
 
 import msgspec
 
 from shoal.collectives.replicas import Letter, Mailbox, Replica
 from shoal.collectives.team import Post
 from shoal.collectives.wire import Diverged
-from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.plan import JobKind, Plan
 from shoal.runtime import timeline
-from shoal.runtime.network import Messenger
+from shoal.runtime.network import RetryLater, Teller
 from shoal.runtime.processes.child import Notes
 from shoal.runtime.processes.inboxes import Inbox, inboxes_for
 from shoal.runtime.processes.pool import Correspondent
@@ -56,9 +58,10 @@ class SeatPost(Post):
         self._arrived: dict[tuple[int, int], memoryview] = {}
         self._held, self._held_bytes, self._asked = list[tuple[int, memoryview]](), 0, 0
         self._inbox, self._siblings = None, range(0)
-        if notes.sockets:
-            first = member - member % (cores := len(notes.sockets) - 1)
-            self._inbox = Inbox(notes.sockets, member - first, notes.note_wait)
+        self._courier = next((each for each in notes.sockets if each.type == socket.SOCK_STREAM), None)
+        if inboxes := [each for each in notes.sockets if each is not self._courier]:
+            first = member - member % (cores := len(inboxes) - 1)
+            self._inbox = Inbox(inboxes, member - first, notes.note_wait)
             self._siblings = range(first, first + cores)
 
     def send(self, seat: int, step: int, payload: bytes) -> None:
@@ -78,13 +81,20 @@ class SeatPost(Post):
             self._inbox.flush()
 
     def _hand_in(self, step: int, awaited: dict[int, bytes]) -> None:
-        self._notes.send(_encode(_Bundle(step, self._held, awaited)))
-        self._held, self._held_bytes = [], 0
+        bundle, self._held, self._held_bytes = _encode(_Bundle(step, self._held, awaited)), [], 0
+        if self._courier:
+            self._notes.send(bundle, beside=self._courier)
+            bundle = _encode(_Bundle(step, [], {}))  # the node still tells the lead how far it has come
+        self._notes.send(bundle)
+
+    def _next_note(self, seat: int) -> bytes:
+        if self._inbox and seat in self._siblings:
+            return self._inbox.receive()
+        return self._notes.receive(beside=self._courier) if self._courier else self._notes.receive()
 
     def receive(self, seat: int, step: int) -> bytes:
         while (seat, step) not in self._arrived:
-            way = self._inbox if self._inbox and seat in self._siblings else self._notes
-            for source, its_step, payload in _decode_arrivals(way.receive()):
+            for source, its_step, payload in _decode_arrivals(self._next_note(seat)):
                 if payload is None:
                     raise Diverged(f"by step {step}, member {source} has gone on from another replica's payloads")
                 self._arrived[source, its_step] = payload
@@ -106,7 +116,7 @@ class SeatPost(Post):
 class Box:
     """One member's end of the mail, on its node. Notes wait here until its process has started, or while it is held."""
 
-    def __init__(self, member: int, mailbox: Mailbox, sockets: Sequence[socket.socket]) -> None:
+    def __init__(self, member: int, mailbox: Mailbox | None, sockets: Sequence[socket.socket]) -> None:
         self.member, self._mailbox = member, mailbox
         self._waiting: list[bytes] = []
         self._tell: Callable[[bytes], None] | None = None
@@ -115,7 +125,7 @@ class Box:
         self.step = 0  # the last that it has reached
         self.pid: int | None = None
         self.questions = asyncio.Queue[bytes]()
-        self.sockets = sockets  # for its process, to reach the seat's others
+        self.sockets = sockets  # for its process, to reach the seat's others and any courier
 
     def connect(self, tell: Callable[[bytes], None]) -> None:
         self._tell = tell
@@ -127,9 +137,9 @@ class Box:
         for target, payload in bundle.payloads:
             if target == _NODE:
                 self.questions.put_nowait(bytes(payload))
-            else:
+            elif self._mailbox:
                 self._mailbox.post(self.member, target, bundle.step, payload)
-        if bundle.awaited:
+        if bundle.awaited and self._mailbox:
             self._mailbox.expect(self.member, bundle.step, bundle.awaited)
 
     def put(self, arrivals: list[_Arrival]) -> None:
@@ -174,15 +184,42 @@ async def answer_questions(boxes: Collection[Box], answer: Callable[[Any], Await
             box.answer(number, payload)
 
 
+class Office(Protocol):
+    """Where one replica's mailbox is."""
+
+    def route(self, replicas: Sequence[Replica]) -> None: ...
+
+    def accept(self, letter: Letter) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Courier(Protocol):
+    """Another process of this node, which has a `Mail` of its own."""
+
+    ended: asyncio.Event
+
+    def open(self, plan: Plan, own: Replica, streams: Sequence[socket.socket]) -> Office:
+        """It gets copies of the `streams`, of which each leads to a member."""
+
+    def sound(self, node: str) -> None: ...
+
+
 class _Office:
     """One replica's mailbox and its surroundings. Notes that no route has carried are sent again, ever more slowly."""
 
-    def __init__(self, plan: Plan, own: Replica, network: Messenger) -> None:
+    def __init__(self, plan: Plan, own: Replica, network: Teller) -> None:
         self._network, self._loop = network, asyncio.get_running_loop()
         self.mailbox = Mailbox(plan.attempt, own, plan.cores, plan.is_hedged, self)
         self.boxes: dict[int, Box] = {}
         self._lost: dict[str, asyncio.Future[str]] = {}
         self._losses, self._timers = Counter[str](), list[asyncio.TimerHandle]()
+
+    def route(self, replicas: Sequence[Replica]) -> None:
+        self.mailbox.route(replicas)
+
+    def accept(self, letter: Letter) -> None:
+        self.mailbox.accept(letter)
 
     def now(self) -> float:
         return self._loop.time()
@@ -222,11 +259,13 @@ class _Office:
 
 
 class Mail:
-    """A letter may arrive before its replica has heard of the job, and then waits for it."""
+    """A letter may arrive before its replica has heard of the job. It then waits, or is given to `pass_on`."""
 
-    def __init__(self, network: Messenger) -> None:
-        self._network = network
-        self._offices: dict[tuple[str, int], _Office] = {}
+    def __init__(self, network: Teller, pass_on: Callable[[bytes], None] | None = None) -> None:
+        self.courier: Courier | None = None
+        self._network, self._pass_on = network, pass_on
+        self._offices: dict[tuple[str, int], Office] = {}
+        self._couriers: dict[tuple[str, int], Courier] = {}
         self._unclaimed: dict[tuple[str, int], list[Letter]] = {}
         network.listen(self._accept)
 
@@ -242,33 +281,62 @@ class Mail:
 
         If the members `may_be_held`, all their payloads must pass through the boxes.
         """
-        key, office = (plan.attempt, own.number), _Office(plan, own, self._network)
-        with contextlib.closing(office), inboxes_for(0 if may_be_held else plan.cores) as inboxes:
-            for process, member in enumerate(range(own.seat * plan.cores, (own.seat + 1) * plan.cores)):
-                office.boxes[member] = Box(member, office.mailbox, inboxes[process] if inboxes else ())
-            office.mailbox.route(replicas)
+        key, members = (plan.attempt, own.number), range(own.seat * plan.cores, (own.seat + 1) * plan.cores)
+        with contextlib.ExitStack() as stack:
+            inboxes = stack.enter_context(inboxes_for(0 if may_be_held else plan.cores)) or [[] for _ in members]
+            office: Office
+            if courier := self._courier_for(plan.job.kind):
+                pairs = [tuple(map(stack.enter_context, socket.socketpair())) for _ in members]
+                office = courier.open(plan, own, [theirs for _, theirs in pairs])
+                for sockets, (ours, theirs) in zip(inboxes, pairs, strict=True):
+                    sockets.append(ours)
+                    theirs.close()
+                boxes = {member: Box(member, None, sockets) for member, sockets in zip(members, inboxes, strict=True)}
+                self._couriers[key] = courier
+                stack.callback(self._couriers.pop, key)
+            else:
+                office = own_office = _Office(plan, own, self._network)
+                boxes = own_office.boxes
+                for member, sockets in zip(members, inboxes, strict=True):
+                    boxes[member] = Box(member, own_office.mailbox, sockets)
+            stack.callback(office.close)
+            office.route(replicas)
             for letter in self._unclaimed.pop(key, ()):
-                office.mailbox.accept(letter)
+                office.accept(letter)
             self._offices[key] = office
-            try:
-                yield office.boxes
-            finally:
-                del self._offices[key]
+            stack.callback(self._offices.pop, key)
+            yield boxes
+
+    async def until_lost(self, attempt: str, own: Replica) -> NoReturn:
+        """Raises RetryLater once an open replica's payloads have gone with a courier."""
+        courier = self._couriers.get((attempt, own.number))
+        await (courier.ended if courier else asyncio.Event()).wait()
+        raise RetryLater("the process that carried its payloads has ended")
+
+    def sound(self, node: str, kind: JobKind) -> None:
+        """Opens or wakes the way that such a job's letters will take."""
+        (self._courier_for(kind) or self._network).sound(node)
 
     def route(self, attempt: str, replicas: Sequence[Replica]) -> None:
         """Tells this node's replicas of a job which others there are now."""
         for (its_attempt, _), office in self._offices.items():
             if its_attempt == attempt:
-                office.mailbox.route(replicas)
+                office.route(replicas)
 
     def correspondent(self, box: Box) -> Correspondent:
         """For the box's process."""
         return Correspondent(box.connect, box.hear, box.sockets, box.pause_with, partial(setattr, box, "pid"))
 
+    def _courier_for(self, kind: JobKind) -> Courier | None:
+        """Other jobs can wait, and must not hold up a refresh's letters."""
+        return self.courier if kind == "refresh" else None
+
     def _accept(self, note: bytes) -> None:
         letter = _decode(note)
         if office := self._offices.get(key := (letter.job, letter.receiver)):
-            office.mailbox.accept(letter)
+            office.accept(letter)
+        elif self._pass_on:
+            self._pass_on(note)
         elif key in self._unclaimed:
             self._unclaimed[key].append(letter)
         else:

@@ -132,7 +132,7 @@ class Worker:
         if self._churn.is_stopping:
             raise RetryLater(f"{self._name} is stopping")
         for host in plan.peers_of(number):  # a link to another region takes most of a second to open
-            self._network.sound(host)
+            self.mail.sound(host, plan.job.kind)
         finishing = self._churn.before_stopping() if plan.job.is_of_a_period else nullcontext()
         gives_way = plan.job.kind in GIVE_WAY
         mail = self.mail.open(plan, running.replica, running.replicas(), gives_way)
@@ -141,8 +141,8 @@ class Worker:
             running.worked_s, running.step = seat.clock.worked_s, lambda: min(box.step for box in boxes.values())
             holds = [spawn(self._give_way(plan.job.kind, box)) for box in boxes.values() if gives_way]
             try:
-                running.result.set_result(await first_value(self._fill(seat), self._displaced(plan)))
-                await self._displaced(plan)
+                running.result.set_result(await first_value(self._fill(seat), self._ousted(running)))
+                await self._ousted(running)
             finally:
                 for hold in holds:
                     hold.cancel()
@@ -166,8 +166,9 @@ class Worker:
         running = Running(plan, replicas[0], lambda: replicas, is_spare)
         await first_done(self.run(running), asyncio.shield(running.result))
 
-    async def _displaced(self, plan: Plan) -> NoReturn:
-        await self._precedence.until_displaced(plan)
+    async def _ousted(self, running: Running) -> NoReturn:
+        plan = running.plan
+        await first_value(self._precedence.until_displaced(plan), self.mail.until_lost(plan.attempt, running.replica))
         raise RetryLater("a later job has displaced it")
 
     async def _fill(self, seat: _Seat) -> Result | None:

@@ -6,10 +6,12 @@ import logging
 import os
 import pickle
 import resource
+import select
 import socket
 import threading
 import time
 from pathlib import Path
+from typing import NoReturn
 
 from shoal.runtime.errors import described, is_machine_trouble
 from shoal.runtime.memory import memory_limit
@@ -18,7 +20,7 @@ from shoal.runtime.processes.frames import HEADER, SECONDS, FrameKind, Task, hea
 from shoal.runtime.tasks import PASSING
 
 MOST_OF_MEMORY = 0.75  # the rest is the node's
-READ_BYTES = 1 << 16
+JOINED_UP_TO_BYTES = 1 << 16  # a note's header goes in the same write, so that its reader is woken once
 LONG_WAIT_S = 0.1
 
 log = logging.getLogger(__name__)
@@ -29,10 +31,13 @@ class TaskFailed(Exception):
 
 
 class Notes:
-    """The child's end of its socket. If the node has gone, the process ends. `sockets` came with its task."""
+    """The child's end of its socket. If the node has gone, the process ends. `sockets` came with its task.
+
+    A task may also have notes with a second process, `beside` the node. If that has gone, only the task ends.
+    """
 
     def __init__(self, connection: socket.socket) -> None:
-        self._reader, self._writer = connection.makefile("rb", READ_BYTES), connection.makefile("wb", READ_BYTES)
+        self._connection = connection
         self.sockets: list[socket.socket] = []
         self._rested_at = 0.0  # when the task began, and later by all that it has waited
 
@@ -49,20 +54,22 @@ class Notes:
     def _tell_work(self) -> None:
         self.send(SECONDS.pack(time.monotonic() - self._rested_at), FrameKind.PING)
 
-    def send(self, body: bytes, kind: FrameKind = FrameKind.NOTE) -> None:
+    def send(self, body: bytes, kind: FrameKind = FrameKind.NOTE, beside: socket.socket | None = None) -> None:
+        way, head = beside or self._connection, header(kind, body)
         try:
-            self._writer.writelines([header(kind, body), body])
-            self._writer.flush()
+            for part in (head + body,) if len(body) <= JOINED_UP_TO_BYTES else (head, body):
+                way.sendall(part)
         except ConnectionError:
-            os._exit(0)
+            self._end_without(way)
 
-    def receive(self, kind: FrameKind = FrameKind.NOTE) -> bytes:
-        """The next frame of this kind. Notes that came after their task had ended are passed over."""
+    def receive(self, kind: FrameKind = FrameKind.NOTE, beside: socket.socket | None = None) -> bytes:
+        """The next frame of this kind, from either. Notes that came after their task had ended are passed over."""
         while True:
             began = time.monotonic()
-            size, its_kind = HEADER.unpack(self._read(HEADER.size))
+            way = self._first_to_speak(beside) if beside else self._connection
+            size, its_kind = HEADER.unpack(self._read(way, HEADER.size))
             self._rested_at += time.monotonic() - began
-            body = self._read(size)
+            body = self._read(way, size)
             if its_kind == kind:
                 return body
             if its_kind == FrameKind.PING and kind == FrameKind.NOTE:
@@ -70,11 +77,23 @@ class Notes:
             elif its_kind == FrameKind.STOP and kind == FrameKind.NOTE:
                 raise RetryLater("its task was stopped")
 
-    def _read(self, size: int) -> bytes:
+    def _first_to_speak(self, beside: socket.socket) -> socket.socket:
+        poll = select.poll()
+        for each in self._connection, beside:
+            poll.register(each, select.POLLIN)
+        return self._connection if self._connection.fileno() in dict(poll.poll()) else beside
+
+    def _read(self, way: socket.socket, size: int) -> bytes:
+        data = b""
         with contextlib.suppress(ConnectionError):
-            if len(data := self._reader.read(size)) == size:
-                return data
-        os._exit(0)
+            while len(data) < size and (more := way.recv(size - len(data), socket.MSG_WAITALL)):
+                data += more
+        return data if len(data) == size else self._end_without(way)
+
+    def _end_without(self, way: socket.socket) -> NoReturn:
+        if way is self._connection:
+            os._exit(0)
+        raise RetryLater("the process that carries its payloads has hung up")
 
 
 def serve(connection: socket.socket, hatch: socket.socket) -> None:

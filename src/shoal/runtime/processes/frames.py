@@ -1,7 +1,7 @@
 """What a node and one of its children say to each other: frames of a length, a kind and a body."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -32,3 +32,14 @@ class Task(NamedTuple):
 
 def header(kind: FrameKind, body: bytes) -> bytes:
     return HEADER.pack(len(body), kind)
+
+
+def whole_frames(unread: bytearray) -> Iterator[tuple[int, bytes]]:
+    """Takes them out of the buffer, and gives each one's kind and body."""
+    while len(unread) >= HEADER.size:
+        size, kind = HEADER.unpack_from(unread)
+        if (end := HEADER.size + size) > len(unread):
+            return
+        body = bytes(memoryview(unread)[HEADER.size : end])
+        del unread[:end]
+        yield kind, body

@@ -23,7 +23,7 @@ from shoal.runtime.network import RetryLater
 from shoal.runtime.processes import usage
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.forker import NUMBER, Forker
-from shoal.runtime.processes.frames import HEADER, SECONDS, FrameKind, Task, header
+from shoal.runtime.processes.frames import SECONDS, FrameKind, Task, header, whole_frames
 from shoal.runtime.processes.pulse import Pulse
 from shoal.runtime.tasks import Once, spawn
 
@@ -197,15 +197,9 @@ class _Child(asyncio.Protocol):
         self._finish(None)
 
     def data_received(self, data: bytes) -> None:
-        unread, start = self._unread, 0
-        unread += data
+        self._unread += data
         self._pulse.note_life()
-        while (first := start + HEADER.size) <= len(unread):
-            size, kind = HEADER.unpack_from(unread, start)
-            if first + size > len(unread):
-                break
-            start = first + size
-            body = bytes(memoryview(unread)[first:start])
+        for kind, body in whole_frames(self._unread):
             if kind == FrameKind.BEGUN:
                 self._has_begun = True
             elif kind == FrameKind.PING:
@@ -214,7 +208,6 @@ class _Child(asyncio.Protocol):
                 self._finish((kind, body))
             elif self._correspondent:
                 self._correspondent.hear(body)
-        del unread[:start]
 
     def _finish(self, answer: tuple[int, bytes] | None) -> None:
         if self._answer and not self._answer.done():
