@@ -22,7 +22,7 @@ from shoal.runtime.tasks import spawn
 
 TICK_S = 0.25
 PING_AFTER_TICKS, SILENT_AFTER_TICKS, HELLO_WITHIN_TICKS = 4, 8, 20
-WAKE_AFTER_S, FORGET_AFTER_S = 10.0, 3600.0  # for which a line has not been used
+WAKE_AFTER_S, FORGET_AFTER_S = 10.0, 1800.0  # for which a line has not been used
 FIRST_REDIAL_S, LAST_REDIAL_S = 2.0, 30.0
 MOST_OPENING = 256  # anybody can send the greeting
 
