@@ -16,7 +16,7 @@ from shoal.refresh.lead.hedging import DECLINED_FOR_S
 from shoal.refresh.work.budget import NoMemory
 from shoal.refresh.work.hosting import Hosting
 from shoal.refresh.work.plan import Job
-from shoal.refresh.work.region import Planner
+from shoal.refresh.work.region import RELIEVED_PACE, Planner
 from shoal.refresh.work.releases import own_release
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
@@ -428,6 +428,21 @@ def test_a_long_pass_keeps_no_payloads_so_it_is_made_again_without_a_dead_node()
     cluster.loop.after(1.5, cluster.kill, "n3")
     cluster.play(lambda: cluster.timed(job=msgspec.structs.replace(JOB, kind="long")))
     assert (cluster.attempts, cluster.called_in) == (2, [])
+
+
+def test_every_node_learns_of_a_slow_ones_pace_and_forgets_it_once_it_is_quick_again():
+    async def script():
+        seen = []
+        for pace in 1.48, 1.48, 1, 1, 1, 1:  # too little for a partner, which would end the job first
+            cluster.pace = {"n5": pace}
+            await cluster.timed()
+            await asyncio.sleep(1)
+            [paces] = {tuple(node.hosting.paces.items()) for node in cluster.nodes.values()}
+            seen.append({host: pace for host, pace in paces if pace >= RELIEVED_PACE})
+        return seen
+
+    first, second, *_, last = (cluster := Cluster(20)).play(script)
+    assert first.keys() == second.keys() == {"n5"} and 1.2 < first["n5"] < second["n5"] < 1.48 and not last
 
 
 def test_no_node_polls_more_than_its_row_and_column():

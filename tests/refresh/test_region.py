@@ -110,10 +110,35 @@ def test_many_small_seats_have_the_same_reducers_whoever_leads_and_partners_for_
     assert plan.partners == {plan.root: f"n{plan.root + 1}", 66: "n67"} and min(plan.star.reducers) >= 10
 
 
-def test_seats_of_the_usual_size_all_reduce_on_the_grids_own_links():
+def test_a_reissues_seats_of_the_usual_size_all_reduce_on_the_grids_own_links():
     keeper = keeper_of("n66", trip_s=0.001, records=20_000, nodes=400)
-    star, grid = plan_for("a", JOB, keeper, ()).star, keeper.calendar.placement().grid
+    star, grid = plan_for("a", replace(JOB, kind="reissue"), keeper, ()).star, keeper.calendar.placement().grid
     assert len(star.reducers) == 396 and set(star.peers(100)) <= {*grid.peers(100), *range(396, 400)}
+
+
+def relieved_plan(paces, nodes=400, absent=()):
+    planner = planner_of(keeper_of("n60", trip_s=0.001, records=20_000, nodes=nodes))
+    planner.paces = lambda: paces
+    return planner.plan_for("a", JOB, absent)
+
+
+@pytest.mark.parametrize("nodes", [64, 100, 400, 1000])
+def test_slow_nodes_add_up_no_sums_in_a_large_refresh_and_only_the_slowest_get_a_partner(nodes):
+    usual = relieved_plan({}, nodes)
+    slow, slowest = (next(seat for seat in usual.star.reducers if seat >= least) for least in (20, 30))
+    plan = relieved_plan({f"n{slow}": 1.4, f"n{slowest}": 2.5}, nodes)
+    assert 0.75 * nodes <= len(plan.star.reducers) == len(usual.star.reducers) <= 0.82 * nodes
+    assert slow not in plan.partners and plan.partners[slowest] == f"n{slowest + 1}"
+    assert set(usual.star.reducers) - set(plan.star.reducers) == {slow, slowest, slowest + 1} & {*usual.star.reducers}
+    assert sum(now != before for now, before in zip(plan.star.places(), usual.star.places(), strict=True)) <= 6
+    assert all(plan.star.homes[seat] == seat for seat in plan.star.reducers)
+    assert set(plan.star.homes) == set(plan.star.reducers) and plan.root in plan.star.reducers
+
+
+def test_with_more_slow_nodes_than_can_be_relieved_the_slowest_are():
+    plan = relieved_plan({f"n{n}": 1.2 + n / 1000 for n in range(0, 400, 3)})
+    assert not set(range(300, 400, 3)) & set(plan.star.reducers) and len(set(plan.star.reducers)) == 324
+    assert len(set(relieved_plan({}, absent={f"n{n}" for n in range(1, 400, 3)}).star.reducers)) == 324
 
 
 @pytest.mark.parametrize("place", [0, 5])

@@ -77,6 +77,19 @@ class Star(msgspec.Struct, frozen=True, array_like=True):
         homes = tuple(self.rows[row][column % width] for row, column in self.places())
         return Star(tuple(row[:width] for row in self.rows), homes)
 
+    def relieving(self, slow: Sequence[int], spare: Sequence[int]) -> "Star":
+        """With `spare` seats reducing in place of the `slow`, worst first, while they last.
+
+        The two change places and no other seat moves. Each looks first at the same spare, so few links change.
+        """
+        free, places = set(spare).difference(slow), list(range(len(self.homes)))
+        for seat in (each for each in slow if self.homes[each] == each and free):
+            first = seat % len(spare)
+            free.remove(other := next(each for each in (*spare[first:], *spare[:first]) if each in free))
+            places[seat], places[other] = other, seat
+        rows = tuple(tuple(places[seat] for seat in row) for row in self.rows)
+        return Star(rows, tuple(places[self.homes[place]] for place in places))
+
     def peers(self, seat: int) -> list[int]:
         """The seats that this one has payloads with in a light sum."""
         places = self.places()

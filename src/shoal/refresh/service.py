@@ -178,6 +178,7 @@ class Refresher(Results):
         hosting = Hosting(name, network, worker.run, worker.mail.route, is_shedding)
         self.handlers |= hosting.handlers
         planner.slow_nodes, planner.quick_nodes = lambda: hosting.slow, lambda: hosting.quick
+        planner.paces = lambda: hosting.paces
         attempts: Attempts = Attempts(name, calendar, network, keeper.liveness, planner, releases, self.churn, hosting)
         self._early = EarlyPasses(name, calendar, keeper.liveness, self.archive, planner, worker, is_shedding)
 

@@ -27,6 +27,7 @@ from shoal.refresh.lead.hedging import (
     decide,
     holding_up,
     median_work_s,
+    paces,
     quick_nodes,
     slow_nodes,
 )
@@ -206,6 +207,7 @@ class _Attempt:
                     lineup, event = self._state.lineup, self._event()
                     slow, quick = slow_nodes(lineup, event), quick_nodes(lineup, event)
                     last = replace(last, slow=slow, quick=quick, worked_s=median_work_s(lineup, event))
+                    last = replace(last, paces=paces(lineup, event, self._hosting.paces))
                 self._hosting.note_paces(last)
                 self._poller.poll(last, None, self._groups())
 

@@ -26,8 +26,10 @@ ENDING_FROM, ENDING_TIMES = 0.8, 3
 """Past this share of the last refresh's work, a mate can overtake only a seat that takes so many times as long."""
 SLOW_TIMES, SLOW_BY_S, MOST_SLOW = 1.3, 0.2, 0.1
 """The worst tenth of the nodes that are this far behind have a mate beside them from the start of the next refresh."""
+LEAST_PACE, SLOWEST_PACE = 1.05, 4.0  # the second, so that one stall is forgotten within a few refreshes
 MOST_QUICK = 4  # so that one is left if others lead, are away or have two seats
-FEW_REDUCERS, FEWEST_PEERS = 0.6, 5  # with a larger share of the seats, or fewer rows, all are compared as one
+FEW_REDUCERS, FEWEST_PEERS = 0.6, 5  # with a larger share of the seats and few others, or few rows, all are as one
+MANY_OTHERS = 12
 LEEWAY = {"query": 2, "reissue": 4}  # times those bounds. Such jobs have a low priority, so their pace varies more
 MOST_FAILURES = {"error": 2, "diverged": 2, "trouble": 3}  # in one seat. The first may be the node's own fault
 DECLINED_FOR_S = 5.0  # of a job's age, for each further mate that a seat is offered to. Every offer goes to all nodes
@@ -160,6 +162,20 @@ def slow_nodes(lineup: Lineup, event: Polled) -> list[str]:
     return sorted(least, key=least.__getitem__, reverse=True)[: round(MOST_SLOW * len(lags))]
 
 
+def paces(lineup: Lineup, event: Polled, before: Mapping[str, float]) -> dict[str, float]:
+    """At a job's end: how many times as long as its peers each slower node has lately taken over a seat.
+
+    One that ran several replicas, or stopped on the way, has shown nothing.
+    """
+    seen, load, now = _Assessment(lineup, event), Counter(each.host for each in lineup.replicas), dict(before)
+    for each in lineup.replicas:
+        is_alone = load[each.host] == 1 and each.number == each.seat != lineup.plan.root
+        if is_alone and seen.health(each) < Health.SILENT and (usual_s := seen.usual_s(each.seat)):
+            pace = min(seen.progress(each).worked_s / usual_s, SLOWEST_PACE)
+            now[each.host] = round((pace + now.get(each.host, 1.0)) / 2, 2)
+    return {host: pace for host, pace in now.items() if pace > LEAST_PACE and host in event.reports}
+
+
 def quick_nodes(lineup: Lineup, event: Polled) -> list[str]:
     """At a job's end, the quickest first. One that stopped on the way has worked little too, and does not count."""
     seen = _Assessment(lineup, event)
@@ -202,6 +218,8 @@ class _Assessment:
         every = [seconds for some in worked.values() for seconds in some]
         self.median_s = _median(every)
         self._usual_s = {part: _median(worked[part] or every) for part in set(self._parts)}
+        if 0 < 2 * len(others := sorted(worked[0])) < len(worked[1]):  # up to half were chosen for being slow
+            self._usual_s[0] = others[len(others) // 4]
 
     def progress(self, replica: Replica) -> Progress:
         return self._progress.get(replica.number) or Progress(replica.number)
@@ -222,7 +240,8 @@ class _Assessment:
 def _parts(plan: Plan) -> list[int]:
     """For each seat: 0 if it only sends its sums, 1 if it adds some up, and 2 if it also heads a row."""
     rows, parts = plan.star.rows, [0] * len(plan.hosts)
-    for row in rows if len(plan.star.reducers) <= FEW_REDUCERS * len(parts) else ():
+    reducers = len(plan.star.reducers)
+    for row in rows if reducers <= FEW_REDUCERS * len(parts) or len(parts) - reducers >= MANY_OTHERS else ():
         for seat in row:
             parts[seat] = 1 + (seat == row[0] and len(rows) >= FEWEST_PEERS and len(row) > 1)
     return parts

@@ -7,7 +7,7 @@ lead can take it over with all the work that has been done.
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -86,6 +86,7 @@ class Hosting:
         self.slow = frozenset[str]()
         """The nodes that were slow in the last refresh."""
         self.quick: Sequence[str] = ()
+        self.paces: Mapping[str, float] = {}
         self.refresh_s = math.inf
         """How long the median seat worked in it, for each lane."""
         self.handlers: Handlers = {Poll: self._poll, AwaitResult: self._await_result}
@@ -97,6 +98,7 @@ class Hosting:
     def note_paces(self, last: Poll) -> None:
         if last.slow is not None:
             self.slow, self.quick, self.refresh_s = frozenset(last.slow), last.quick, last.worked_s or math.inf
+            self.paces = last.paces
 
     async def _poll(self, poll: Poll) -> list[Report]:
         if poll.is_over:

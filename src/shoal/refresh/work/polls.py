@@ -84,6 +84,7 @@ class Poll(Call[list[Report]]):
 
     It has the lineup unless the node is thought to have that revision. A job's last poll `is_over`, and names the
     nodes that were `slow` in it, and the few that were most `quick`. The median seat had `worked_s` for each lane.
+    It also has the `paces` of the nodes that have lately been slower than most.
     """
 
     is_patient = is_direct = True
@@ -96,6 +97,7 @@ class Poll(Call[list[Report]]):
     slow: Sequence[str] | None = None
     quick: Sequence[str] = ()
     worked_s: float = 0.0
+    paces: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 class AwaitResult(Call[Result | None]):

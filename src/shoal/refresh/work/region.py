@@ -8,7 +8,7 @@ for a distant one. A plan depends on little but the view, so each node can tell 
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from functools import partial
 from itertools import chain, pairwise
 
@@ -34,6 +34,8 @@ ONE_ROW_S_A_RECORD = 13e-6  # a single row has half the hops; the two plans tied
 LEEWAY = 1.3  # in a seat's records, before its users are shared among other processes and their kept work is lost
 LARGE_FROM = 250_000  # records of a seat. Its mate makes an early pass over it too
 ALL_REDUCE_FROM = 50_000  # at 120,000, a reducer for two seats cost more than slow ones did. See journal/tuning.md
+RELIEVE_FROM, REDUCING_SHARE = 64, 0.82  # in a refresh of so many such seats, the rest are there for the slow ones
+RELIEVED_PACE, PARTNERED_PACE = 1.2, 2.0  # a mate has two seats, so it overtakes only a node that is twice as slow
 DUTY_LANES = 8  # the first lanes' crews also keep the groups, erasures and some watermarks, so they add up no sums
 LARGE_TEAM = 32  # seats, among which two more replicas cost little
 MEMORY_A_RECORD = 1280  # of a range that a node analyses: its tables for two horizons, and the analysis
@@ -50,6 +52,7 @@ class Planner:
         self._name, self._calendar, self._liveness, self._seals = name, calendar, liveness, seals
         self.cores_in_use: Callable[[], int | None] = lambda: None
         self.slow_nodes: Callable[[], Set[str]] = frozenset
+        self.paces: Callable[[], Mapping[str, float]] = dict
         self.quick_nodes: Callable[[], Sequence[str]] = tuple
 
     def own_cores(self) -> int:
@@ -81,9 +84,14 @@ class Planner:
         if job.kind == "long":
             return plan
         records_a_seat = self._records_a_lane(slots) * len(lanes) / len(hosts)
-        plan = self._with_reducers(plan, all_reduce=records_a_seat >= ALL_REDUCE_FROM)
+        all_reduce, slow = records_a_seat >= ALL_REDUCE_FROM, self.slow_nodes()
+        if job.kind == "refresh" and all_reduce and len(hosts) >= RELIEVE_FROM and not self._has_far_zones():
+            slow = {host for host, pace in self.paces().items() if pace >= PARTNERED_PACE}
+            plan = self._with_slow_relieved(plan, slow)
+        else:
+            plan = self._with_reducers(plan, all_reduce)
         is_hedged = job.is_of_a_period or job.question.end - job.question.start <= LONGEST_WHOLE_S
-        partners = self._partners(plan) if job.kind == "refresh" else {}
+        partners = self._partners(plan, slow) if job.kind == "refresh" else {}
         fewer, cores, more = (cores_for(records_a_seat * each, self.own_cores()) for each in (1 / LEEWAY, 1, LEEWAY))
         cores = next((each for each in (fewer, more) if each == self.cores_in_use()), cores)
         return replace(plan, cores=cores, partners=partners, is_hedged=is_hedged)
@@ -158,24 +166,43 @@ class Planner:
         star = Star.around(zones, reducers)
         return replace(plan, star=star, root=min((row[0] for row in star.rows), key=badness))
 
+    def _with_slow_relieved(self, plan: Plan, partnered: Set[str]) -> Plan:
+        """A seat that does not reduce has a quarter of the payloads, and half of the hops do not wait for it.
+
+        At most half of such seats are those of slow nodes, so that the others show how long that part should take.
+        """
+        layout, seats, paces = self._calendar.placement(), len(plan.hosts), self.paces()
+        on_duty = set(chain(*layout.crews[:DUTY_LANES]))
+        able = [seat for seat, name in enumerate(layout.names) if name not in on_duty]
+        count = min(int(REDUCING_SHARE * seats), len(able))
+        star = Star.around([""] * seats, [able[place * len(able) // count] for place in range(count)])
+        spare = [seat for seat in able if star.homes[seat] != seat]
+        load = Counter([*plan.hosts, *self._mates_for(plan, partnered, self.slow_nodes() | partnered).values()])
+        burdens = {seat: paces.get(host, 1.0) * load[host] for seat, host in enumerate(plan.hosts)}
+        slow = sorted((seat for seat in burdens if burdens[seat] >= RELIEVED_PACE), key=lambda seat: -burdens[seat])
+        star = star.relieving(slow[: (seats - len(star.reducers)) // 2], spare)
+        roots = [*(seat for seat in self._quick_seats(plan, on_duty) if star.homes[seat] == seat), *star.reducers]
+        return replace(plan, star=star, root=min(roots, key=lambda seat: burdens[seat] >= RELIEVED_PACE))
+
     def _quick_seats(self, plan: Plan, on_duty: Set[str]) -> list[int]:
         """For a large team's root, which works while all others wait. The polls take a quarter of the lead's core."""
         is_wanted = plan.job.kind == "refresh" and len(plan.hosts) >= LARGE_TEAM
         fit = set(plan.hosts) - on_duty - {self._name} if is_wanted else set()
         return [plan.hosts.index(host) for host in self.quick_nodes() if host in fit]
 
-    def _partners(self, plan: Plan) -> dict[int, str]:
-        """For the nodes that were slow last time. In a large team, the root has one, since it has the most to do
-        again, and so has the lead, so that the job can end while it is replaced.
+    def _partners(self, plan: Plan, slow: Set[str]) -> dict[int, str]:
+        """For the nodes that have been slow. In a large team, the root has one, since it has the most to do again,
+        and so has the lead, so that the job can end while it is replaced.
         """
-        layout, slow, load, partners = self._calendar.placement(), self.slow_nodes(), Counter(plan.hosts), {}
         vital = {self._name, plan.hosts[plan.root]} if len(plan.hosts) >= LARGE_TEAM else set()
+        return self._mates_for(plan, set(plan.hosts) if TWO_RUNNERS else slow | vital, self.slow_nodes() | slow | vital)
+
+    def _mates_for(self, plan: Plan, hosts: Set[str], unfit: Set[str]) -> dict[int, str]:
+        layout, load, partners = self._calendar.placement(), Counter(plan.hosts), {}
         for seat, host in enumerate(plan.hosts) if self._holds_two_seats() else ():
-            if TWO_RUNNERS or host in slow or host in vital:
-                among = {name for name in load if load[name] < 2 and name not in slow} - {host} - vital
-                if among:
-                    partners[seat] = best_mate(layout, host, plan.lanes_of(seat), among, load)
-                    load[partners[seat]] += 1
+            if host in hosts and (among := {name for name in load if load[name] < 2} - {host} - unfit):
+                partners[seat] = best_mate(layout, host, plan.lanes_of(seat), among, load)
+                load[partners[seat]] += 1
         return partners
 
     def _near(self) -> list[str]:
