@@ -18,6 +18,7 @@ from shoal.node.fronts.messages import hand_over
 from shoal.node.http.connections import Connections
 from shoal.node.parts import Parts
 from shoal.refresh.work.plan import Plan
+from shoal.refresh.work.precedence import NICENESS_BESIDE_A_COURIER
 from shoal.runtime.grid import DIRECT_UP_TO
 from shoal.runtime.network import RetryLater
 from shoal.runtime.processes.child import TaskFailed
@@ -129,7 +130,8 @@ class Couriers:
                 await courier.ended.wait()
 
             mute = Correspondent(lambda _: None, lambda _: None, [their_stream, their_members, their_lines])
-            living = parts.refresher.pool.converse(partial(serve_as_courier, parts.keeper.name, self._tls), mute)
+            serve = partial(serve_as_courier, parts.keeper.name, self._tls)
+            living = parts.refresher.pool.converse(serve, mute, NICENESS_BESIDE_A_COURIER)
             try:
                 await first_done(living, courier.stream.run(stream), self._keep_informed(courier), put_to_use())
             finally:

@@ -117,7 +117,7 @@ class Box:
     """One member's end of the mail, on its node. Notes wait here until its process has started, or while it is held."""
 
     def __init__(self, member: int, mailbox: Mailbox | None, sockets: Sequence[socket.socket]) -> None:
-        self.member, self._mailbox = member, mailbox
+        self.member, self._mailbox, self.has_courier = member, mailbox, mailbox is None
         self._waiting: list[bytes] = []
         self._tell: Callable[[bytes], None] | None = None
         self._is_held = self._is_paused = False

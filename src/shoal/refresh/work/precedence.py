@@ -24,6 +24,10 @@ from shoal.runtime.tasks import Signal
 
 NICENESS: dict[JobKind, int] = {"refresh": 0, "early": 2, "reissue": 5, "query": 5, "long": 5}
 NICENESS_FOR_A_MATE = 10
+NICENESS_BESIDE_A_COURIER = -8
+"""For a courier, and added for the seats that it serves. They need nothing of the node's loop, which keeps a seventh
+of a contested core. Without the right to raise a priority they are the loop's equals. See journal/courier.md.
+"""
 GIVE_WAY = "reissue", "query", "long"
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0

@@ -23,7 +23,7 @@ from shoal.refresh.work.hosting import Running
 from shoal.refresh.work.last_windows import LastWindows
 from shoal.refresh.work.mail import Box, Mail, answer_questions
 from shoal.refresh.work.plan import JobKind, Plan
-from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_FOR_A_MATE, Precedence
+from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_BESIDE_A_COURIER, NICENESS_FOR_A_MATE, Precedence
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
@@ -260,7 +260,8 @@ class Worker:
         job, correspondent = seat.plan.job, self.mail.correspondent(seat.boxes[member])
         correspondent = correspondent._replace(on_clock=seat.clock.processes.append)
         timed = partial(timeline.recorded, job.kind, job.question.end, seat.plan.attempt, member, work)
-        return await self._pool.converse(timed, correspondent, seat.niceness, resident)
+        niceness = seat.niceness + NICENESS_BESIDE_A_COURIER * seat.boxes[member].has_courier
+        return await self._pool.converse(timed, correspondent, niceness, resident)
 
     async def _read(self, seat: _Seat, sizes: list[int]) -> list[SeatReading]:
         """A refresh may come to wait for a table that an early pass has asked for, so those have its priority."""

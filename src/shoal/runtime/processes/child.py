@@ -126,8 +126,9 @@ def _run(pickled: bytes, notes: Notes, hatch: socket.socket) -> None:
         is_seat = task.takes_notes
         if task.sockets:
             notes.sockets = [socket.socket(fileno=each) for each in socket.recv_fds(hatch, 1, task.sockets)[1]]
-        os.nice(task.niceness)
-        _rank_for_the_kernel(is_urgent=not task.niceness)
+        with contextlib.suppress(PermissionError):
+            os.nice(task.niceness)
+        _rank_for_the_kernel(is_urgent=task.niceness <= 0)
         kind, answer = FrameKind.RETURNED, pickle.dumps(task.work(notes) if task.takes_notes else task.work(), 5)
     except PASSING as error:
         kind, answer = FrameKind.RAISED, pickle.dumps(error)

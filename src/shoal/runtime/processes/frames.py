@@ -21,7 +21,7 @@ class FrameKind(IntEnum):
 class Task(NamedTuple):
     """If it `takes_notes`, `work` is given the child's `Notes`. `niceness` is the priority that it gives up.
 
-    So many `sockets` wait for it in the child's hatch.
+    If that is negative, it gains as much where that is allowed. So many `sockets` wait for it in the child's hatch.
     """
 
     work: Callable[..., Any]
