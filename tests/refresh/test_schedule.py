@@ -1,4 +1,4 @@
-from shoal.refresh.lead.schedule import due, turn
+from shoal.refresh.lead.schedule import due, lead_in_at, turn
 from shoal.windows.calendar import Page
 from shoal.windows.settings import Settings
 
@@ -34,3 +34,10 @@ def test_the_lead_rotates_and_each_stand_in_has_a_turn_of_its_own():
     for refresh in range(14):
         assert turn(names[refresh % 7], names, refresh) == 0
         assert sorted(turn(name, names, refresh) for name in names) == list(range(7))
+
+
+def test_beside_reissues_a_larger_cluster_begins_a_refresh_earlier_in_the_grace():
+    settings = Settings(lanes=1, window_s=30, every_s=30, horizon_s=900)
+    page = Page(settings=settings, first=0, closed=-1, floor=0, clock=None)
+    assert [lead_in_at(page, True, nodes) for nodes in (3, 200, 400, 1000)] == [31.4, 31, 30, 30]
+    assert lead_in_at(page, False, 3) == 30

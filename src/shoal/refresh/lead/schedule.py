@@ -12,6 +12,7 @@ from shoal.windows.calendar import Page
 
 CATCH_UP_AFTER_S = 60
 OVERDUE_AFTER_S = 30
+LEAD_IN_S_A_NODE = 0.005  # even beside reissues, or the slowest of many would read its earlier windows after the close
 LEAD_IN_S = 2.0  # enough to claim, send the plan and find a silent node; queries and reissues wait meanwhile
 MOST_TAKEN_FROM_REISSUES = 0.02  # of a period
 
@@ -68,12 +69,13 @@ def overdue_s(done: int, page: Page, now: float) -> float:
     return max(now - end, 0) if (end := due(done, page)) and page.settings.clock is None else 0
 
 
-def lead_in_at(page: Page, is_reissuing: bool) -> float:
+def lead_in_at(page: Page, is_reissuing: bool, nodes: int = 1) -> float:
     """When work may begin on a range that ends with the first open slot: in its grace, and never on a replay clock."""
     settings = page.settings
     if settings.clock is not None:
         return math.inf
-    lead_in_s = min(LEAD_IN_S, page.timing.every_s * MOST_TAKEN_FROM_REISSUES) if is_reissuing else LEAD_IN_S
+    beside_reissues_s = max(page.timing.every_s * MOST_TAKEN_FROM_REISSUES, nodes * LEAD_IN_S_A_NODE)
+    lead_in_s = min(LEAD_IN_S, beside_reissues_s) if is_reissuing else LEAD_IN_S
     return (page.closed + 2) * settings.window_s + max(settings.grace_s - lead_in_s, 0)
 
 

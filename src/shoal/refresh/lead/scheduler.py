@@ -191,7 +191,7 @@ class _Step:
         """Work on a range begins in its last slot's grace, so that the nodes are waiting when that closes."""
         head, page = self.head, self.page
         is_reissuing = bool(head.stale or head.gapped) or head.reviewed < head.done
-        self.lead_in_s = schedule.lead_in_at(page, is_reissuing) - self.seen.time
+        self.lead_in_s = schedule.lead_in_at(page, is_reissuing, len(self.seen.members)) - self.seen.time
         if self.lead_in_s > 0:
             self._wake(self.now + self.lead_in_s + TIMER_SLACK_S)
         if self.is_behind:

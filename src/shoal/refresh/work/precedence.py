@@ -32,6 +32,7 @@ GIVE_WAY = "reissue", "query", "long"
 MOST_QUERIES = 4
 LONGEST_WAIT_S = 30.0
 MOST_OF_A_PERIOD = 0.1  # where refreshes fill most of each period, a reissue that waited for them would be starved
+MOST_OF_A_PERIOD_IF_LARGE = 0.25  # a large team's refresh begins earlier, and one busy node holds all of it up
 
 
 class Precedence:
@@ -94,9 +95,10 @@ class Precedence:
             self._seated.remove(plan)
             self._announce()
 
-    async def give_way(self, hold: Callable[[bool], None], period_s: float = math.inf) -> None:
+    async def give_way(self, hold: Callable[[bool], None], period_s: float = math.inf, is_large: bool = False) -> None:
         """Holds a query or a reissue whenever a refresh runs, until it has waited long enough."""
-        loop, left_s = asyncio.get_running_loop(), min(LONGEST_WAIT_S, MOST_OF_A_PERIOD * period_s)
+        share = MOST_OF_A_PERIOD_IF_LARGE if is_large else MOST_OF_A_PERIOD
+        loop, left_s = asyncio.get_running_loop(), min(LONGEST_WAIT_S, share * period_s)
         while left_s > 0:
             hold(is_held := self.is_refreshing)
             began = loop.time()

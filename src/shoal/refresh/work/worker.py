@@ -27,7 +27,7 @@ from shoal.refresh.work.precedence import GIVE_WAY, NICENESS, NICENESS_BESIDE_A_
 from shoal.refresh.work.prepared import Prepared
 from shoal.refresh.work.query_reading import QueryReading
 from shoal.refresh.work.reading import Reader
-from shoal.refresh.work.region import records_since
+from shoal.refresh.work.region import LARGE_TEAM, records_since
 from shoal.refresh.work.residences import BYTES_A_RECORD, Residences
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.seat import sit, sit_in_query
@@ -150,7 +150,8 @@ class Worker:
     async def _give_way(self, kind: JobKind, box: Box) -> None:
         """One step of a query can take many seconds. A reissue's are short, and a resident must be able to stop."""
         if kind == "reissue":
-            await self._precedence.give_way(box.hold, self._calendar.page.timing.every_s)
+            is_large = len(self._calendar.urls) >= LARGE_TEAM
+            await self._precedence.give_way(box.hold, self._calendar.page.timing.every_s, is_large)
         elif kind == "query":
             await self._precedence.give_way(box.pause)
         else:
