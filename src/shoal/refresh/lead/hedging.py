@@ -22,6 +22,7 @@ from shoal.windows.placement import Placement
 LEAST_MISSED = 2  # polls, beyond twice what most nodes have missed
 LATE_TIMES, LATE_BY_S = 1.5, 0.3
 """A mate catches up in about half the time that the peers have worked, and is called once a seat has lost that."""
+LATE_TIMES_IF_RELIEVED = 2.3  # slow nodes reduce nothing there, and a mate's one core would have twice the work
 ENDING_FROM, ENDING_TIMES = 0.8, 3
 """Past this share of the last refresh's work, a mate can overtake only a seat that takes so many times as long."""
 SLOW_TIMES, SLOW_BY_S, MOST_SLOW = 1.3, 0.2, 0.1
@@ -218,7 +219,9 @@ class _Assessment:
         every = [seconds for some in worked.values() for seconds in some]
         self.median_s = _median(every)
         self._usual_s = {part: _median(worked[part] or every) for part in set(self._parts)}
-        if 0 < 2 * len(others := sorted(worked[0])) < len(worked[1]):  # up to half were chosen for being slow
+        is_relieved = 0 < 2 * len(others := sorted(worked[0])) < len(worked[1])
+        self._late_times = LATE_TIMES_IF_RELIEVED if is_relieved and lineup.plan.cores == 1 else LATE_TIMES
+        if is_relieved:  # up to half of those that do not reduce were chosen for being slow
             self._usual_s[0] = others[len(others) // 4]
 
     def progress(self, replica: Replica) -> Progress:
@@ -233,7 +236,7 @@ class _Assessment:
         if replica.host in self.silent:
             return Health.SILENT
         leeway = self._leeway * (1 + (replica.number in self._called))  # one that was called in began cold
-        is_late = self.progress(replica).worked_s > leeway * (LATE_TIMES * self.usual_s(replica.seat) + LATE_BY_S)
+        is_late = self.progress(replica).worked_s > leeway * (self._late_times * self.usual_s(replica.seat) + LATE_BY_S)
         return Health.LATE if is_late else Health.WELL
 
 

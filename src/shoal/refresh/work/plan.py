@@ -115,12 +115,12 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 def links_to_open(plan: Plan, layout: Placement, name: str) -> set[str]:
-    """A node's peers in a job, with those that it gains if it or one of them is called in as a lane's first mate."""
+    """A node's peers in a job, with those that it gains if it or any of them is called in as a lane's first mate."""
     crews = (layout.usual_crew(lane) for lane in range(len(layout.crews)))
     mates = {crew[0]: crew[1] for crew in crews if crew[1:]}
-    own = set[str]().union(*map(plan.peers_of, plan.seats_of(name)))
-    as_mate = (plan.peers_of(seat) for seat, host in enumerate(plan.hosts) if mates.get(host) == name)
-    return own.union(filter(None, map(mates.get, own)), *as_mate)
+    as_mate = (seat for seat, host in enumerate(plan.hosts) if mates.get(host) == name)
+    peers = set[str]().union(*map(plan.peers_of, {*plan.seats_of(name), *as_mate}))
+    return peers.union(filter(None, map(mates.get, peers)))
 
 
 def best_mate(layout: Placement, home: str, lanes: Sequence[int], among: Set[str], load: Mapping[str, int]) -> str:
