@@ -135,6 +135,11 @@ def test_slow_nodes_add_up_no_sums_in_a_large_refresh_and_only_the_slowest_get_a
     assert set(plan.star.homes) == set(plan.star.reducers) and plan.root in plan.star.reducers
 
 
+def test_a_partner_is_one_of_its_seats_crew_or_there_is_none():
+    partners = relieved_plan({"n27": 3, "n28": 3, "n29": 3}).partners
+    assert (partners.get(27), partners[28], partners[29]) == (None, "n30", "n31")
+
+
 def test_with_more_slow_nodes_than_can_be_relieved_the_slowest_are():
     plan = relieved_plan({f"n{n}": 1.2 + n / 1000 for n in range(0, 400, 3)})
     assert not set(range(300, 400, 3)) & set(plan.star.reducers) and len(set(plan.star.reducers)) == 324

@@ -177,7 +177,7 @@ class Planner:
         count = min(int(REDUCING_SHARE * seats), len(able))
         star = Star.around([""] * seats, [able[place * len(able) // count] for place in range(count)])
         spare = [seat for seat in able if star.homes[seat] != seat]
-        load = Counter([*plan.hosts, *self._mates_for(plan, partnered, self.slow_nodes() | partnered).values()])
+        load = Counter([*plan.hosts, *self._mates_for(plan, partnered, partnered).values()])
         burdens = {seat: paces.get(host, 1.0) * load[host] for seat, host in enumerate(plan.hosts)}
         slow = sorted((seat for seat in burdens if burdens[seat] >= RELIEVED_PACE), key=lambda seat: -burdens[seat])
         star = star.relieving(slow[: (seats - len(star.reducers)) // 2], spare)
@@ -195,14 +195,17 @@ class Planner:
         and so has the lead, so that the job can end while it is replaced.
         """
         vital = {self._name, plan.hosts[plan.root]} if len(plan.hosts) >= LARGE_TEAM else set()
-        return self._mates_for(plan, set(plan.hosts) if TWO_RUNNERS else slow | vital, self.slow_nodes() | slow | vital)
+        return self._mates_for(plan, set(plan.hosts) if TWO_RUNNERS else slow | vital, slow | vital)
 
     def _mates_for(self, plan: Plan, hosts: Set[str], unfit: Set[str]) -> dict[int, str]:
+        """Only from a seat's crew. Any other would be late with the windows, and keep a better from being called in."""
         layout, load, partners = self._calendar.placement(), Counter(plan.hosts), {}
         for seat, host in enumerate(plan.hosts) if self._holds_two_seats() else ():
-            if host in hosts and (among := {name for name in load if load[name] < 2} - {host} - unfit):
-                partners[seat] = best_mate(layout, host, plan.lanes_of(seat), among, load)
-                load[partners[seat]] += 1
+            if host in hosts and (lanes := plan.lanes_of(seat)):
+                crew = {*layout.usual_crew(lanes[0]), *layout.crews[lanes[0]]}
+                if among := {name for name in crew if load[name] == 1} - {host} - unfit:
+                    partners[seat] = best_mate(layout, host, lanes, among, load)
+                    load[partners[seat]] += 1
         return partners
 
     def _near(self) -> list[str]:
