@@ -603,6 +603,15 @@ A backlog never came in there, so this run has none, and its ranges fill from li
 - In four of the last six refreshes, another node took over from the lead, although no fault was injected. In two, a seat gave way for want of memory. We did not find what either cost.
 - Release 0.5.0 took 9.2 to 11.3 s on such machines, and 12.6 to 19.5 s on busier hosts. The two have not run on the same ones.
 
+## The questions about processes
+
+The tables above say that members wait, but not for whom. One machine has no slow hosts and no tunnels, and its nodes have a tenth of the peers, so these need the 400.
+
+1. In a refresh the mean machine is 55% busy, yet its member uses 0.6 s. Which processes use the rest, on the mean machine and on those that hold the critical path?
+2. What does the node's own process do in the backlog, when steady, in the event and beside analysts? Which steps hold its event loop for over 50 ms?
+3. What are the 41 rounds, and the event's 59? Is a payload's time on its way spent in the sender's loop, on the link, or in the receiver's loop?
+4. What is the lag if all but the seats and the node's process run only on an idle core? And if the seats outrank the node's process too, or it outranks them?
+
 ## What stands in the way
 
 1. A refresh has 41 rounds, and most wait for the slowest of 400 machines. A member works for 0.6 s and waits for 9. Taking 0.2 s of CPU from every member hardly moved the lag, and a machine with two seats is itself among the slowest.

@@ -50,6 +50,8 @@ def read_arguments():
         add("--analysts", type=int, default=25)
         add("--raiders", type=int, help="in the event's great raid; default: one for every 20 users")
         add("--patience", type=int, default=70, help="a turn ends at most this long after its last period")
+        add("--probe", action="store_true", help="have nodes record their children's tasks, slow steps and payloads")
+        add("--profile", type=int, default=0, help="py-spy's samples a second, of each node and its refresh's seat")
     adds["host"]("--index", type=int, required=True, help="its line in the list of hosts, from 0")
     adds["host"]("--start", type=int, required=True, help="when all begin, in seconds since 1970")
     adds["host"]("--data", type=Path, required=True, help="a new folder for what it stores")

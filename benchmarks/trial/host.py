@@ -1,6 +1,7 @@
 """One host's part in a trial: it runs its node and relays or etcd, samples its machine, and causes its own faults."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -13,10 +14,14 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from benchmarks.trial.processes import Processes, keep_profiling
 from benchmarks.trial.script import (
     BETWEEN_TURNS_S,
     FAULTS,
     FEED,
+    PROBE,
+    PROCESSES,
+    PROFILES,
     SAMPLES,
     SHOAL,
     START,
@@ -28,7 +33,7 @@ from benchmarks.trial.script import (
 from shoal.runtime import timeline
 from shoal.traffic.report import FeedReport
 
-SAMPLE_EVERY_S = 0.25
+SAMPLE_EVERY_S, SAMPLES_A_LOOK = 0.25, 2
 ON_ITS_WAY_S, HELD_AFTER_SPLIT_S = 2, 60
 
 
@@ -58,24 +63,18 @@ class Program:
         self.process.wait()
 
 
-def cpu_of(process):
-    with contextlib.suppress(psutil.Error):
-        return round(100 * sum(process.cpu_times()[:2])) if process else 0
-    return 0
-
-
-def keep_sampling(path, host, relays, is_over):
+def keep_sampling(out, processes, is_over):
     """A gap between two samples shows that the whole machine stood still."""
-    node = None
-    with path.open("ab", buffering=0) as file:
-        while not is_over.wait(SAMPLE_EVERY_S):
-            if host and not (node and node.is_running()):
-                with contextlib.suppress(psutil.Error):
-                    node = next((each for each in host.process.children() if "node" in each.cmdline()), None)
+    with (out / SAMPLES).open("ab", buffering=0) as file, (out / PROCESSES).open("ab", buffering=0) as by_role:
+        for number in itertools.count():
+            if is_over.wait(SAMPLE_EVERY_S):
+                return
             ticks = list(map(int, Path("/proc/stat").read_bytes().split(maxsplit=9)[1:9]))
-            idle, disk, stolen = ticks[3], ticks[4], ticks[7]
+            idle, disk, stolen, at = ticks[3], ticks[4], ticks[7], round(time.time(), 2)
             machine = sum(ticks) - idle - disk - stolen, idle, disk, stolen
-            sample = Sample(round(time.time(), 2), *machine, cpu_of(node), cpu_of(relays and relays.process))
+            if not number % SAMPLES_A_LOOK:
+                by_role.write(msgspec.json.encode([at, processes.look()]) + b"\n")
+            sample = Sample(at, *machine, processes.totals["node"], processes.totals["relay"])
             file.write(msgspec.json.encode(sample) + b"\n")
 
 
@@ -143,12 +142,16 @@ def take_turn(trial, turn, site, index, start, data, out):
         host, relays, is_over = None, None, threading.Event()
         if own.exists():
             environment = trial.environment(turn) | {timeline.VARIABLE: str(out.resolve() / TIMELINE)}
+            environment["TRIAL_PROBE"] = str(out.resolve() / PROBE)
             host = Program(["host", data / "host"], out / "host.log", environment)
             stack.callback(host.kill)
         if played := trial.relays_of(index):
             relays = start_relays(trial, played, start, data / "client", out)
             stack.callback(relays.kill)
-        threading.Thread(target=keep_sampling, args=(out / SAMPLES, host, relays, is_over), daemon=True).start()
+        processes = Processes()
+        threading.Thread(target=keep_sampling, args=(out, processes, is_over), daemon=True).start()
+        if trial.profile:
+            threading.Thread(target=keep_profiling, args=(trial, out / PROFILES, processes), daemon=True).start()
         stack.callback(is_over.set)
         follow_script(trial, index, start, out, host)
         return is_over.wait(None if turn == len(trial.builds) - 1 else trial.over(start) - time.time())

@@ -4,6 +4,7 @@ import math
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import msgspec
 
@@ -15,6 +16,8 @@ FAULTS = ("freeze", "kill", "freeze-lead", "kill-lead", "lose-zone", "kill-all")
 SCENES = ("steady", "event", "rise", "analysts", *FAULTS)
 TIMELINE, SAMPLES, FEED, VERSIONS, CALLS = "timeline.jsonl", "samples.jsonl", "feed.json", "versions", "calls.jsonl"
 STRIKES, START, ALERTS, STATUSES = "strikes.txt", "start.txt", "alerts", "statuses.jsonl"
+PROCESSES, PROBE, PROFILES = "processes.jsonl", "probe.jsonl", "profiles.txt"
+PROBE_FOLDER = Path(__file__).with_name("probe")
 BETWEEN_TURNS_S = 10
 
 
@@ -37,6 +40,8 @@ class Trial(msgspec.Struct):
     analysts: int
     raiders: int | None
     patience: int
+    probe: bool = False
+    profile: int = 0
 
     @classmethod
     def read(cls, folder):
@@ -48,7 +53,7 @@ class Trial(msgspec.Struct):
 
     def environment(self, turn):
         """Of the cluster's programs. The relays are always this checkout's."""
-        path = filter(None, (self.builds[turn], os.environ.get("PYTHONPATH")))
+        path = filter(None, (self.builds[turn], self.probe and str(PROBE_FOLDER), os.environ.get("PYTHONPATH")))
         return os.environ | {"PYTHONPATH": os.pathsep.join(path)}
 
     def scenes(self, start):
