@@ -117,6 +117,14 @@ def test_a_trials_script_decides_the_network_and_who_plays_and_is_struck():
     assert [index for index in range(8) if not trial.strikes("kill-all", 1200, index, False)] == [3, 4]
 
 
+def test_a_trials_swaps_go_round_its_builds():
+    flags = dict.fromkeys(Trial.__struct_fields__, 0) | {"every": 30, "builds": ["/old"], "swap_to": ["/new"]}
+    trial = Trial(**flags | {"script": read_script("steady,swap,steady,swap")})
+    assert trial.swaps(900) == [920, 980]
+    assert trial.labels(0, 900) == {900: "steady (old)", 930: "swap (new)", 960: "steady (new)", 990: "swap (old)"}
+    assert trial.environment(0, 1)["PYTHONPATH"].split(os.pathsep)[0] == "/new"
+
+
 def test_a_trials_critical_path_goes_through_the_replica_that_sent_first():
     def span(member, began, ended, cpu_s, **given):
         return Span("refresh", 0, "job", member, "screen", began, ended, computing_s=cpu_s, **given)
@@ -125,6 +133,6 @@ def test_a_trials_critical_path_goes_through_the_replica_that_sent_first():
     job.add(0, span(0, 2, 9, 1.5, sent={1: Instant(3, 0.5)}, waits=[Wait([0, 1], 1, Instant(7, 1))]))
     job.add(1, span(1, 2, 9.5, 1, sent={1: Instant(8, 1)}))
     job.add(2, span(1, 3, 6.5, 2, sent={1: Instant(6, 2)}))
-    assert job.critical_path(10) == [Leg(2, 3, 2, 1, 0), Leg(0, 7, 0.5, 1.5, 1)]
+    assert job.critical_path(10) == [Leg(2, 3, 2, 1, 0, 1, 0), Leg(0, 7, 0.5, 1.5, 1, 0, 1)]
     [row] = phase_rows(job.replicas.values(), 0)
     assert (row["Of"], row["Half"], row["Last"]) == (2, "7.75", "9.00")

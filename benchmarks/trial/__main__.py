@@ -3,16 +3,20 @@
     python -m benchmarks.trial prepare T --hosts FILE --script steady,steady,freeze,kill-lead    # then copy T to each
     python -m benchmarks.trial host T --index I --start EPOCH --data DIR --out DIR               # on every host
     python -m benchmarks.trial report T OUTS                     # OUTS/I is a copy of host I's --out, at any moment
+    python -m benchmarks.trial inside T OUTS END... --stacks DIR  # processes, rounds and profiles, given --probe
     python -m benchmarks.trial rehearse T --nodes 6 --every 30   # all three, on this machine
 
 A script gives each period's scenes. `steady:2,event:4,event+kill,event:3` has an event of eight periods, with a node
 killed at its peak. In each `rise`, ordinary chat grows for good by half of its first rate.
+In a `swap`, all nodes are killed and started on the next build, with their data. A `settle` is a steady period that is
+reported apart. So `--builds A --swap-to B --script steady:5,swap,settle:4,steady:5` times both on one backlog.
 
 The hosts tell each other nothing. Each follows the same script by its own clock, so the clocks must agree.
 After a power cut, give each host but the last its command again. It carries on with what its disk has kept.
 """
 
 import argparse
+import gc
 import os
 import subprocess
 import sys
@@ -22,11 +26,13 @@ from pathlib import Path
 from benchmarks.trial.script import SCENES, Trial, prepare, read_script
 from shoal.deploy.local.ports import Ports
 
+COMMANDS = ("prepare", "host", "report", "inside", "rehearse")
+
 
 def read_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    adds = {name: commands.add_parser(name).add_argument for name in ("prepare", "host", "report", "rehearse")}
+    adds = {name: commands.add_parser(name).add_argument for name in COMMANDS}
     for add in adds.values():
         add("folder", type=Path)
     what = "host[:port],zone on each line: the nodes, any feeders, three hosts for etcd, and one that watches"
@@ -37,6 +43,8 @@ def read_arguments():
         add("--script", type=read_script, default="steady:4", help=f"made of {SCENES}")
         what = "A,B,A: folders with a built package `shoal`, each of which gets a turn; an empty one is this checkout's"
         add("--builds", type=lambda text: text.split(","), default=[""], help=what)
+        what = "B: the builds that each `swap` goes on to, and then back to the first. They must read each other's data"
+        add("--swap-to", type=lambda text: text.split(","), default=[], help=what)
         add("--feeders", type=int, default=0, help="hosts that only play the relays; default: the nodes' hosts do")
         add("--users", type=int, help="default: 5,000 a node")
         add("--relays", type=int, default=400)
@@ -58,6 +66,10 @@ def read_arguments():
     adds["host"]("--out", type=Path, required=True, help="a new folder for its logs and measurements")
     adds["report"]("outs", type=Path)
     adds["report"]("--check", action=argparse.BooleanOptionalAction, default=True, help="against the truth")
+    adds["inside"]("outs", type=Path)
+    adds["inside"]("ends", type=int, nargs="+", help="of the periods to look at, in seconds since 1970")
+    adds["inside"]("--turn", type=int, default=0)
+    adds["inside"]("--stacks", type=Path, required=True, help="a folder for the merged profiles")
     return parser.parse_args()
 
 
@@ -96,12 +108,18 @@ def main():
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.stdout.reconfigure(line_buffering=True)
     arguments = read_arguments()
+    if arguments.command in ("report", "inside"):
+        gc.disable()  # they read millions of small objects, and keep them all
     if arguments.command == "prepare":
         prepare(arguments)
     elif arguments.command == "host":
         from benchmarks.trial.host import run_host
 
         run_host(arguments.folder, arguments.index, arguments.start, arguments.data, arguments.out)
+    elif arguments.command == "inside":
+        from benchmarks.trial.inside import look_inside
+
+        look_inside(Trial.read(arguments.folder), arguments.turn, arguments.outs, arguments.ends, arguments.stacks)
     else:
         from benchmarks.trial.report import report  # a host would spend seconds on importing it
 

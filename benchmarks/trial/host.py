@@ -34,6 +34,7 @@ from shoal.runtime import timeline
 from shoal.traffic.report import FeedReport
 
 SAMPLE_EVERY_S, SAMPLES_A_LOOK = 0.25, 2
+DOWN_IN_SWAP_S = 3  # so that no node of one build meets one of the other
 ON_ITS_WAY_S, HELD_AFTER_SPLIT_S = 2, 60
 
 
@@ -45,12 +46,12 @@ class Program:
     """A command with all that it has started."""
 
     def __init__(self, arguments, log, environment=os.environ):
-        self._argv, self._log, self._environment = [*SHOAL, *map(str, arguments)], log, environment
+        self._argv, self._log, self.environment = [*SHOAL, *map(str, arguments)], log, environment
         self.start()
 
     def start(self):
         with self._log.open("ab") as log:
-            self.process = psutil.Popen(self._argv, stdout=log, stderr=subprocess.STDOUT, env=self._environment)
+            self.process = psutil.Popen(self._argv, stdout=log, stderr=subprocess.STDOUT, env=self.environment)
 
     def send(self, number):
         with contextlib.suppress(psutil.Error):
@@ -84,8 +85,22 @@ def leads(out, end):
     return (out / TIMELINE).exists() and wanted in (out / TIMELINE).read_bytes()
 
 
-def follow_script(trial, index, start, out, host):
-    for end, scene in sorted((end, fault) for fault in FAULTS for end in trial.ends_of(fault, start)):
+def environment(trial, turn, start, out):
+    """With the build whose time it is."""
+    own = {timeline.VARIABLE: str(out.resolve() / TIMELINE), "TRIAL_PROBE": str(out.resolve() / PROBE)}
+    return trial.environment(turn, sum(at <= time.time() for at in trial.swaps(start))) | own
+
+
+def follow_script(trial, turn, index, start, out, host):
+    swaps = [(at, "swap") for at in trial.swaps(start) if index < len(trial.nodes) and at > time.time()]
+    for end, scene in sorted([*swaps, *((end, fault) for fault in FAULTS for end in trial.ends_of(fault, start))]):
+        if scene == "swap":
+            sleep_until(end)
+            host.kill()
+            sleep_until(end + DOWN_IN_SWAP_S)
+            host.environment = environment(trial, turn, start, out)
+            host.start()
+            continue
         if time.time() > end + trial.every:
             continue  # it came before a power cut
         sleep_until(end + trial.strike)
@@ -130,7 +145,7 @@ def take_turn(trial, turn, site, index, start, data, out):
 
         (out / START).write_text(str(start))
         shutil.copytree(site, data / "client", ignore=shutil.ignore_patterns("hosts", "clients"))
-        return watch(trial, start, data / "client", out)
+        return watch(trial, turn, start, data / "client", out)
     own = site / "hosts" / trial.hosts[index].folder
     if is_new:
         shutil.copytree(site / "clients" / "relay", data / "client")
@@ -141,9 +156,7 @@ def take_turn(trial, turn, site, index, start, data, out):
     with contextlib.ExitStack() as stack:
         host, relays, is_over = None, None, threading.Event()
         if own.exists():
-            environment = trial.environment(turn) | {timeline.VARIABLE: str(out.resolve() / TIMELINE)}
-            environment["TRIAL_PROBE"] = str(out.resolve() / PROBE)
-            host = Program(["host", data / "host"], out / "host.log", environment)
+            host = Program(["host", data / "host"], out / "host.log", environment(trial, turn, start, out))
             stack.callback(host.kill)
         if played := trial.relays_of(index):
             relays = start_relays(trial, played, start, data / "client", out)
@@ -153,7 +166,7 @@ def take_turn(trial, turn, site, index, start, data, out):
         if trial.profile:
             threading.Thread(target=keep_profiling, args=(trial, out / PROFILES, processes), daemon=True).start()
         stack.callback(is_over.set)
-        follow_script(trial, index, start, out, host)
+        follow_script(trial, turn, index, start, out, host)
         return is_over.wait(None if turn == len(trial.builds) - 1 else trial.over(start) - time.time())
 
 

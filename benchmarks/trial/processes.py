@@ -17,6 +17,7 @@ PROFILED, PROFILE_FROM = {"node": ("node",), "seat": ("refresh", "early")}, 0.9
 class Seen(NamedTuple):
     name: bytes
     role: str
+    is_own: bool
     ticks: int
     in_kernel: int
     faults: int
@@ -40,10 +41,10 @@ class Processes:
                 if pid not in self._kernel_threads:
                     now[pid] = self._read(pid, now)
         for pid, seen in now.items() if before else ():
-            old = before.get(pid, Seen(b"", "", 0, 0, 0))
+            old = before.get(pid, Seen(b"", "", False, 0, 0, 0))
             if seen.ticks > old.ticks:
                 sums = used.get(seen.role, (0, 0, 0))
-                used[seen.role] = [total + new - last for total, new, last in zip(sums, seen[2:], old[2:], strict=True)]
+                used[seen.role] = [total + new - last for total, new, last in zip(sums, seen[3:], old[3:], strict=True)]
                 self.totals[seen.role] += seen.ticks - old.ticks
         self._seen = now
         return used
@@ -57,9 +58,15 @@ class Processes:
         name, fields, old = head.partition(b"(")[2], rest.split(maxsplit=13), self._seen.get(pid)
         if int(fields[6]) & KERNEL_THREAD:
             self._kernel_threads.add(pid)
-        is_known = old and old.name == name and old.role != "trial"  # a program is its parent's copy at first
-        role = old.role if is_known else role_of(pid, name, others.get(int(fields[1])))
-        return Seen(name, role, int(fields[11]) + int(fields[12]), int(fields[12]), int(fields[7]))
+        parent = others.get(int(fields[1])) or self._seen.get(int(fields[1]))
+        is_own = pid == os.getpid() or bool(parent and parent.is_own)
+        if not is_own:
+            role = f"{name.decode(errors='replace')} (not the trial's)"
+        elif old and old.is_own and old.name == name and old.role != "trial":  # each begins as its parent's copy
+            role = old.role
+        else:
+            role = role_of(pid, name, parent)
+        return Seen(name, role, is_own, int(fields[11]) + int(fields[12]), int(fields[12]), int(fields[7]))
 
 
 def role_of(pid, name, parent):

@@ -37,6 +37,7 @@ from shoal.windows.settings import Settings
 
 GRACE_S = Settings(lanes=1).grace_s
 USES = ("computing", "sending", "queued", "blocked", "waiting")
+LEG_TIMES = ("cpu_s", "no_core_s", "travel_s")
 MOST_HOSTS_NAMED = 5
 CAUGHT_UP_S = 5
 
@@ -109,7 +110,8 @@ class Job:
             )
             sent, sender = senders.get(cause, (since, None))
             at_work_s, own_s = now.at - since.at, now.cpu_s - since.cpu_s
-            path.append(Leg(replica.host, since.at, own_s, at_work_s - own_s, since.at - sent.at))
+            times = since.at, own_s, at_work_s - own_s, since.at - sent.at
+            path.append(Leg(replica.host, *times, replica.member, wait.step if wait else 0))
             if sender is None:
                 return path[::-1]
             now, replica = sent, sender
@@ -124,17 +126,25 @@ class Leg(NamedTuple):
     cpu_s: float
     no_core_s: float
     travel_s: float
+    member: int
+    step: int  # that payload's
+
+    @property
+    def key(self):
+        return self.host, self.member, self.step
 
 
 class Hosts:
     """What the hosts of nodes and relays left. Jobs are by kind and range's end, and marks by name too."""
 
-    def __init__(self, outs, trial, turn):
+    def __init__(self, outs, trial, turn, ends=None):
         self.jobs, self.marks = defaultdict(lambda: defaultdict(Job)), defaultdict(lambda: defaultdict(dict))
         self.samples, self.feeds, self.strikes = {}, [], defaultdict(list)
         for host in range(len(trial.nodes) + trial.feeders):
             out = outs / str(host) / str(turn)
             for entry in lines_of(out / TIMELINE, Mark | Span):
+                if ends is not None and entry.end not in ends:
+                    continue
                 if isinstance(entry, Span):
                     self.jobs[entry.kind, entry.end][entry.job].add(host, entry)
                 else:
@@ -145,6 +155,13 @@ class Hosts:
                 self.feeds.append(msgspec.structs.replace(merge(feeds), end=max(feed.end for feed in feeds)))
             for line in (out / STRIKES).read_text().splitlines() if (out / STRIKES).exists() else ():
                 self.strikes[int(line.split()[0])].append(host)
+
+    def main_job(self, end, until):
+        """Of a period's attempts, the one that got furthest."""
+        jobs = [job for job in self.jobs["refresh", end].values() if job.spans[0].began < until]
+        return max(
+            jobs, key=lambda job: (max(len(e.spans) for e in job.replicas.values()), len(job.spans)), default=None
+        )
 
     def shares(self, host, began, ended):
         """Of a machine's time, as shares of one core."""
@@ -189,7 +206,7 @@ def mark_rows(marks, end, until):
 
 def print_path(hosts, job, end, until):
     path, usual_s = job.critical_path(until), statistics.median(cpu_s(each.spans) for each in job.winners())
-    own_s, no_core_s, travel_s = (sum(getattr(leg, name) for leg in path) for name in Leg._fields[2:])
+    own_s, no_core_s, travel_s = (sum(getattr(leg, name) for leg in path) for name in LEG_TIMES)
     print(f"\nThe critical path begins at {path[0].began - end:.2f} s on host {path[0].host}.", end=" ")
     print(f"Its {len(path)} legs have {own_s:.2f} s of members' CPU, {no_core_s:.2f} s of members without a core,")
     print(f"and {travel_s:.2f} s of payloads on their way. The median member used {usual_s:.2f} s of CPU.\n")
@@ -199,7 +216,7 @@ def print_path(hosts, job, end, until):
     for host, seconds in held.most_common(MOST_HOSTS_NAMED):
         legs, own = [leg for leg in path if leg.host == host], [e for e in job.replicas.values() if e.host == host]
         row = {"Host": host, "On the path": f"{seconds:.2f}", "Legs": len(legs)}
-        row |= {name: f"{sum(getattr(leg, name) for leg in legs):.2f}" for name in Leg._fields[2:]}
+        row |= {name: f"{sum(getattr(leg, name) for leg in legs):.2f}" for name in LEG_TIMES}
         row |= {"Members": len(own), "Their CPU": f"{sum(cpu_s(each.spans) for each in own):.2f}"}
         shares = hosts.shares(host, end + GRACE_S, until) if host in hosts.samples else {}
         rows.append(row | {name: f"{share:.0%}" for name, share in shares.items()})
@@ -227,9 +244,8 @@ def print_refresh(hosts, refresh, machines):
                 first, last = min(span.began for span in spans) - end, max(span.ended for span in spans) - end
                 print(f"- {kind} of {its_end - end:+} s: {len(job.replicas)} replicas,", end=" ")
                 print(f"from {first:.2f} to {last:.2f} s, {cpu_s(spans):.1f} s of CPU")
-    if not (jobs := [job for job in hosts.jobs["refresh", end].values() if job.spans[0].began < until]):
+    if not (job := hosts.main_job(end, until)):
         return
-    job = max(jobs, key=lambda job: (max(len(each.spans) for each in job.replicas.values()), len(job.spans)))
     print(
         f"\nThe limit for this work is {GRACE_S + sum(cpu_s(each.spans) for each in job.winners()) / machines:.2f} s.\n"
     )
@@ -259,7 +275,7 @@ def versions_in(folder, scenes):
             later[result.end] = result
         elif not result.failure:
             lag_s = float(path.stem.partition("-")[2]) - result.end
-            firsts[result.end] = Refresh(result, lag_s, "+".join(scenes.get(result.end, ["backlog"])))
+            firsts[result.end] = Refresh(result, lag_s, scenes.get(result.end, "backlog"))
     return firsts, later
 
 
@@ -297,7 +313,7 @@ def report(trial, turn, outs, must_check):
     """Says whether each period of the script so far has a result, and whether those are right. The gist comes last."""
     watcher, hosts = outs / str(len(trial.hosts) - 1) / str(turn), Hosts(outs, trial, turn)
     print(f"\n# Turn {turn}: {trial.builds[turn] or 'this checkout'}\n")
-    scenes = trial.scenes(start := int((watcher / START).read_text()))
+    scenes = trial.labels(turn, start := int((watcher / START).read_text()))
     firsts, later = versions_in(watcher / VERSIONS, scenes)
     usages, scripted = lines_of(watcher / STATUSES, Usage), [each for end, each in firsts.items() if end in scenes]
     rows = (
@@ -330,7 +346,7 @@ def report(trial, turn, outs, must_check):
     print(f"The fullest node peaked at {peak / 2**30:.2f} GiB.")
     lags = defaultdict(list)
     for end in reversed(range(max(scenes), start, -trial.every)):
-        lags["+".join(scenes.get(end, ["backlog"]))].append(f"{firsts[end].lag_s:.1f}" if end in firsts else "none")
+        lags[scenes.get(end, "backlog")].append(f"{firsts[end].lag_s:.1f}" if end in firsts else "none")
     for scene, its in lags.items():
         print(f"Lag in {scene}:", *its)
     skipped = [end - start for end in scenes if end not in firsts]

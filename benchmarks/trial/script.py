@@ -13,7 +13,7 @@ from shoal.deploy.hosts import Host, read_hosts
 SHOAL = [sys.executable, "-m", "shoal"]
 USERS_A_NODE, USUAL_WINDOW_S = 5000, 150
 FAULTS = ("freeze", "kill", "freeze-lead", "kill-lead", "lose-zone", "kill-all")
-SCENES = ("steady", "event", "rise", "analysts", *FAULTS)
+SCENES = ("steady", "event", "rise", "analysts", "swap", "settle", *FAULTS)
 TIMELINE, SAMPLES, FEED, VERSIONS, CALLS = "timeline.jsonl", "samples.jsonl", "feed.json", "versions", "calls.jsonl"
 STRIKES, START, ALERTS, STATUSES = "strikes.txt", "start.txt", "alerts", "statuses.jsonl"
 PROCESSES, PROBE, PROFILES = "processes.jsonl", "probe.jsonl", "profiles.txt"
@@ -40,6 +40,7 @@ class Trial(msgspec.Struct):
     analysts: int
     raiders: int | None
     patience: int
+    swap_to: list[str] = []
     probe: bool = False
     profile: int = 0
 
@@ -51,15 +52,33 @@ class Trial(msgspec.Struct):
     def nodes(self):
         return self.hosts[: -4 - self.feeders]
 
-    def environment(self, turn):
+    def build(self, turn, swaps):
+        """After so many swaps. They go round, and come back to the turn's own."""
+        builds = [self.builds[turn], *self.swap_to]
+        return builds[swaps % len(builds)]
+
+    def swaps(self, start):
+        """When each comes: two thirds into its period, once the last refresh is over."""
+        return [end - self.every / 3 for end in self.ends_of("swap", start)]
+
+    def environment(self, turn, swaps=0):
         """Of the cluster's programs. The relays are always this checkout's."""
-        path = filter(None, (self.builds[turn], self.probe and str(PROBE_FOLDER), os.environ.get("PYTHONPATH")))
+        path = filter(None, (self.build(turn, swaps), self.probe and str(PROBE_FOLDER), os.environ.get("PYTHONPATH")))
         return os.environ | {"PYTHONPATH": os.pathsep.join(path)}
 
     def scenes(self, start):
         """By the end of their periods."""
         first = math.ceil((start + self.settle) / self.every) * self.every
         return {first + number * self.every: scene for number, scene in enumerate(self.script)}
+
+    def labels(self, turn, start):
+        """The same in words, with the build if there are swaps."""
+        labels, swaps = {}, 0
+        for end, scenes in self.scenes(start).items():
+            swaps += "swap" in scenes
+            build = f" ({Path(self.build(turn, swaps)).name or 'this checkout'})" if self.swap_to else ""
+            labels[end] = "+".join(scenes) + build
+        return labels
 
     def ends_of(self, scene, start):
         return [end for end, scenes in self.scenes(start).items() if scene in scenes]

@@ -46,9 +46,9 @@ def append(path, entry):
 
 
 class Watcher:
-    def __init__(self, trial, start, cluster, out):
+    def __init__(self, trial, turn, start, cluster, out):
         self._trial, self._start, self._cluster, self._out = trial, start, cluster, out
-        self._scenes, self._newest = trial.scenes(start), None
+        self._scenes, self._newest = trial.labels(turn, start), None
 
     async def run(self):
         """Until the script's last period has a result, its alerts have had time to come, and its fault has ended."""
@@ -80,7 +80,7 @@ class Watcher:
             at, result = time.time(), msgspec.json.decode(body, type=Result)
             (self._out / VERSIONS / f"{version}-{at:.3f}.gz").write_bytes(gzip.compress(body, 3))
             is_first = self._newest is None or result.end > self._newest.end
-            scene = "+".join(self._scenes.get(result.end, ["backlog"])) if is_first else "an earlier range"
+            scene = self._scenes.get(result.end, "backlog") if is_first else "an earlier range"
             print(f"version {version} ({scene}), {at - result.end:.2f} s after {result.end}:", end=" ")
             print(f"{result.messages:,} messages, {len(result.groups)} groups,", result.failure or result.cost)
             self._newest, version = result if is_first else self._newest, version + 1
@@ -134,10 +134,10 @@ class Watcher:
         return AnalystCall(kind, began, time.time() - began, trouble)
 
 
-def watch(trial, start, client, out):
+def watch(trial, turn, start, client, out):
     async def run():
         await asyncio.sleep(start - time.time())
         async with Cluster.open(client) as cluster:
-            await Watcher(trial, start, cluster, out).run()
+            await Watcher(trial, turn, start, cluster, out).run()
 
     asyncio.run(run())

@@ -89,6 +89,8 @@ class Named:
 class Timed(Coroutine):
     def __init__(self, inner):
         self._inner, self._name = inner, getattr(inner, "__qualname__", "?")
+        if self._name == "supervised":
+            self._name = f"(duty) {inner.cr_frame.f_locals['name']}"
 
     def __getattr__(self, name):
         return getattr(self._inner, name)
@@ -210,8 +212,15 @@ def watch_mail():
         at, began, cpu_s, loop = now(), time.monotonic(), time.thread_time(), asyncio.get_running_loop()
         method(box, note)
         account("(hearing members)", began, cpu_s)
-        line = ["posted", box._mailbox._job[-6:], box.member, box.step, at]
-        loop.call_soon(lambda: lines.append([*line, ms(time.time() - at)]))
+        if box._mailbox:
+            line = ["posted", box._mailbox._job[-6:], box.member, box.step, at]
+            loop.call_soon(lambda: lines.append([*line, ms(time.time() - at)]))
+
+    @around(mail._Office, "close")
+    def _(method, office):
+        write(*lines)  # this may not be the node's own process
+        lines.clear()
+        return method(office)
 
     @around(mail._Office, "deliver")
     def _(method, office, member, letters):
