@@ -612,6 +612,87 @@ The tables above say that members wait, but not for whom. One machine has no slo
 3. What are the 41 rounds, and the event's 59? Is a payload's time on its way spent in the sender's loop, on the link, or in the receiver's loop?
 4. What is the lag if all but the seats and the node's process run only on an idle core? And if the seats outrank the node's process too, or it outranks them?
 
+## Processes and rounds, at 0e4d2885 with a trial courier
+
+This ran on 400 one-core machines with Debian's Python 3.11.2, 2,000,000 users, a result every 30 s and seed 90418, with `--probe --profile 6`. It took 206 core-hours. Sampling and py-spy took 1.4% of each core.
+The build had a first courier, which is a process that carries a refresh's payloads past the node's loop, and took five variants in turn. They replaced the fourth question's experiments, which were not run.
+All 28 results after the backlog were within 0.11% of the truth, with no false group. The raid's 100,000 accounts were found exactly, and none of 2.4 billion sightings was rejected.
+
+| Variant, each with those above it | Steady lags, in order of time | With the raid |
+|---|---|---|
+| As 0e4d2885 | 11.7, 9.6, 10.7 | 30.8 |
+| The courier | 10.8, 10.0, 9.7 | 32.4 |
+| Slow nodes do not reduce | 11.2, 9.6, 9.8, 9.2 | 30.6 |
+| Fewer mates are called in | 11.5, 10.3, 8.4, 10.2 | |
+| The seat and the courier have a niceness of -8 | 9.9, 9.7, 7.2, 16.5 | |
+
+That leaves out the script's first two, of 18.6 and 15.5 s, in which backlog was still coming in. The variants differ by less than their own spread. In the refresh of 16.5 s one seat had read only after 9.9 s.
+The event lasted only 150 s, so its ranges had at most 54 million messages. Beside 25 analysts the lags were 44.5 and 28.9 s, and the next was 41.8.
+
+This is the first variant's median refresh, of 10.7 s. **The limit is about 2.7 s**: the grace, 0.58 s for the members' CPU spread over 400 cores, and 0.1 s to move 3.9 MB in and out of each machine.
+
+| Phase | Half had finished | 90% | The last | Computing | Encoding and sending | Queued for the core | Disk or stolen | Waiting for payloads |
+|---|---|---|---|---|---|---|---|---|
+| The close | 2.03 | 2.06 | 2.27 | | | | | |
+| Sealing and reading | 2.21 | 2.33 | 2.78 | 0.02 | | 0.01 | | |
+| People, clocks and counting | 4.33 | 4.52 | 4.96 | 0.20 | 0.01 | 0.12 | 0.01 | 1.76 |
+| Index | 5.32 | 5.35 | 5.60 | 0.04 | 0.02 | 0.05 | 0.00 | 0.83 |
+| Screen | 6.79 | 6.81 | 7.22 | 0.12 | 0.05 | 0.15 | 0.01 | 1.13 |
+| Scale | 7.72 | 7.74 | 7.86 | 0.02 | 0.01 | 0.03 | 0.00 | 0.86 |
+| Tucker3 | 8.05 | 8.07 | 8.13 | 0.01 | 0.00 | 0.01 | 0.00 | 0.32 |
+| Confirm | 9.70 | 9.72 | 9.74 | 0.05 | 0.02 | 0.04 | 0.00 | 1.54 |
+| Describe and name | 9.72 | 9.75 | 10.27 | 0.01 | 0.00 | 0.01 | 0.00 | 0.00 |
+| Published, and read by the client | | | 10.50, 10.72 | | | | | |
+
+Its critical path had 1.3 s of members' CPU, 3.3 s of members without a core, and 2.8 s of payloads on their way. The machine that held it longest had 34% stolen, and the next ran two seats.
+
+### Which processes
+
+These are shares of a core, from the close to the result unless the column says otherwise. About 6% is in no process's count. The machines' own daemons include the tunnel, which outranks all of Shoal. Niceness does work among Shoal's processes there.
+
+| Process | Steady | Between those | The five longest on the path | The backlog | Beside analysts | With the raid |
+|---|---|---|---|---|---|---|
+| The node's own | 15% | 12% | 18% | 26% | 33% | 18% |
+| The machine's own daemons | 11% | 8% | 12% | 16% | 12% | 13% |
+| The seat | 8% | 0% | 10% | 2% | 2% | 4% |
+| The row index's children | 2% | 10% | 1% | 5% | 8% | 12% |
+| Searches' children | | | | | 5% | |
+| The relay | 3% | 3% | 5% | 12% | 3% | 5% |
+| The courier and spare seats | 2% | 1% | 4% | 2% | 1% | 2% |
+| Stolen | 2% | 2% | 8% | 7% | 6% | 4% |
+| Idle | 49% | 57% | 32% | 22% | 22% | 35% |
+
+- **The row index costs 2.1 s in each steady period, against the seat's 0.58 s.** For minutes after the backlog it cost 6.2 s.
+- The node's loop used 3.4 s of a period just after the backlog and 6.7 s in it. About 40% of the second is outside any task, in the loop itself, TLS and sockets.
+- Few steps hold the loop for 50 ms of CPU. Most of them are collections of garbage, which take 80 to 140 ms on about 90 nodes in each period. Beside analysts, scans of lanes on the loop take 57 ms each, and their threads have the node's priority.
+- In the backlog, half of the lag comes before the first round. The median seat had read after 3.4 s, and the last after 10 to 12 s. With the raid the last took 9 to 17 s.
+
+### Which rounds
+
+These are the means of seven steady refreshes, of all variants. The times are the critical path's milliseconds, and each includes the work that leads up to the round.
+
+| Rounds | Hops | Their shape | Payloads | MB | CPU | Without a core | On their way |
+|---|---|---|---|---|---|---|---|
+| Three exchanges for people | 9 | Through 19 heads | 3,330 | 78 | 408 | 735 | 344 |
+| The index's keyed sum | 4 | Through 344 reducers | 26,330 | 254 | 132 | 255 | 348 |
+| The screen's | 4 | The same | 26,330 | 1,006 | 158 | 355 | 486 |
+| The scale's | 4 | The same | 26,330 | 80 | 63 | 247 | 297 |
+| Tucker3 | 6 | To the root, to 35 helpers and back, and to all | 868 | 14 | 75 | 119 | 55 |
+| Two rounds of confirming | 8 | Through 121 sharers | 18,560 | 112 | 148 | 354 | 285 |
+| The tail | 4 | To the root and to all | 793 | 34 | 293 | 160 | 72 |
+| Four collections to describe | 2 | To the root | 1,596 | 5 | 63 | 64 | 56 |
+
+The raid replaces the tail's 4 hops with 22: two keyed sums and two agreements for its core and sides, and two more shared sums. Its refresh has 186,000 payloads and 2.4 GB.
+Tucker3 is then its largest part, since the root takes 19 MB, a helper works for up to 0.8 s, and every seat is sent 659 kB. In the second round of confirming, one sharer took 35 MB and 1.8 s, where the mean was 0.4 MB.
+
+**A payload is held up on the sender's side.** In one refresh without the courier, 2.6 of the 3.5 s on their way passed between a member's first payload of a step and its node's writing the last, which includes encoding the others. The link had 0.5 s.
+Of 21,000 payloads that were their step's only bundle, 99% crossed the link within about 20 ms. We first blamed the link for over half, because we had followed the payload that was sent last and not the one that came last.
+
+### What we did not explain
+
+- After the cold start, intake stood nearly still for two minutes on machines that were 70% idle, and relays' requests to their own nodes went unanswered for 37 s. Calls to etcd timed out in the same minutes.
+- Three of the backlog's first nine refreshes lost an attempt, because members had gone on from different replicas' payloads. Seats also stopped because a rival had sealed their window with other records.
+
 ## What stands in the way
 
 1. A refresh has 41 rounds, and most wait for the slowest of 400 machines. A member works for 0.6 s and waits for 9. Taking 0.2 s of CPU from every member hardly moved the lag, and a machine with two seats is itself among the slowest.

@@ -132,21 +132,27 @@ def print_tasks(inside):
 
 
 def travel_parts(inside, job, path):
-    """Of each leg: until the sender's node had the payload, had written it, the receiver's kernel had it, and so on."""
-    name, posted, delivered = job.spans[0].job[-6:], {}, {}
+    """Of each leg's last payload to come: until its node had it, had written it, it had reached the kernel, and so on.
+
+    A mate sends only when it is asked. So where the sender's seat has one, the link's time is counted apart.
+    """
+    name, posted, delivered, hosts = job.spans[0].job[-6:], defaultdict(list), {}, defaultdict(set)
     for host, its_job, member, step, at, written_ms in inside.probed["posted"]:
         if its_job == name:
-            posted.setdefault((host, member, step), []).append((at, written_ms / 1000))
-    for host, its_job, member, step, at, _, _, held_ms in inside.probed["delivered"]:
+            posted[host, member, step].append((at, written_ms / 1000))
+            hosts[member].add(host)
+    for host, its_job, member, step, at, source, _, held_ms in inside.probed["delivered"]:
         if its_job == name:
-            delivered[host, member, step] = at, max(held_ms, 0) / 1000
+            delivered[host, member, step] = at, max(held_ms, 0) / 1000, source
     for sender, leg in itertools.pairwise(path):
-        posts, delivery = posted.get((sender.host, sender.member, leg.step)), delivered.get(leg.key)
-        if posts and delivery:
-            (arrived, held_s), sent = delivery, leg.began - leg.travel_s
+        if leg.key not in delivered:
+            continue
+        (arrived, held_s, source), sent = delivered[leg.key], leg.began - leg.travel_s
+        if posts := posted[min(hosts[source], key=lambda host: host != sender.host, default=0), source, leg.step]:
             heard, writing_s = max((each for each in posts if each[0] <= arrived), default=posts[0])
             times = np.maximum.accumulate([sent, heard, heard + writing_s, arrived - held_s, arrived, leg.began])
-            yield leg.step, np.diff(np.minimum(times, max(leg.began, sent)))
+            parts = np.diff(np.minimum(times, max(leg.began, sent)))
+            yield leg.step, np.insert(parts, 2 if len(hosts[source]) > 1 else 3, 0)
 
 
 def in_line(rows, calls):
@@ -170,14 +176,14 @@ def print_rounds(inside):
         return
     calls = {end: statistics.mode(tuple(row[0] for row in rows) for rows in its.values()) for end, its in steps.items()}
     usual = statistics.mode(calls.values())
-    ends, on_path = [end for end in steps if calls[end] == usual], defaultdict(lambda: np.zeros(8))
+    ends, on_path = [end for end in steps if calls[end] == usual], defaultdict(lambda: np.zeros(9))
     for job, path in map(inside.paths.get, ends):
         for leg, following in zip(path, [*path[1:], None], strict=True):
             on_path[following.step if following else len(usual) + 1][:2] += leg.cpu_s, leg.no_core_s
             on_path[leg.step][2] += leg.travel_s
         for step, parts in travel_parts(inside, job, path):
             on_path[step][3:] += parts
-    names = "CPU before", "No core", "Travel", "= to its node", "writing", "link", "in the kernel", "waking"
+    names = "CPU before", "No core", "Travel", "= to its node", "writing", "link", "with a mate", "unread", "waking"
     rows, members = [], [in_line(rows, usual) for end in ends for rows in steps[end].values()]
     for place, name in enumerate([*usual, "(to the end)"]):
         its = np.array([rows[place] for rows in members if len(rows) > place] or [[0] * 5])

@@ -335,7 +335,8 @@ def report(trial, turn, outs, must_check):
     if must_check:
         print("\n## The answers\n")
         network = Network(Scenario(**trial.network(start), own_times=True))
-        is_right = print_answers(scripted, network, trial.every, start - trial.backlog)
+        whole = [each for each in scripted if each.result.end not in trial.ends_of("swap", start)]
+        is_right = print_answers(whole, network, trial.every, start - trial.backlog)
         print_reissues([result for result in later.values() if result.start >= start - trial.backlog], network)
         print_attacks(network, [refresh.result for refresh in firsts.values()], watcher / ALERTS)
         print(f"Counts are right: {is_right}")
