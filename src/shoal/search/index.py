@@ -8,11 +8,13 @@ The file's sections are a header, three dictionaries, the pages' first keys, the
 and three for each frequent term. Rows are in the order of their keys.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from functools import cache
-from itertools import pairwise
-from typing import NamedTuple
+from itertools import count, pairwise
+from operator import attrgetter
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -33,13 +35,16 @@ from shoal.records.keyword_columns import keyword_hashes
 from shoal.records.keywords import END_OF_RUN, tokens_of
 from shoal.records.phrases import clues_to, letter_pairs
 from shoal.records.question import Question
-from shoal.records.record import Message, decode_message, mixed, stable_hash, stable_hashes
+from shoal.records.record import mixed, stable_hash, stable_hashes
+from shoal.records.spelling import nick_and_spelling
 from shoal.records.table import Table
 from shoal.records.typed_terms import readings_of
 from shoal.refresh.work.scope import Scope
 from shoal.windows.seal.contents import stamps_beside
 from shoal.windows.segments.terms import Numbers, keys_of
 from shoal.windows.settings import Settings
+
+T = TypeVar("T")
 
 PAGE_ROWS, BUCKET_POSTINGS = 128, 2048
 LEAST_SUMMED_ROWS = 1 << 16  # of a block. In a smaller one, any term's rows are soon read
@@ -237,8 +242,9 @@ def sections_of(
     own: Sequence[SavedMessages], others: Sequence[SavedMessages], scope: Scope, settings: Settings
 ) -> tuple[Layout, list[bytes]]:
     """All but the header. The range's messages are in the `own` objects, and may have copies in the others."""
-    keys = WantedKeys(np.concatenate([np.empty(0, np.uint64), *(each.keys for each in own)]))
-    blob = b"".join(SavedMessages(each.stored).records(keys.has(each.keys)) for each in (*own, *others))
+    keys = WantedKeys(np.concatenate([np.empty(0, np.uint64), *(_own_keys(each, scope) for each in own)]))
+    afresh = (SavedMessages(each.stored) for each in (*own, *others))  # so that only one is unpacked at a time
+    blob = b"".join(each.records(keys.has(each.keys)) for each in afresh)
     saved = Table.without_words(blob)
     rows = _Rows(saved, scope, settings)
     terms, numbers = _terms(rows)
@@ -275,6 +281,19 @@ def sections_of(
     return layout, [*map(_dictionary, strings), first_keys, *pages, *buckets, *frequent]
 
 
+def _own_keys(stored: SavedMessages, scope: Scope) -> Numbers:
+    """Of its records that may count in the range. One from another time can only if a wrong clock may have seen it."""
+    messages = SavedMessages(stored.stored)
+    if len(own_times(scope)) == 1:
+        return messages.keys
+    saved = Table.without_words(messages.records(np.ones(len(messages.keys), np.bool_)))
+    summary, seen = saved.summary(), saved.sightings(np.arange(len(saved)))
+    may_count = (summary.last >= scope.start) & (saved.ts < scope.end) | summary.is_old | summary.is_unnamed
+    taken_off = KnownClocks(tuple(each for each in scope.clocks if each.is_taken_off))
+    may_count[seen.owner[taken_off.lists(seen.mark)]] = True
+    return keys_of(saved.id, saved.room)[may_count]
+
+
 def _dictionary(strings: list[str]) -> bytes:
     """Where each string starts and where the last ends, and then their letters."""
     spelt = [each.encode() for each in strings]
@@ -287,6 +306,13 @@ def own_times(scope: Scope) -> list[tuple[float, float]]:
     return [(scope.start, scope.end), *((since, until) for since, until in stamped if since < until)]
 
 
+def _numbered(values: Iterable[T]) -> tuple[list[T], NDArray[np.int64]]:
+    """The distinct values as they first come, and the number of each among those."""
+    numbers = defaultdict[T, int](count().__next__)
+    places = np.fromiter(map(numbers.__getitem__, values), np.int64)
+    return list(numbers), places
+
+
 class _Rows:
     """A block's, in order. Row r is the record `saved` has at `places[r]`. Each name is taken for a person."""
 
@@ -294,26 +320,24 @@ class _Rows:
         self.saved, question = saved, Question(scope.start, scope.end)
         nearby = scope.nearby(settings)._replace(stamps=stamps_beside(saved))
         table = counted([saved], [], question, settings.alias_life, Team.solo(), nearby).table
-        messages: list[Message] = list(map(decode_message, saved.records(np.arange(len(saved)))))
+        messages = list(saved.decoded(np.arange(len(saved))))
         keys, summary = keys_of(saved.id, saved.room), saved.summary()
-        texts = np.fromiter((hash((each.user, each.text)) for each in messages), np.int64, len(messages)).view(
-            np.uint64
-        )
+        texts = np.fromiter(map(hash, map(attrgetter("user", "text"), messages)), np.int64).view(np.uint64)
         real = self._saved_rows(table, keys)
         is_own = np.any([(summary.last >= since) & (saved.ts < until) for since, until in own_times(scope)], axis=0)
         alike = mixed(keys) + texts
-        others = np.flatnonzero(is_own & ~np.isin(alike, alike[real]))
+        others = np.flatnonzero(is_own & ~WantedKeys(alike[real]).has(alike))
         others = others[np.unique(alike[others], return_index=True)[1]]
         order, self.keys = in_order(keys[chosen := np.append(real, others)])
         self.places, self.ts = chosen[order], np.append(table.ts, saved.ts[others])[order]
         self.keys[order < len(real)] |= COUNTED
-        is_odd = self._are_odd(keys, texts, KnownClocks(scope.clocks)) | np.isin(keys, keys[others])
+        is_odd = self._are_odd(keys, texts, KnownClocks(scope.clocks)) | WantedKeys(keys[others]).has(keys)
         self.keys[is_odd[self.places]] |= ODD
-        speakers, rooms = dict[tuple[str, str], int](), dict[str, int]()
         theirs = list(map(messages.__getitem__, self.places.tolist()))
-        self.speaker = np.array([speakers.setdefault((e.user, e.nick), len(speakers)) for e in theirs], np.int64)
-        self.room = np.array([rooms.setdefault(each.room, len(rooms)) for each in theirs], np.int64)
-        self.speakers, self.rooms = list(speakers), list(rooms)
+        showings, showing = _numbered(map(attrgetter("user", "shown"), theirs))
+        self.speakers, speaker = _numbered((user, nick_and_spelling(shown)[0]) for user, shown in showings)
+        self.speaker = speaker[showing]
+        self.rooms, self.room = _numbered(map(attrgetter("room"), theirs))
         tagged, tags = saved.facts().tags()  # a row also has those of the records that are alike
         order, ordered = in_order(alike[self.places])
         found, whose = matches(ordered, alike[tagged])
