@@ -9,11 +9,11 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Awaitable, Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ from shoal.runtime.memory import memory_limit
 from shoal.runtime.processes.child import Notes, TaskFailed
 from shoal.runtime.processes.pool import Correspondent
 from shoal.runtime.processes.usage import private_bytes
-from shoal.runtime.tasks import PASSING, Signal, first_done, or_none, paced
+from shoal.runtime.tasks import PASSING, Signal, first_done, first_value, or_none, paced
 from shoal.search.index import HEADER, IndexBlock, Layout, own_times, sections_of
 from shoal.windows.calendar import Page
 from shoal.windows.derived import DerivedKind, DerivedName, key_of, read_sections
@@ -51,6 +51,7 @@ BYTES_A_RECORD, BYTES_A_BYTE, STORED_COPIES = 750, 10, 3  # that making a block 
 ROOM_FOR_INTAKE = 64 << 20  # which is no tenant of the budget, and may take so much between two of its looks
 INDEXING_MEMBERS = 2  # of each crew: the one that searches are asked of, and its first mate
 REST_S, LOOK_EVERY_S, GIVE_WAY_S = 0.2, 30.0, 0.25
+QUIET_S, MOST_QUIET_SHARE = 120, 0.25  # of a horizon. Slow clocks' copies and a backlog's next part come within it
 RETRY_AFTER_S = 600.0  # for a block that was too large, or whose objects could not be had
 
 log = logging.getLogger(__name__)
@@ -142,7 +143,7 @@ class RowIndex:
         self._days = dict[tuple[int, int], tuple[Hashable, int]]()  # as each was last gone through, and to which slot
         self._retry_at = dict[DerivedName, float]()
         self._searched_by, self._wanted = Snapshot(Scope(0, 0, 0, 0)), Signal()
-        self._gives_way_until = 0.0  # in this pass over the lanes, by the loop's clock
+        self._gives_way_until = math.inf  # by the loop's clock, unless the node is found free before then
         self._derived.kinds[KIND] = DerivedKind(lambda name, page: name.first < page.floor, self._is_current)
 
     def usable(self, scan: LaneScan) -> list[Block]:
@@ -202,8 +203,7 @@ class RowIndex:
         self._headers = {name: header for name, header in self._headers.items() if self._derived.holds(name)}
         first_day = self._calendar.page.floor // SIZES[0]
         self._days = {key: state for key, state in self._days.items() if key[0] in own and key[1] >= first_day}
-        now = asyncio.get_running_loop().time()
-        self._gives_way_until = now + LONGEST_WAIT_S
+        now, self._gives_way_until = asyncio.get_running_loop().time(), math.inf
         for due in [each for each, at in self._retry_at.items() if at <= now]:
             del self._retry_at[due]
             self._days.pop((due.lane, due.first // SIZES[0]), None)
@@ -243,14 +243,15 @@ class RowIndex:
             own = [block for run, block in blocks.items() if run.start in day]
             has_news = any(each.slot >= looked_to for each in within(new, slots))
             if state != before or has_news or any(each.through < looked_to for each in own):
-                await self._tend_day(scan, day, await scan.sources(slots), through)
+                is_done = await self._tend_day(scan, day, await scan.sources(slots), through)
             else:
+                is_done = True
                 for block in own:
                     block.through = through
-            self._days[lane, number] = state, through
+            self._days[lane, number] = state if is_done else None, through
 
-    async def _tend_day(self, scan: LaneScan, day: range, sources: list[Source], through: int) -> None:
-        """A block is used until the one that takes its place has been made."""
+    async def _tend_day(self, scan: LaneScan, day: range, sources: list[Source], through: int) -> bool:
+        """A block is used until the one that takes its place has been made. False if any has been put off."""
         sources, blocks = [each for each in sources if each.slot < through], self._blocks[scan.lane]
         held = [name for name in self._derived.held(KIND, scan.lane) if name.first in day]
         for name in held:
@@ -258,13 +259,18 @@ class RowIndex:
         records, horizon = Counter[int](), scan.settings.longest_horizon_s // scan.settings.window_s
         for source in sources:
             records[source.last] += source.records
-        retained = range(scan.windows.slots.start, through)
+        retained, is_done = range(scan.windows.slots.start, through), True
+        newest = [each for each in sources if each.slot >= through - _quiet_slots(scan.settings)]
         for run in reversed(list(_planned(day, records, retained, through - horizon))):
             block = blocks.get(run)
             if block is None or block.through + len(run) // 4 < through:
-                await self._make(scan, run, sources, through)
+                if within(newest, [run]) and not self._scanner.is_in_use:
+                    is_done = False
+                else:
+                    await self._make(scan, run, sources, through)
         current = {block.name for block in blocks.values()}
         await self._derived.remove(*(name for name in held if name not in current))
+        return is_done
 
     async def _check(self, scan: LaneScan, name: DerivedName, sources: list[Source], through: int) -> None:
         """Takes the block into use if it is sound, and passes over the later windows that do not bear on it."""
@@ -338,12 +344,16 @@ class RowIndex:
         wanted += STORED_COPIES * (nbytes := sum(map(len, stored.values()))) + BYTES_A_BYTE * unpacked
         mine, others = ([SavedMessages(stored[e]) for e in stored if (e in own) == is_own] for is_own in (True, False))
         pids, work = list[int | None](), partial(_unaided, partial(sections_of, mine, others, scope, scan.settings))
-        watcher = Correspondent(lambda _: None, lambda _: None, on_begun=pids.append)
+        switches = asyncio.Queue[Callable[[bool], None]]()
+        watcher = Correspondent(lambda _: None, lambda _: None, on_pause=switches.put_nowait, on_begun=pids.append)
 
         def held() -> int:
             return nbytes + sum(private_bytes(pid) for pid in pids if pid)
 
-        make = partial(self._refresher.pool.converse, work, watcher, NICENESS["reissue"])
+        async def make() -> tuple[Layout, list[bytes]]:
+            making = self._refresher.pool.converse(work, watcher, NICENESS["reissue"])
+            return await first_value(making, self._pause_in_refreshes(switches.get))
+
         return await budget.run(make, Rank.ROW_INDEX, "", wanted, held)
 
     async def _block(self, scan: LaneScan, name: DerivedName, header: _Header) -> Block:
@@ -365,12 +375,33 @@ class RowIndex:
         return name.key == _key(header, await scan.sources(header.slots))
 
     async def _give_way(self) -> None:
-        """Only so long, since refreshes may leave no break. A node that sheds work goes on only if it is searched."""
-        load, now = self._keeper.load, asyncio.get_running_loop().time
-        while (load.is_refreshing or load.is_shedding) and (
-            now() < self._gives_way_until or (load.is_shedding and not self._scanner.is_in_use)
-        ):
+        """A node that sheds work goes on only if it is searched."""
+        load = self._keeper.load
+        while self._is_in_the_way() or (load.is_shedding and not self._scanner.is_in_use):
             await asyncio.sleep(GIVE_WAY_S)
+
+    def _is_in_the_way(self) -> bool:
+        """Only so long at a stretch, since refreshes may leave no break."""
+        load, now = self._keeper.load, asyncio.get_running_loop().time()
+        is_pressed = load.is_refreshing or load.is_shedding
+        self._gives_way_until = min(self._gives_way_until, now + LONGEST_WAIT_S) if is_pressed else math.inf
+        return is_pressed and now < self._gives_way_until
+
+    async def _pause_in_refreshes(self, switch: Callable[[], Awaitable[Callable[[bool], None]]]) -> NoReturn:
+        """All nodes join their blocks at the same time, and a long block takes seconds."""
+        pause = await switch()
+        while True:
+            await asyncio.sleep(GIVE_WAY_S)
+            pause(self._is_in_the_way())
+
+
+def _quiet_slots(settings: Settings) -> int:
+    """Unless the node is searched, a block is put off until so many windows in a row have added nothing to its time.
+
+    Each that does would have it made again. A replay may stop at any window, so it waits for none.
+    """
+    quiet_s = min(QUIET_S, MOST_QUIET_SHARE * settings.horizon_s)
+    return math.ceil(quiet_s / settings.window_s) if settings.clock is None else 0
 
 
 def _marks(page: Page) -> Hashable:
