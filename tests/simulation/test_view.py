@@ -62,6 +62,21 @@ def test_a_lost_rack_is_marked_in_one_write_and_its_crews_are_not_tried_again():
     perform(script, nodes=30)
 
 
+def test_the_absences_of_a_rack_end_in_the_write_that_takes_it_back():
+    """Each node's own write would race with all the others', and its lanes save nothing until it has won."""
+
+    async def script(world, machines, relays):
+        with split(world, machines[:8], machines[8:]):
+            await asyncio.sleep(20)
+            assert away(world) == machines[:8] and len(world.promises.history.page.notes.absences) == 8
+            pages = writes_of(world, "calendar")
+        await asyncio.sleep(30)
+        assert not away(world) and not world.promises.history.page.notes
+        assert all(page.notes.absences.keys() <= set(page.away) for page in (decode_page(it) for _, it in pages))
+
+    perform(script, nodes=20)
+
+
 def test_records_move_on_however_many_crews_are_lost_in_one_window():
     async def script(world, machines, relays):
         began, first = world.loop.now, world.promises.history.page.last_used

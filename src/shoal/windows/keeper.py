@@ -97,7 +97,17 @@ class Keeper:
         self.rerouting = Rerouting(calendar, lambda: self.view.is_aside)
         self.intake = Intake(calendar, self.router, self.rerouting, self.liveness.clock, lambda: self.load.is_shedding)
         self.owner.on_saved = self.intake.on_saved = self._outage_watch.note_saving
-        self.view: View = View(me.name, calendar, ledger, network, disk, self.liveness, wall, self.rerouting.is_stuck)
+        self.view: View = View(
+            me.name,
+            calendar,
+            ledger,
+            network,
+            disk,
+            self.liveness,
+            wall,
+            self.rerouting.is_stuck,
+            self.member.has_its_past,
+        )
         self.backlog_queue = BacklogQueue(self._must_backlog_give_way, self.load)
         self.live_queue = LiveQueue(self.load)
         self.open_windows = OpenWindows(calendar, network, self.member, self.seals, self.objects)

@@ -64,13 +64,17 @@ class Roll(msgspec.Struct, frozen=True):
 
 
 class RollAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The peers that a node did not hear in a roll. It `is_sure` if any of them has been silent for long."""
+    """The peers that a node did not hear in a roll. It `is_sure` if any of them has been silent for long.
+
+    A node that `has_its_past` has no use for a note of its absence, so the write that takes it back ends that too.
+    """
 
     number: int
     roster: int
     silent: tuple[str, ...] = ()
     disk: DiskState = "well"
     is_sure: bool = False
+    has_its_past: bool = False
 
 
 _decode_answer = msgspec.json.Decoder(RollAnswer).decode
@@ -100,11 +104,12 @@ class View:
         liveness: Liveness,
         wall: Callable[[], float],
         is_stuck: Callable[[], bool],
+        has_its_past: Callable[[], bool],
     ) -> None:
         """`is_stuck` says whether records are waiting long for a crew to save them, or have found none."""
         self._name, self._calendar, self._ledger, self._network = name, calendar, ledger, network
         self._disk, self._liveness, self._wall, self._is_stuck = disk, liveness, wall, is_stuck
-        self._loop = asyncio.get_running_loop()
+        self._has_its_past, self._loop = has_its_past, asyncio.get_running_loop()
         self._roll, self._roll_revision, self._rolled_at, self._rolls = Roll(), 0, -math.inf, Signal()
         self._roll_wanted = Signal()
         self._answer_revision = self._rolls_while_away = 0
@@ -306,7 +311,7 @@ class View:
         while self._disk.stalled_s() > PROBE_AGAIN_S and self._loop.time() < until:
             await asyncio.sleep(PROBE_AGAIN_S)
         silent = tuple(name for name, is_heard in zip(peers, heard, strict=True) if not is_heard)
-        return RollAnswer(number, page.roster, silent, self._disk_state(), is_sure=bool(self._suspects()))
+        return RollAnswer(number, page.roster, silent, self._disk_state(), bool(self._suspects()), self._has_its_past())
 
     async def _hears(self, name: str, until: float) -> bool:
         while await or_none(self._network.call(name, Probe())) is None:
@@ -366,4 +371,7 @@ class RollFindings:
             full=tuple(sorted(full & kept)),
             slow=tuple(name for name in page.standings.slow if name in kept),
         )
-        return replace(page, standings=standings)
+        page = replace(page, standings=standings)
+        for name in sorted(self._answers.keys() & page.notes.absences.keys() - set(page.unusable)):
+            page = page.with_return(name, None) if self._answers[name].has_its_past else page
+        return page

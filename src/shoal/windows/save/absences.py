@@ -1,13 +1,14 @@
 """Makes one member enough for a window while a mate is away, so that the third may restart or be lost meanwhile.
 
 Without the absent mate, a restarted disk cannot be told from an old one that has lost what only those two confirmed.
-So the calendar notes the absence and begins an epoch, and the absent node confirms nothing until it has struck the
-note out. Each of the other two then copies the window from the other. While the note stands, it has every
+So the calendar notes the absence and begins an epoch, and the absent node confirms nothing until the note has been
+struck out. Each of the other two then copies the window from the other. While the note stands, it has every
 acknowledged record: an earlier one was on it or was copied, and a later one needs its confirmation. A node whose
 disk is full or has died is absent in the same way, although it answers.
 
 A node that returns with an emptied disk may need just that proof. So it leaves the note standing for the slots that
-were open at its start until it has caught up, and for closed ones until they are sealed.
+were open at its start until it has caught up, and for closed ones until they are sealed. Any other says so in
+a roll call, whose one write strikes out the notes of all that return together (view.py).
 """
 
 import asyncio

@@ -143,6 +143,10 @@ class CrewMember:
     def _is_blank(self, window: Window) -> bool:
         return window not in self._caught_up and self._lineage.is_blank(window.slot)
 
+    def has_its_past(self) -> bool:
+        """Whether this disk is known to have lost no slot's batches with an earlier one."""
+        return self._knows_its_past.is_set() and not self._lineage.has_blanks
+
     def _absent_through(self, page: Page) -> int | None:
         if not self._lineage.has_blanks:
             return None
