@@ -130,6 +130,59 @@ def test_the_row_index_gives_way_but_not_for_good(state, monkeypatch):
     perform(script)
 
 
+@pytest.fixture
+def blocks(monkeypatch):
+    """The start of each block that has been made."""
+    monkeypatch.setattr(indexing, "LEAST_RECORDS", 2)
+    monkeypatch.setattr(indexing, "INDEXING_MEMBERS", 1)
+    made, sections = [], indexing.RowIndex._sections
+
+    async def noted(self, scan, sources, own, scope):
+        block = await sections(self, scan, sources, own, scope)
+        made.append(scope.start)
+        return block
+
+    monkeypatch.setattr(indexing.RowIndex, "_sections", noted)
+    return made
+
+
+@pytest.mark.parametrize("is_searched", [False, True])
+def test_a_block_waits_for_its_late_records_unless_the_node_is_searched(blocks, is_searched):
+    async def script(world):
+        ts = await say(world, 3)
+        for _ in range(2):
+            if is_searched:
+                await world.call("GET", READS[0])
+            await asyncio.sleep(SETTINGS.window_s)
+            await say(world, ago_s=round(world.wall()) - ts)
+        await asyncio.sleep(2 * SETTINGS.window_s + 5)
+        assert blocks == [ts - ts % SETTINGS.window_s] * (3 if is_searched else 1)
+
+    perform(script)
+
+
+def test_a_block_that_is_under_way_stands_still_in_a_refresh(blocks, monkeypatch):
+    async def script(world):
+        async def begin_slowly(*arguments):
+            freeze(world)
+            has_begun.set()
+            return await sections(*arguments)
+
+        has_begun, sections = asyncio.Event(), indexing.RowIndex._sections
+        monkeypatch.setattr(indexing.RowIndex, "_sections", begin_slowly)
+        await say(world, 3)
+        await asyncio.wait_for(has_begun.wait(), 120)
+        with monkeypatch.context() as patch:
+            patch.setattr(type(loads(world)[0]), "is_refreshing", property(lambda _: True, lambda *_: None))
+            await asyncio.sleep(1)
+            freeze(world, False)
+            await asyncio.sleep(5)
+            assert not blocks
+        await until(lambda: blocks, 5)
+
+    perform(script)
+
+
 def test_searches_share_a_round_of_asking_for_late_records_but_only_one_that_began_after_them():
     async def script(world):
         await say(world, ago_s=10)
