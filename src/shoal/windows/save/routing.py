@@ -30,6 +30,7 @@ from shoal.windows.save.batching import Batcher, Parcels, Unsaved
 from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.owner import Save, SaveInReserve
 from shoal.windows.settings import Window
+from shoal.windows.standing import Standings
 
 MOST_ROUTES = 50_000
 MOST_POOLED_BYTES = 500_000
@@ -119,6 +120,8 @@ class Router:
         self._to_corners = _Leg(calendar, network, Forward, self._corners)
         self._to_owners = _Leg(calendar, network, Save, self._linked_owners)
         self._linked: tuple[Roster | None, set[str]] = None, set()
+        self._ways: dict[tuple[tuple[str, ...], bool], Sequence[str]] = {}  # which outlast slots and pages
+        self._ways_by: tuple[int, Standings] | None = None
         self._own_gap_s, self._is_pooling = own_gap_s, False
         self._convoys = convoys
         self.entering = Batcher(
@@ -248,7 +251,13 @@ class Router:
 
         Each owner is tried once before any is tried the other way round, since a silent one costs each corner a wait.
         """
-        layout, owners = self._calendar.placement(), self._present(self._calendar.owners(window))
+        page, key = self._calendar.page, (tuple(self._calendar.owners(window)), column_first)
+        if self._ways_by != (page.roster, page.standings) or len(self._ways) > MOST_ROUTES:
+            self._ways, self._ways_by = {}, (page.roster, page.standings)
+        return self._ways.get(key) or self._ways.setdefault(key, self._ways_to(*key))
+
+    def _ways_to(self, owners: Sequence[str], column_first: bool) -> Sequence[str]:
+        layout, owners = self._calendar.placement(), self._present(owners)
         grid, here, ways = layout.grid, layout.seats.get(self._name, 0), list[list[str]]()
         for owner in owners if self.has_rows() else owners[:1]:
             there = layout.seats.get(owner, 0)
