@@ -76,7 +76,9 @@ class EarlyPasses:
 
     async def _dial(self, end: int) -> None:
         """Opens the refresh's links a few at a time, and then wakes them, since an idle one may be slow to start."""
-        for before_s, pause_s in SOUNDINGS if self._calendar.settings.clock is None else ():
+        settings = self._calendar.settings
+        has_just_used_them = settings.at(end).every_s <= SOUNDINGS[0][0]  # and that refresh may still be running
+        for before_s, pause_s in SOUNDINGS[has_just_used_them:] if settings.clock is None else ():
             await asyncio.sleep(end - before_s - self._liveness.now())
             plan, layout = self._expected(end), self._calendar.placement()
             peers = links_to_open(plan, layout, self._name) if plan else ()
