@@ -79,7 +79,7 @@ class Overload:
             overslept_s.append(loop.time() - due)
             late_s = statistics.median(overslept_s)
             load.slowness = min(max(late_s / LIMITS_ALLOW_FOR_S, 1.0), MOST_SLOWNESS)
-            load.is_short_of_cpu = late_s > MOST_OVERSLEEP_S
+            load.is_short_of_cpu, load.awaits_result = late_s > MOST_OVERSLEEP_S, self._newest_overdue_s() > 0
             late_after_s = _late_after_s(self._calendar.page.timing.every_s)
             load.holds_up_result = load.is_short_of_cpu and self._newest_overdue_s() > late_after_s
             if is_behind := self._overdue_s() > late_after_s:

@@ -17,7 +17,7 @@ from shoal.windows.liveness import Liveness
 from shoal.windows.load import NodeLoad
 from shoal.windows.outages import OutageWatch
 from shoal.windows.save.admission import LiveQueue
-from shoal.windows.save.backlog import BacklogQueue, may_give_way
+from shoal.windows.save.backlog import BacklogQueue, may_give_way, must_stand_still
 from shoal.windows.save.convoys import Convoys
 from shoal.windows.save.crew import CrewMember
 from shoal.windows.save.intake import Intake
@@ -40,6 +40,7 @@ GAP_UNIT_S = 0.002
 LONGEST_GAP_S = 0.25
 BACKLOG_GAP_S = 0.1  # while requests wait their turn, since smaller batches would only make them wait longer
 SHEDDING_GAP_S = 0.75
+STAND_STILL_FOR_S = 0.25  # between two looks
 
 
 class Lack(NamedTuple):
@@ -138,6 +139,16 @@ class Keeper:
     def _must_backlog_give_way(self) -> bool:
         is_refreshing = self.load.is_refreshing and may_give_way(self.liveness.now(), self.calendar.page)
         return is_refreshing or self.intake.is_full_of_backlog
+
+    async def let_result_go_first(self) -> None:
+        """For a request that may be collected, and so is for a later result. See journal/node-beside-a-refresh.md.
+
+        On a grid with rows, any backlog keeps the slowest machines busy with its calls, and a refresh waits for those.
+        """
+        calendar = self.calendar
+        if self.router.has_rows() and self.intake.collector.is_collecting(calendar.page):
+            while must_stand_still(self.liveness.clock.roughly(), calendar.page, self.load.awaits_result):
+                await asyncio.sleep(STAND_STILL_FOR_S)
 
     def _gap_s(self) -> float:
         """A batch costs a call for each peer. Small clusters answer at once, and large ones save their cores."""

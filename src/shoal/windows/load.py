@@ -14,6 +14,7 @@ class NodeLoad:
     has_backlog: Callable[[], bool]
     is_overloaded: Callable[[], bool] = bool  # whether it is offered more live records than it can save in time
     is_refreshing: bool = False  # while this node works on a period's first result
+    awaits_result: bool = False  # while a period has closed, and its first result is not out
     is_shedding: bool = False  # while that result is late, and this node is short of CPU
     is_short_of_cpu: bool = False  # while its own loop runs late
     holds_up_result: bool = False  # while it does, and the newest result is late

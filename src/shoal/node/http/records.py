@@ -80,6 +80,8 @@ async def save_records(request: web.Request) -> web.StreamResponse:
     request[ARRIVED] = time.perf_counter()
     if (parts := request.app[READINESS].parts) and (size := request.content_length or 0) < MOST_CONVOYED_BYTES:
         await parts.keeper.convoys.join(size)
+    if parts and request.headers.get(BACKLOG_HEADER) == "1":
+        await parts.keeper.let_result_go_first()
     if parts and parts.keeper.load.pause:
         await parts.keeper.load.pause.wait()
     try:

@@ -19,6 +19,8 @@ MOST_BYTES = min(24 << 20, memory_limit() // 128)
 """Under way at once. More would add no throughput, and live records would queue behind it. Each takes about eight."""
 MOST_BYTES_GIVING_WAY = min(3 << 20, MOST_BYTES)
 GIVES_WAY_FOR = 0.2  # of each period
+STANDS_FROM_S, MOST_STANDING_S, MOST_STANDING_SHARE = 2.0, 12.0, 1 / 3  # before a period's end, in all, and of it
+CLOSE_KNOWN_AFTER_S = 1.0
 RECENT_REQUESTS, TOGETHER_WITHIN_S = 128, 900.0
 DOUBLED_BEHIND_S, MOST_DOUBLINGS = 5.0, 2
 COLLECTED_FOR_S, MOST_COLLECTED_SLOTS = 120, 4
@@ -35,6 +37,14 @@ def may_give_way(now: float, page: Page) -> bool:
     """To a refresh, but only early in a period. Late refreshes follow each other without a break."""
     period_s = page.timing.every_s
     return page.clock is not None or (now - page.settings.grace_s) % period_s < GIVES_WAY_FOR * period_s
+
+
+def must_stand_still(now: float, page: Page, awaits_result: bool) -> bool:
+    """Around a period's end, until its result is out. What is under way when it begins is saved by the close."""
+    period_s = page.timing.every_s
+    stood_s = (now + STANDS_FROM_S) % period_s
+    is_closing = stood_s < STANDS_FROM_S + page.settings.grace_s + CLOSE_KNOWN_AFTER_S
+    return (is_closing or awaits_result) and stood_s < min(MOST_STANDING_S, MOST_STANDING_SHARE * period_s)
 
 
 def may_be_put_off(own_slot: int, window: Window) -> bool:
@@ -70,6 +80,9 @@ class Collector:
     def __init__(self) -> None:
         self._bytes = Counter[int]()  # of old records, by the slot in which they came
 
+    def is_collecting(self, page: Page) -> bool:
+        return self._bytes[page.closed] + self._bytes[page.closed + 1] >= LEAST_COLLECTED_BYTES
+
     def moves(self, parcels: dict[Window, bytes], now: float, page: Page) -> dict[Window, Window]:
         """None is moved that would wait longer than it has already, or would be too old by then."""
         settings, present = page.settings, page.closed + 1
@@ -78,7 +91,7 @@ class Collector:
             return {}
         self._bytes = Counter({slot: self._bytes[slot] for slot in (present - 1, present)})
         self._bytes[present] += sum(len(parcels[own]) for own in old)
-        if self._bytes.total() < LEAST_COLLECTED_BYTES or (slot := collecting_slot(now, settings)) <= present:
+        if not self.is_collecting(page) or (slot := collecting_slot(now, settings)) <= present:
             return {}
         oldest = settings.oldest_in(slot)
         return {own: Window(own.lane, slot) for own in old if own.slot >= oldest}

@@ -47,7 +47,7 @@ class Intake:
         is_shedding: Callable[[], bool],
     ) -> None:
         self._calendar, self._router, self._rerouting, self._clock = calendar, router, rerouting, clock
-        self._heard, self._collector = HeardRelays(), Collector()
+        self._heard, self.collector = HeardRelays(), Collector()
         self._full_slot, self._may_move_on = -1, False  # the second, if the sender that it put off allowed collecting
         self.on_late: Callable[[Parsed, dict[int, int]], Awaitable[None]] | None = None  # by own slot, which took it
         self.under_late_names: Callable[[Parsed], Awaitable[list[int]]] | None = None  # more of erased people's rows
@@ -127,7 +127,7 @@ class Intake:
             notes[lanes.item(row), slots.item(row)].append(note)
 
         parcels = {Window._make(at): b"".join((blob, *notes[at])) if at in notes else blob for at, blob in hands}
-        collected = self._collector.moves(parcels, self._clock.roughly(), self._calendar.page) if may_collect else {}
+        collected = self.collector.moves(parcels, self._clock.roughly(), self._calendar.page) if may_collect else {}
         late, refused = await self._save(parcels, collected, pieces, submit)
         self._heard.note_saved(key for key in heard if key[:2] not in late)
         if late and self.on_late:
