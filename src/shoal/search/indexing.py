@@ -44,7 +44,7 @@ from shoal.windows.settings import Settings
 T = TypeVar("T")
 
 KIND = "rows1"
-SIZES = 576, 96, 24, 6, 1  # slots in a block. It has the most for which it has room, once their copies are all in
+SIZES = 576, 96, 24, 6, 1  # slots in a block. It has the most for which it has room, once their copies are in
 LEAST_RECORDS = 2_000  # fewer are scanned as soon as they are looked up
 MOST_RECORDS, MOST_BYTES = min(memory_limit() // 6000, 1_000_000), memory_limit() // 12
 BYTES_A_RECORD, BYTES_A_BYTE, STORED_COPIES = 750, 10, 3  # that making a block takes. See journal/memory-budget.md
@@ -256,12 +256,12 @@ class RowIndex:
         held = [name for name in self._derived.held(KIND, scan.lane) if name.first in day]
         for name in held:
             await self._check(scan, name, sources, through)
-        records, horizon = Counter[int](), scan.settings.longest_horizon_s // scan.settings.window_s
+        records = Counter[int]()
         for source in sources:
             records[source.last] += source.records
         retained, is_done = range(scan.windows.slots.start, through), True
         newest = [each for each in sources if each.slot >= through - _quiet_slots(scan.settings)]
-        for run in reversed(list(_planned(day, records, retained, through - horizon))):
+        for run in reversed(list(_planned(day, records, retained, scan.settings))):
             block = blocks.get(run)
             if block is None or block.through + len(run) // 4 < through:
                 if within(newest, [run]) and not self._scanner.is_in_use:
@@ -413,15 +413,23 @@ def _key(header: _Header, sources: list[Source]) -> str:
     return key_of([str(header.rules), *sorted(digests)])
 
 
-def _planned(run: range, records: Counter[int], retained: range, settled_before: int) -> Iterator[range]:
-    """The blocks that these slots should have. A long one is not made while later windows may have its copies."""
+def _planned(run: range, records: Counter[int], retained: range, settings: Settings) -> Iterator[range]:
+    """The blocks that these slots should have."""
     if (total := sum(records[slot] for slot in run if slot in retained)) < LEAST_RECORDS:
         return
-    if total <= MOST_RECORDS and run.start in retained and (len(run) == 1 or run.stop <= settled_before):
+    if total <= MOST_RECORDS and run.start in retained and run.stop + _settling(run, settings) <= retained.stop:
         yield run
     elif size := next((each for each in SIZES if each < len(run)), 0):
         for first in run[::size]:
-            yield from _planned(range(first, first + size), records, retained, settled_before)
+            yield from _planned(range(first, first + size), records, retained, settings)
+
+
+def _settling(run: range, settings: Settings) -> int:
+    """A long block is not made while later windows may have its copies. One of a few slots waits only for most."""
+    horizon = settings.longest_horizon_s // settings.window_s
+    if len(run) == 1:
+        return 0
+    return min(2 * quiet, horizon) if len(run) <= SIZES[-2] and (quiet := _quiet_slots(settings)) else horizon
 
 
 def _share_keys(block: IndexBlock, objects: list[SavedMessages]) -> list[bool]:
