@@ -16,7 +16,7 @@ from shoal.ledger.recovery import LedgerRecovered
 from shoal.node import process
 from shoal.node.config import NodeConfig, peer_token_in, read_node_config
 from shoal.node.rejoining import rejoin
-from shoal.node.tuning import tune_process
+from shoal.node.tuning import collect_in_short_steps, tune_process
 from shoal.refresh.work.cores import own_cores
 from shoal.runtime.errors import CommandError
 from shoal.runtime.heartbeat import keep_beating
@@ -40,6 +40,7 @@ def run(arguments: argparse.Namespace) -> int:
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name.replace('%', '%%')} %(message)s")
     tune_process()
     (forker := Forker()).copy_this_process()
+    collect_in_short_steps()
     allocate_on(own_cores(me.name, {each.name: each.url for each in (*config.founders, me)}))
     try:
         was_stopped = uvloop.run(_serve(arguments.config, config, me, forker, arguments.heartbeat))
