@@ -24,7 +24,7 @@ from shoal.identity.older import EarlySighting
 from shoal.identity.verdicts import verdict_on
 from shoal.identity.votes import MOST_SLOT, AlikeVotes, VoteKind, VoteOutcome, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
-from shoal.records.sightings import Sightings, names_by_mark, summed_by_mark
+from shoal.records.sightings import Sightings, names_by_mark
 
 RECOUNTS = 2
 MOST_SHARED = 5000  # close votes, which take every seat about as long to count as a round would
@@ -127,11 +127,10 @@ class ClockReadings:
     def _settled(self) -> VoteTally:
         return self._join()[0]
 
-    def add_many(self, mark: Array, slot: int, count: Array) -> None:
-        """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree. Its counts add up."""
-        mark, count = summed_by_mark(mark, count * (mark != NO_RELAY))
-        mark, count = mark[count > 0], count[count > 0]
-        self._add(VoteTally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
+    def add_many(self, mark: Array, slot: Array, count: Array) -> None:
+        """Relays' sightings in messages on which over `MOST_PARTNERS` agree. The counts of a relay and slot add up."""
+        marks = distinct((tally := VoteTally.of_sums(mark, slot, count)).marks)
+        self._add(tally, FirstWord(marks, np.full(len(marks), _EVERYONE)))
 
     def add_few(self, sightings: Sightings, slot: int | None = None, times: Array | None = None) -> None:
         """Of messages whose relays all agree. Each may stand for so many `times` as many, in that slot."""

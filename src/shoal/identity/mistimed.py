@@ -18,11 +18,12 @@ def leaving(seat: SeatRows, rows: Rows) -> Rows:
 
 def arriving(seat: SeatRows) -> Rows:
     """Of the rows from outside, those that may then lie in the range."""
-    outside, question, rows = seat.outside, seat.question, np.arange(len(seat.outside.id))
+    outside, question = seat.outside, seat.question
+    stamps = tuple(each.stamps_for(question.start, question.end) for each in seat.known.taken_off)
+    rows = outside.perhaps_during(stamps)
     first, (last, count, *_) = outside.ts(rows), outside.summary(rows)
-    stamps = (each.stamps_for(question.start, question.end) for each in seat.known.taken_off)
     is_near = np.any([(last >= since) & (first < until) for since, until in stamps], axis=0)
-    is_near &= outside.user != seat.stack.numbers.get("", -1)  # those have gone to their person's seat
+    is_near &= outside.user[rows] != seat.stack.numbers.get("", -1)  # those have gone to their person's seat
     rows = rows[is_near & ((count <= 2 * seat.known.relays) | (last - first > AGREE_S))]
     return np.asarray(rows[_are_corrected(outside.located(rows).sightings(), seat.known)])
 

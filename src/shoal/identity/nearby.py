@@ -1,7 +1,7 @@
 """The records before and after a range. They may be copies of those in it, and so move a message in or out."""
 
 from collections.abc import Iterator, Sequence
-from itertools import chain, pairwise
+from itertools import chain, pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +15,7 @@ from shoal.records.question import Question
 from shoal.records.record import Stamp
 from shoal.records.sightings import RowSummary
 from shoal.records.stubs import Stubs
-from shoal.records.table import Located, Stack, Table
+from shoal.records.table import Located, Stack, Table, by_part
 
 
 def reaches(ts: NDArray[np.float64], last: NDArray[np.float64], question: Question) -> NDArray[np.bool_]:
@@ -96,35 +96,40 @@ class Outside:
     def __init__(self, parts: Sequence[Stubs | Table], stack: Stack, nearby: Nearby, question: Question) -> None:
         self._stack, self._nearby, self._question = stack, nearby, question
         self._parts: list[tuple[Stubs | Table, NDArray[np.intp] | None]] = [(Stubs.of([]), None)]
-        self._bounds = [0, 0]
+        self._bounds, self._reaches = [0, 0], list[tuple[float, float]]()
         self.user, self.id, self.is_moved = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0, np.bool_)
         self.extend(parts, is_moved=False)
 
     def extend(self, parts: Sequence[Stubs | Table], is_moved: bool) -> None:
         user, ids = [self.user], [self.id]
         for part in parts:
-            if (rows := self._held(part)) is None or len(rows):
+            question, first = self._question, part.ts.min(initial=np.inf)
+            if not len(part.ts) or (question.start <= first and part.ts.max() < question.end):
+                continue
+            last = (lasts := part.summary().last).max()
+            is_all_before = self._nearby.since <= first and last < min(question.start, self._nearby.until)
+            rows = None if is_all_before else np.flatnonzero(self._nearby.holds(part.ts, lasts, question))
+            if rows is None or len(rows):
                 taken = slice(None) if rows is None else rows
                 user.append(self._stack.numbering.of_rows(part.names, part.user)[taken])
                 ids.append(part.id[taken])
                 self._parts.append((part, rows))
+                self._reaches.append((first, last))
                 self._bounds.append(self._bounds[-1] + len(ids[-1]))
         if ids[1:]:
             self.user, self.id = np.concatenate(user), np.concatenate(ids)
             self.is_moved = np.append(self.is_moved, np.full(len(self.id) - len(self.is_moved), is_moved))
 
-    def _held(self, part: Stubs | Table) -> NDArray[np.intp] | None:
-        """Its rows that take part, or None for all."""
-        question = self._question
-        if not len(part.ts) or (question.start <= part.ts.min() and part.ts.max() < question.end):
-            return np.empty(0, np.intp)
-        holds = self._nearby.holds(part.ts, part.summary().last, question)
-        return None if holds.all() else np.flatnonzero(holds)
-
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Stubs | Table, NDArray[np.intp]]]:
-        cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
-        for (part, held), first, (begin, end) in zip(self._parts, self._bounds, cuts, strict=False):
-            yield part, rows[begin:end] - first if held is None else held[rows[begin:end] - first]
+        for number, own in by_part(rows, self._bounds):
+            part, held = self._parts[number]
+            yield part, own if held is None else held[own]
+
+    def perhaps_during(self, spans: Sequence[tuple[float, float]]) -> NDArray[np.intp]:
+        """The rows of the parts that have a sighting in any of these times, or some on both sides of one."""
+        reach = zip(self._reaches, pairwise(self._bounds[1:]), strict=True)
+        near = [rows for (first, last), rows in reach if any(last >= since and first < until for since, until in spans)]
+        return np.concatenate([np.arange(0), *starmap(np.arange, near)])
 
     def ts(self, rows: NDArray[np.intp]) -> NDArray[np.float64]:
         """Here and below, the rows must ascend."""

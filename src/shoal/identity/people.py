@@ -1,6 +1,5 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -11,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
-from shoal.arrays.runs import counts_of, distinct, runs
+from shoal.arrays.runs import distinct, runs
 from shoal.collectives.team import Team
 from shoal.identity import borderline, mistimed, older
 from shoal.identity.borderline import Claim
@@ -233,12 +232,11 @@ class _Doubtful:
         others = np.sort(some[some >= len(now)])
         inside = _by_slot(np.flatnonzero(is_many), self._ts[is_many], readings)
         outside = _by_slot(around[others - len(now)], ts[others], readings)
-        strays = _by_slot(ballots.stray_marks, ts[ballots.stray_rows], readings)
-        for slot in inside.keys() | outside.keys():
-            own, beyond = seat.stack.relay_counts(inside[slot]), seat.outside.located(outside[slot]).relay_counts()
-            marks, counts = counts_of(strays[slot])
-            marks, counts = np.concatenate([own[0], beyond[0], marks]), np.concatenate([own[1], beyond[1], -counts])
-            readings.add_many(marks, slot, counts)
+        counts = [(slot, *seat.stack.relay_counts(rows)) for slot, rows in inside.items()]
+        counts += [(slot, *seat.outside.located(rows).relay_counts()) for slot, rows in outside.items()]
+        strays = ballots.stray_marks, readings.measuring.slots(ts[ballots.stray_rows])
+        parts = [(marks, np.full(len(marks), slot), each) for slot, marks, each in counts]
+        readings.add_many(*map(np.concatenate, zip(*parts, (*strays, np.full(len(strays[0]), -1)), strict=True)))
         readings.add_counted(ballots.off, ballots.outcome, ballots.times)
         readings.add(ballots.others)
 
@@ -287,11 +285,10 @@ class _Doubtful:
 
 
 def _by_slot(values: Array, ts: NDArray[np.float64], readings: ClockReadings) -> dict[int, Array]:
-    """In their order, which must be nearly that of the slots if this is to be quick. Any other slot has none."""
+    """In their order, which must be nearly that of the slots if this is to be quick."""
     order = np.argsort(slots := readings.measuring.slots(ts), kind="stable")
     starts, _ = runs(slots := slots.take(order))
-    parts = zip(slots[starts].tolist(), np.split(values.take(order), starts[1:]), strict=False)
-    return defaultdict(lambda: values[:0], parts)
+    return dict(zip(slots[starts].tolist(), np.split(values.take(order), starts[1:]), strict=False))
 
 
 def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks: Clocks, word: FirstWord) -> Counted:

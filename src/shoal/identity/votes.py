@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.arrays import Array
+from shoal.arrays.ordering import in_order
 from shoal.arrays.runs import firsts, ranges, runs
 from shoal.identity.clocks import AGREE_S, LEAST_ZONE_S, ZONE_S
 from shoal.records.marks import NO_RELAY
@@ -204,6 +205,15 @@ class VoteTally(NamedTuple):
             rows[:, _KEY] |= size << _KIND_BITS | outcome.kind
             rows[:, _LEAST], rows[:, _MOST], rows[:, _OTHER] = outcome.error, outcome.error, outcome.other
         return cls.joined([cls(rows[(rows[:, _COUNT] > 0) & (mark != NO_RELAY)])])
+
+    @classmethod
+    def of_sums(cls, mark: Array, slot: Array, count: Array) -> "VoteTally":
+        """Of votes that were in time. A count below 0 takes some of the others back."""
+        order, keys = in_order(_keys(mark, slot).view(np.uint64))
+        starts = np.flatnonzero(firsts(keys))
+        rows = np.zeros((len(starts), 5), np.int64)
+        rows[:, _KEY], rows[:, _COUNT] = keys[starts], np.add.reduceat(count.take(order), starts)
+        return cls(rows[(rows[:, _COUNT] > 0) & (cls(rows).marks != NO_RELAY)])
 
     @classmethod
     def joined(cls, parts: Sequence["VoteTally"]) -> "VoteTally":

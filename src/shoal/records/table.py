@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain, compress, count, islice, pairwise
+from itertools import chain, compress, count, islice
 from typing import Any, NamedTuple
 
 import msgspec
@@ -456,16 +456,14 @@ class Stack:
 
     def relay_counts(self, rows: NDArray[np.intp]) -> RelayCounts:
         """As a table's, for rows that ascend."""
-        parts = [table.relay_counts(own) for table, own in self._split(rows) if len(own)]
-        return summed_by_mark(*map(np.concatenate, zip(relay_counts([]), *parts, strict=True)))
+        first, *rest = (table.relay_counts(own) for table, own in self._split(rows))
+        return summed_by_mark(*map(np.concatenate, zip(first, *rest, strict=True))) if rest else first
 
     def _blobs(self, rows: NDArray[np.intp]) -> Iterator[bytes]:
         return (blob_at(table.stores, table.places[own]) for table, own in self._split(rows))
 
     def _split(self, rows: NDArray[np.intp]) -> Iterator[tuple[Table, NDArray[np.intp]]]:
-        cuts = pairwise(np.searchsorted(rows, self._bounds).tolist())
-        for table, first, (begin, end) in zip(self._tables, self._bounds, cuts, strict=False):
-            yield table, rows[begin:end] - first
+        return ((self._tables[number], own) for number, own in by_part(rows, self._bounds))
 
     def take(self, keep: NDArray[np.bool_]) -> Table:
         """The rows where the mask is true. Each column is written once, a run of neighbouring rows at a time."""
@@ -492,6 +490,13 @@ class Stack:
             spans.copy(table.words, begins, counts, _WHOLE, b"", words[first_word : word_starts[here.stop]])
         names, user = _in_use(list(self.numbers), self.user[keep])
         return Table(names, user, id_, ts, room, text, word_starts, words, places, stores)
+
+
+def by_part(rows: NDArray[np.intp], bounds: list[int]) -> Iterator[tuple[int, NDArray[np.intp]]]:
+    """Each part between the `bounds` that has any of the ascending rows, or else the first, with its own."""
+    cuts = np.searchsorted(rows, bounds)
+    for number in np.flatnonzero(cuts[1:] > cuts[:-1]).tolist() or [0]:
+        yield number, rows[cuts[number] : cuts[number + 1]] - bounds[number]
 
 
 def _read(records: Sequence[bytes]) -> tuple[NDArray[np.uint64], NDArray[np.int64], NDArray[np.uint64]]:
