@@ -35,6 +35,19 @@ def test_a_sum_reaches_every_seat_from_any_root(size):
         assert all(answer.tolist() == [size, sum(range(size))] for answer in answers)
 
 
+@pytest.mark.parametrize("size", SIZES)
+def test_a_seat_works_once_while_it_waits_and_never_afterwards(size):
+    def work(team):
+        done = []
+        with team.meanwhile(lambda: done.append("inside")):
+            sums = [team.agree(1, sum), team.agree(2, sum)]
+        with team.meanwhile(lambda: done.append("with no wait")):
+            pass
+        return done, [*sums, team.agree(3, sum)]
+
+    assert run_team(size, work) == [(["inside"] * (size > 1), [size, 2 * size, 3 * size])] * size
+
+
 def test_only_the_root_finishes_and_collects():
     assert run_team(8, lambda team: team.sum(np.ones(1), lambda _: team.seat), root=5) == [5] * 8
     collected = run_team(8, lambda team: team.collect([team.seat], joined), root=5)

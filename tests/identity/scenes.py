@@ -30,7 +30,7 @@ class Saved:
         self.aliases = aliases_in(b"".join([blobs.starting_with(blob, ALIAS_PREFIX), *notes]))
         self.stamps = [stamp for _, stamp in sampled(parsed, stamped)] if stamped else []
 
-    def count(self, start, end, clocks=(), seats=1, measures=True):
+    def count(self, start, end, clocks=(), seats=1, measures=True, foresee=lambda _: None):
         """Each seat's `Counted`."""
 
         def work(team):
@@ -39,7 +39,7 @@ class Saved:
             stamps = [each for each in self.stamps if team.seat_of(each.name_hash) == team.seat]
             nearby = Nearby(max(start - HORIZON_S, 0), end + HORIZON_S, clocks=clocks, stamps=stamps)
             readings = ClockReadings(Measuring(start, end, WINDOW_S, HORIZON_S), self.relays) if measures else None
-            return counted([table], aliases, Question(start, end), 86_400, team, nearby, readings)
+            return counted([table], aliases, Question(start, end), 86_400, team, nearby, readings, foresee=foresee)
 
         return run_team(seats, work)
 

@@ -1,7 +1,7 @@
 """A mate replays a lane from the payloads that it was sent, and must send the same bytes.
 
 The mate here is another process with another hash seed. It has read the records in another order and in other tables,
-and has warmed its caches on a part of them.
+has warmed its caches on a part of them, and counts and sorts while it waits.
 """
 
 import json
@@ -66,7 +66,7 @@ def holdings_of(saved, clocks, seat):
 
 
 def analysed(holdings, team, ahead=None):
-    return examine(holdings, QUESTION, SETTINGS, team, None, partial(detect_in_range, ahead=ahead))
+    return examine(holdings, QUESTION, SETTINGS, team, None, partial(detect_in_range, ahead=ahead), ahead)
 
 
 class Recorded(Post):

@@ -87,13 +87,21 @@ class AllToAll:
                 parcels.append((seat, int(target), codec.encode(batch)))
 
         def pass_on(hop: Hop, way_to: Callable[[int], int], noted: int) -> tuple[list[_Parcel], list[T]]:
-            """The first `noted` of the targets get the notes."""
+            """The first `noted` of the targets get the notes, which are encoded once for all."""
             ways: list[list[_Parcel]] = [[] for _ in hop.targets]
             for parcel in parcels:
                 ways[way_to(parcel[1])].append(parcel)
-            sent = ([_encode(some), *(notes if way < noted else ())] for way, some in enumerate(ways))
+            told = [codec.encode(each) for each in notes if any(target != seat for target in hop.targets[:noted])]
+            sent = (
+                [_encode(some), *(() if way >= noted else notes if target == seat else told)]
+                for way, (target, some) in enumerate(zip(hop.targets, ways, strict=True))
+            )
             arrived = self._wire.swap(hop.targets, sent, hop.sources)
-            heard = [each for _, *theirs in arrived for each in theirs]
+            heard = [
+                each if source == seat else codec.decode(each)
+                for source, (_, *theirs) in zip(hop.sources, arrived, strict=True)
+                for each in theirs
+            ]
             return [parcel for some, *_ in arrived for parcel in _decode(some)], [merge(heard)] if heard else []
 
         if cores > 1:

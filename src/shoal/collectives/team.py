@@ -115,6 +115,18 @@ class Team:
             self.seconds[name] = self.seconds.get(name, 0.0) + time.perf_counter() - start
             self._wire.kind = outer
 
+    @contextmanager
+    def meanwhile(self, work: Callable[[], object] | None) -> Iterator[None]:
+        """The `work` is done once, when this seat first waits for another machine inside, which may be never.
+
+        It must need no team and change nothing that is sent. A slow seat then computes while its payloads travel.
+        """
+        self._wire.meanwhile = work
+        try:
+            yield
+        finally:
+            self._wire.meanwhile = None
+
     def collect(self, part: T, merge: Callable[[list[T]], T], *, is_exact: bool = True) -> T | None:
         """Merge the seats' parts up the tree, in a fixed order, for the root only. `merge` may get a single part.
 

@@ -1,7 +1,7 @@
 """One member's end of the post: numbered steps, encoded values, and the digests that tell histories apart."""
 
 import struct
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, Protocol
 
 import xxhash
@@ -50,6 +50,8 @@ class Wire:
         self.hops = 0
         self.balance = 0
         """The digests of what was sent in earlier steps, less those of what was taken. See `is_balanced`."""
+        self.meanwhile: Callable[[], object] | None = None
+        """It is done once, when this member is next about to wait for another machine."""
         self._post = post
         self._step = 0
         self._pasts: dict[int, int] = {}
@@ -87,6 +89,9 @@ class Wire:
         """Flushes, and gives each source's payload in turn."""
         with timeline.sending():
             self._post.flush(self._step, {each: self._pasts.get(each, 0).to_bytes(PAST_BYTES) for each in sources})
+        if (work := self.meanwhile) and any(each not in self.siblings for each in sources):
+            self.meanwhile = None
+            work()
         return map(self._take, sources)
 
     def encode_for(self, target: int, value: object) -> bytes:

@@ -21,16 +21,24 @@ class Ahead:
     def __init__(self, lasts: bool = True) -> None:
         self._postings: SortedTokens | None = None
         self._lasts, self._range = lasts, (0, 0)
+        self._foreseen: tuple[Table, Question, Table] | None = None
 
     @property
     def nbytes(self) -> int:
         return self._postings.nbytes if self._postings else 0
+
+    def foresee(self, table: Table, question: Question) -> None:
+        """Leaves nothing for the next `advance` to do, if that is given this very table."""
+        self._foreseen = table, question, self.advance(table, question)[0]
 
     def advance(self, table: Table, question: Question) -> tuple[Table, SortedTokens]:
         """The same rows with their users renumbered, and their sorted tokens, which last until the next call.
 
         If most of the last range is not in this one, mending would cost more than it saves.
         """
+        foreseen, self._foreseen = self._foreseen, None
+        if foreseen and self._postings and foreseen[0] is table and foreseen[1] == question:
+            return foreseen[2], self._postings
         (start, end), old, self._postings = self._range, self._postings, None
         if 2 * (min(end, question.end) - max(start, question.start)) <= end - start:
             old = None

@@ -88,7 +88,7 @@ class FirstWord(NamedTuple):
 class SharedReadings(NamedTuple):
     """The columns of the tally of clear votes, the relays that were heard, and the close votes.
 
-    If they travel with the first word, every seat can count the votes again and again by itself.
+    If they travel with the first word, whoever has them all can count the votes again and again by itself.
     """
 
     settled: list[Array]
@@ -188,15 +188,26 @@ class ClockReadings:
     def whole(self) -> SharedReadings:
         return SharedReadings(self._settled.columns, sorted(self.relays), AlikeVotes.joined(self._close))
 
-    def table(self, stored: Clocks, word: FirstWord, team: Team, shared: SharedReadings | None = None) -> Clocks:
+    def table(
+        self,
+        stored: Clocks,
+        word: FirstWord,
+        team: Team,
+        shared: SharedReadings | None = None,
+        voted: Clocks | None = None,
+    ) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
 
         It needs no hop unless some relay is off, or the table lists one that could be compared. Given the team's
-        `shared` readings, it never does.
+        `shared` readings, or what was `voted` by those, it never does.
         """
-        table = self._voted(stored, word, team, shared)
+        table = self._voted(stored, word, team, shared) if voted is None else voted
         unsampled = set(np.setdiff1d(word.led, word.compared).tolist()) if self.measuring.adopts else set()
         return self._with_unsampled(table, unsampled, team) if unsampled else table
+
+    def voted(self, stored: Clocks, word: FirstWord, shared: SharedReadings) -> Clocks:
+        """All of the `table` that goes by votes, which is the same on any seat."""
+        return self._voted(stored, word, Team.solo(), shared)
 
     def _with_unsampled(self, table: Clocks, unsampled: set[int], team: Team) -> Clocks:
         """Among old records, the sample can miss a small relay. If it leads by another's steady error, it has that.

@@ -1,11 +1,12 @@
 """From saved records to counted messages: each one once, at its time, under its person, at that person's seat."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -35,9 +36,19 @@ from shoal.records.record import Alias, decode_stub, stable_hashes
 from shoal.records.reported import without_relay
 from shoal.records.table import Table
 
+MOST_FORESEEN_ROWS = 500_000
+"""A larger seat counts for longer than a round takes, so a count in vain would hold the team up."""
 _NO_ROWS = np.empty(0, np.intp)
 
-_Word = tuple[FirstWord, SharedReadings | None, list[Claim]]
+
+class _Word(NamedTuple):
+    """Of so many `members`. Whoever has joined everybody's `shared` readings passes on the table that they `voted`."""
+
+    members: int
+    first: FirstWord
+    shared: SharedReadings | None
+    claims: list[Claim]
+    voted: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -78,48 +89,53 @@ def counted(
     memo: CountingMemo | None = None,
     with_spells: bool = False,
     presences: Sequence[bytes] | None = None,
+    foresee: Callable[[Table], None] | None = None,
 ) -> Counted:
     """Each seat passes the messages, aliases and nearby records of its own lanes. A collective operation.
 
     With `readings`, it first measures the clocks, and counts by the table of `nearby` with that added.
     Only if it is given the lanes' `presences`, even none, does it gather the facts.
+    With `foresee`, a seat counts while it waits for the team's word on clocks, and passes that the table. The word
+    seldom changes anything, and the result then has that very table.
     """
     nearby = nearby or Nearby(question.start, question.end)
     seated = partial(
         SeatRows, tables, aliases, question, alias_life, team, memo=memo or CountingMemo(), with_spells=with_spells
     )
-    doubtful: _Doubtful | None = None
+    drafted = partial(_Draft, aliases=NameTable.of(aliases).aliases, presences=presences)
+    draft: _Draft | None = None
 
     def word_of(seat: SeatRows) -> _Word:
-        nonlocal doubtful
+        nonlocal draft
         if not readings:
-            return FirstWord(), None, _all_claims([seat.claims])
+            return _Word(1, FirstWord(), None, _all_claims([seat.claims]))
         readings.clear()
-        (doubtful := _Doubtful(seat)).show(readings)
-        return readings.first_word, readings.shared(nearby.clocks), _all_claims([seat.claims])
+        (draft := drafted(seat)).doubtful.show(readings)
+        return _Word(1, readings.first_word, readings.shared(nearby.clocks), _all_claims([seat.claims]))
+
+    def exchanged(*given: Any) -> tuple[list[Any], Any]:
+        with team.meanwhile(partial(draft.foresee, foresee) if draft and foresee else None):
+            return (exchange or team.exchange_and_agree)(*given)
 
     with team.phase("people", "aliases"):
-        on_clocks = Agreement(word_of, partial(_joined, len(team.lanes)), exchange or team.exchange_and_agree)
+        on_clocks = Agreement(word_of, partial(_joined, readings, nearby.clocks, team), exchanged)
         try:
             seat = seated(nearby, is_optimistic=team.size > 1, agreement=on_clocks)
         except VoidChains:
+            draft = None
             seat = seated(nearby, agreement=on_clocks)
-        word, shared, claims = seat.agreed
+        _, word, _, claims, voted = seat.agreed
     with team.phase("coverage", "counts"):
-        clocks = readings.table(nearby.clocks, word, team, shared) if readings else nearby.clocks
+        by_votes = msgspec.msgpack.decode(voted, type=Clocks) if voted else None
+        clocks = readings.table(nearby.clocks, word, team, None, by_votes) if readings else nearby.clocks
     with team.phase("people", "aliases"):
         if changes(nearby.clocks, clocks):  # which may change whose a message is
             on_claims = Agreement(lambda seat: _all_claims([seat.claims]), _all_claims, team.exchange_and_agree)
-            doubtful, seat = None, seated(nearby._replace(clocks=clocks), agreement=on_claims)
+            draft, seat = None, seated(nearby._replace(clocks=clocks), agreement=on_claims)
             claims = seat.agreed
-        if seat.drop(borderline.upheld(claims)) or doubtful is None:
-            doubtful = _Doubtful(seat)
-        reaching = np.flatnonzero(seat.inside)
-        people = _counted(seat, doubtful.settled(), NameTable.of(aliases).aliases, clocks, word)
-        if presences is None:
-            return people
-        facts = CountedFacts.of(seat, people.table, reaching[~seat.inside[reaching]], presences)
-        return replace(people, facts=facts, fingerprint=(people.fingerprint + facts.fingerprint(people.table)) % 2**64)
+        if seat.drop(borderline.upheld(claims)) or draft is None:
+            draft = drafted(seat)
+        return replace(draft.counted(), clocks=clocks, word=word)
 
 
 def observe(
@@ -156,9 +172,12 @@ def _said(records: Sequence[bytes], aliases: Saved, life: Lifetime, nearby: Near
     return seat, [claimed.get(borderline.hash_of(each), ts) for each, ts in zip(records, said.tolist(), strict=True)]
 
 
-def _joined(lanes: int, parts: list[_Word]) -> _Word:
-    words, shared, claims = zip(*parts, strict=True)
-    return FirstWord.joined(words), SharedReadings.joined(shared, lanes), _all_claims(claims)
+def _joined(readings: ClockReadings | None, stored: Clocks, team: Team, parts: list[_Word]) -> _Word:
+    members, words, theirs, claims, (voted, *_) = zip(*parts, strict=True)
+    word, shared = FirstWord.joined(words), SharedReadings.joined(theirs, len(team.lanes))
+    if readings and shared and sum(members) == team.size:
+        voted = msgspec.msgpack.encode(readings.voted(stored, word, shared))
+    return _Word(sum(members), word, None if voted else shared, _all_claims(claims), voted)
 
 
 def _all_claims(parts: Sequence[list[Claim]]) -> list[Claim]:
@@ -240,9 +259,9 @@ class _Doubtful:
         readings.add_counted(ballots.off, ballots.outcome, ballots.times)
         readings.add(ballots.others)
 
-    def settled(self) -> _Settled:
-        """Leaves inside only the rows that count, and brings in those that have a whole text from outside."""
-        seat, (start, end) = self._seat, (self._seat.question.start, self._seat.question.end)
+    def settled(self, seat: SeatRows) -> _Settled:
+        """In a copy of the seat, it leaves inside only the rows that count, and brings in whole texts from outside."""
+        start, end = seat.question.start, seat.question.end
         (now, around, user, first, *_), names, whole = self._rows, list(seat.stack.numbers), seat.whole
         chosen, times, flags, helping = [now[:0]], [first[:0]], [np.empty((3, 0), np.bool_)], [now[:0]]
         twinned, counted_earlier, taken_over = [self._twinned], len(self._twinned), 0
@@ -284,6 +303,32 @@ class _Doubtful:
         return _Settled(ts, rows, np.concatenate(flags, axis=1), counted_earlier, taken_over, united([keys]))
 
 
+class _Draft:
+    """A seat's count of the rows that it has now. It is void once any come or go, and it leaves them as they are."""
+
+    def __init__(self, seat: SeatRows, aliases: Sequence[Alias], presences: Sequence[bytes] | None) -> None:
+        self._seat, self._aliases, self._presences, self.doubtful = seat, aliases, presences, _Doubtful(seat)
+        self._foreseen: Counted | None = None
+
+    def foresee(self, use: Callable[[Table], None]) -> None:
+        """A seat that has claims learns of more names when the team has agreed."""
+        if not (self._foreseen or self._seat.claims or len(self._seat.inside) > MOST_FORESEEN_ROWS):
+            self._foreseen = self.counted()
+            use(self._foreseen.table)
+
+    def counted(self) -> Counted:
+        """Without the team's word."""
+        if self._foreseen:
+            return self._foreseen
+        seat = self._seat.copy()
+        reaching = np.flatnonzero(seat.inside)
+        people = _counted(seat, self.doubtful.settled(seat), self._aliases)
+        if self._presences is None:
+            return people
+        facts = CountedFacts.of(seat, people.table, reaching[~seat.inside[reaching]], self._presences)
+        return replace(people, facts=facts, fingerprint=(people.fingerprint + facts.fingerprint(people.table)) % 2**64)
+
+
 def _by_slot(values: Array, ts: NDArray[np.float64], readings: ClockReadings) -> dict[int, Array]:
     """In their order, which must be nearly that of the slots if this is to be quick."""
     order = np.argsort(slots := readings.measuring.slots(ts), kind="stable")
@@ -291,7 +336,7 @@ def _by_slot(values: Array, ts: NDArray[np.float64], readings: ClockReadings) ->
     return dict(zip(slots[starts].tolist(), np.split(values.take(order), starts[1:]), strict=False))
 
 
-def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks: Clocks, word: FirstWord) -> Counted:
+def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias]) -> Counted:
     stack, question = seat.stack, seat.question
     if question.rooms is not None:
         rooms = stable_hashes(question.rooms)
@@ -319,7 +364,9 @@ def _counted(seat: SeatRows, settled: _Settled, aliases: Sequence[Alias], clocks
         contested_names=seat.contested_names,
     )
     totals = len(table), len(table.names), settled.counted_earlier, fingerprint, settled.taken_over
-    return Counted(table, others, *totals, held_since, seat.spells, doubts, clocks, word, settled.twinned)
+    return Counted(
+        table, others, *totals, held_since, seat.spells, doubts, seat.nearby.clocks, FirstWord(), settled.twinned
+    )
 
 
 def names_hash(held_since: Mapping[str, float], other_names: Mapping[str, list[str]]) -> int:

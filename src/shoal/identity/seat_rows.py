@@ -3,6 +3,7 @@
 A name is resolved at its message's time. If only wrong clocks saw the message, their error is taken off first.
 """
 
+import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from math import inf
@@ -136,6 +137,13 @@ class SeatRows:
         self.agreed = self._put_under_people(team, agreement)
         for person, name in self._claimed_as:
             self.other_names[person].add(name)
+
+    def copy(self) -> "SeatRows":
+        """For counting, which adds rows and names and takes rows out. This one stays as it is."""
+        other = copy.copy(self)
+        other.stack, other.inside, other.spells = self.stack.copy(), self.inside.copy(), copy.copy(self.spells)
+        other.other_names = defaultdict(set, {person: set(names) for person, names in self.other_names.items()})
+        return other
 
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)

@@ -1,5 +1,6 @@
 """Messages as columns, which is how the analysis reads them."""
 
+import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
@@ -410,6 +411,12 @@ class Stack:
         for table in tables:
             self._tables.append(table)
             self._bounds.append(self._bounds[-1] + len(table))
+
+    def copy(self) -> "Stack":
+        """It can be extended, and leave this one as it is."""
+        other = copy.copy(self)
+        other._tables, other._bounds = [*self._tables], [*self._bounds]
+        return other
 
     def each(self, value: Callable[[Table], NDArray[Any]]) -> NDArray[Any]:
         """Joins a value for each row."""

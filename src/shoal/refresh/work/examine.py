@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import msgspec
@@ -76,12 +76,18 @@ def measuring(question: Question, since: int | None, settings: Settings) -> Meas
 
 
 def _counted(
-    holdings: Holdings, question: Question, settings: Settings, team: Team, with_facts: bool
+    holdings: Holdings,
+    question: Question,
+    settings: Settings,
+    team: Team,
+    with_facts: bool,
+    ahead: Ahead | None = None,
 ) -> tuple[Counted, RelayHearing]:
     hearing = RelayHearing(holdings.heard, slot_starts(question, settings), team)
     readings = ClockReadings(measuring(question, holdings.measures_from, settings), (e.relay for e in holdings.heard))
     saved, nearby = (holdings.tables, holdings.aliases), holdings.nearby._replace(stamps=holdings.stamps)
-    count = partial(counted, memo=holdings.memo, presences=holdings.presences if with_facts else None)
+    foresee = partial(ahead.foresee, question=question) if ahead else None
+    count = partial(counted, memo=holdings.memo, presences=holdings.presences if with_facts else None, foresee=foresee)
     return count(*saved, question, settings.alias_life, team, nearby, readings, hearing.exchange), hearing
 
 
@@ -101,27 +107,38 @@ def examine(
     team: Team,
     unless: str | None = None,
     detect: Detector = detect_in_range,
+    ahead: Ahead | None = None,
 ) -> Result | None:
     """The result on the root, and None elsewhere.
 
     It is None everywhere if its signature would equal `unless`, and it has found nothing new of clocks.
+    Given the `ahead` that `detect` uses, a seat sorts its messages while it waits for the others to have counted.
     """
     starts, nearby = slot_starts(question, settings), holdings.nearby
-    people, hearing = _counted(holdings, question, settings, team, with_facts=True)
-    with team.phase("coverage", "counts"):
+    people, hearing = _counted(
+        holdings, question, settings, team, with_facts=True, ahead=ahead if unless is None else None
+    )
+
+    @cache
+    def own_census() -> Census:
         own = Census.of(
             people, holdings.windows, holdings.alias_gaps, hearing.relays, question.rooms or (), holdings.runs_until
         )
         if holdings.unnamed_aliases is not None:
             own.doubts = msgspec.structs.replace(own.doubts, aliases_without_relay=holdings.unnamed_aliases)
+        return own
+
+    with team.phase("coverage", "counts"):
         if unless is not None and people.clocks == nearby.clocks:  # only a result can take a new table to the lead
-            census, _ = own.signed_part().collected(team) or (None, ())
+            census, _ = own_census().signed_part().collected(team) or (None, ())
             if team.broadcast(census is not None and census.signature(starts) == unless):
                 if holdings.once_sealed:
                     team.collect(len(holdings.once_sealed()), sum)
                 return None
     members = set[str]()
-    findings = detect(people.table, question, team, members, people.facts, settings.lone_rooms)
+    with team.meanwhile(own_census):
+        findings = detect(people.table, question, team, members, people.facts, settings.lone_rooms)
+    own = own_census()
     with team.phase("names", "evidence"):
         (spellings := Spellings()).add(people.table.take(people.table.is_of(members)))
         if people.facts:

@@ -1,15 +1,17 @@
 """Which relays the team has heard in each slot."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from shoal.collectives.team import Team
 from shoal.identity.relays import listable
-from shoal.records.record import Heard, stable_hashes
+from shoal.records.record import Heard, mixed, stable_hashes
 from shoal.refresh.result import CoveredRelays
 
 T = TypeVar("T")
@@ -43,12 +45,21 @@ class RelayHearing:
     """Each seat passes what its own lanes hold, and `starts` are the range's slots.
 
     Once the seats `agree` on something or `exchange` it, each relay is in one seat's `relays`, with all its slots.
+    Every seat has heard nearly every relay, so only a few seats gather them, or each would have a parcel for each.
     """
 
     def __init__(self, heard: Iterable[Heard], starts: Sequence[int], team: Team) -> None:
         self._own, self._size, self._team = defaultdict[str, int](int), -(-len(starts) // 8), team
-        self._places, self.relays = {float(start): place for place, start in enumerate(starts)}, Relays({})
+        self._places = {float(start): place for place, start in enumerate(starts)}
+        self._gathered = list[dict[str, bytes]]()
         self.add(heard)
+
+    @property
+    def relays(self) -> Relays:
+        whole = defaultdict[str, int](int)
+        for relay, slots in chain.from_iterable(map(dict.items, self._gathered)):
+            whole[relay] |= _bits(slots)
+        return Relays.merged([Relays({r: bits.to_bytes(self._size, "little") for r, bits in whole.items()})])
 
     def add(self, heard: Iterable[Heard]) -> None:
         self._is_sent = False
@@ -62,18 +73,15 @@ class RelayHearing:
 
     def exchange(self, items: Mapping[int, list[Any]], part: T, merge: Callable[[list[T]], T]) -> tuple[list[Any], T]:
         """As `Team.exchange_and_agree`. The first takes the relays along."""
-        team, homes, relays = self._team, defaultdict[int, list[Any]](list), sorted(self._own)
         if self._is_sent:
-            return team.exchange_and_agree(items, part, merge)
-        for relay, seat in zip(relays, team.seats_of(stable_hashes(relays)).tolist(), strict=True):
-            homes[seat] += relay, self._own[relay].to_bytes(self._size, "little")
-        both = {seat: [homes[seat], items.get(seat, [])] for seat in sorted({*homes, *items})}
+            return self._team.exchange_and_agree(items, part, merge)
+        team, homes, relays = self._team, defaultdict[int, dict[str, bytes]](dict), sorted(self._own)
+        lots = mixed(stable_hashes(relays) % np.uint64(math.isqrt(len(team.lanes))))
+        for relay, seat in zip(relays, team.seats_of(lots).tolist(), strict=True):
+            homes[seat][relay] = self._own[relay].to_bytes(self._size, "little")
+        both: dict[int, list[Any]] = {seat: [homes[seat], items.get(seat, [])] for seat in sorted({*homes, *items})}
         arrived, everyones = team.exchange_and_agree(both, part, merge)
-        whole, heard = defaultdict[str, int](int), list(chain.from_iterable(arrived[::2]))
-        for relay, slots in zip(heard[::2], heard[1::2], strict=True):
-            whole[relay] |= _bits(slots)
-        self.relays = Relays.merged([Relays({r: bits.to_bytes(self._size, "little") for r, bits in whole.items()})])
-        self._is_sent = True
+        self._gathered, self._is_sent = arrived[::2], True
         return list(chain.from_iterable(arrived[1::2])), everyones
 
 

@@ -57,7 +57,8 @@ def sit(
     if job.kind == "early":
         examine_early(holdings, job.question, settings, team, memo.ahead)
         return None
-    result = examine(holdings, job.question, settings, team, job.unless, partial(detect_in_range, ahead=memo.ahead))
+    detect = partial(detect_in_range, ahead=memo.ahead)
+    result = examine(holdings, job.question, settings, team, job.unless, detect, memo.ahead)
     if is_resident and not settings.at(job.question.end).is_quick:  # an early pass will warm it again
         cool_down()
     return result
