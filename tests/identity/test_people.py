@@ -14,7 +14,7 @@ from shoal.identity import chains
 from shoal.identity.clocks import WrongClock, from_errors
 from shoal.identity.names import as_shown, founding_name
 from shoal.identity.nearby import Nearby
-from shoal.identity.people import counted
+from shoal.identity.people import _all_claims, counted
 from shoal.records.question import Question
 from shoal.records.record import Alias, Message, Stamp, encode, fold, stable_hash
 from shoal.records.reported import ReportedAlias, plain
@@ -456,6 +456,19 @@ def test_names_and_clocks_take_one_round_more_than_the_longest_chain(links, monk
     aliases = [Alias(f"n{i + 1}", 100.0, f"n{i}") for i in range(links)]
     assert [row[0] for row in rows(count([said(f"n{links}")], aliases, seats=5))] == ["n0"]
     assert rounds.count(0) == links + 1
+
+
+@pytest.mark.parametrize(("links", "rounds"), [(1, 3), (2, 3), (3, 4)])
+def test_no_seat_gives_its_word_while_many_walks_are_expected(links, rounds, monkeypatch):
+    exchanges, exchange, words = [], AllToAll.exchange, []
+    monkeypatch.setattr(AllToAll, "exchange", lambda hops, *a: exchanges.append(hops._wire.seat) or exchange(hops, *a))
+    monkeypatch.setattr("shoal.identity.people._all_claims", lambda p: words.append(len(exchanges)) or _all_claims(p))
+    guests = [Alias(f"guest{n}", 100.0, f"user{n}") for n in range(2 * chains.MANY_WALKS)]
+    aliases = guests + [Alias(f"n{i + 1}", 100.0, f"n{i}") for i in range(links)]
+    found = rows(count([said(f"n{links}"), *(said(each.user) for each in guests)], aliases, seats=5))
+    assert [row[0] for row in found] == sorted(["n0", *(each.same_as for each in guests)])
+    assert exchanges.count(0) == rounds
+    assert min(words) >= 2 * 5, "a seat gave its word in the second round"
 
 
 def test_the_fingerprint_follows_what_counts():

@@ -27,6 +27,7 @@ from shoal.records.record import stable_hashes
 LEAST_ROUNDS = 4
 # What a round costs a team of one, and what each walk adds, in aliases that could be followed together in that time.
 ROUND_COST, WALK_COST = 2_000, 20
+MANY_WALKS = 200  # of so many, some surely go on: a word given meanwhile would have to be worked out again
 MOST_AT_ROOT = 50_000  # pointers, which take the root about as long as a round takes a large team
 
 Exchange = Callable[[Mapping[int, list[Any]], Any, Callable[[list[Any]], Any]], tuple[list[Any], Any]]
@@ -110,8 +111,9 @@ class Walks:
         """A collective operation, which returns the team's `last` word.
 
         A seat with no walk left gives its word in each round. So when all have given theirs, nothing is under way.
+        None does while many walks are expected, by the share of them that went on in the round before.
         """
-        chains, team, spent = self._chains, self._team, 0.0
+        chains, team, spent, expected, left = self._chains, self._team, 0.0, 0, 0
         exchange = last.exchange if last else team.exchange_and_agree
 
         def merge(parts: list[Any]) -> tuple[Array, list[Any]]:
@@ -120,7 +122,7 @@ class Walks:
 
         for rounds in count(1):
             spent += ROUND_COST * team.size**1.5
-            may_be_last = not (self._walks or self._awaited)
+            may_be_last, before = not (self._walks or self._awaited) and expected < MANY_WALKS, left
             would_walk_on = rounds < LEAST_ROUNDS or spent <= chains.size * team.size
             counts = np.array([sum(not walk.is_over for walk in self._walks), would_walk_on, chains.is_void])
             own = counts, [last.say()] if last and may_be_last else []
@@ -128,7 +130,7 @@ class Walks:
             if voids:
                 raise VoidChains
             self._take(msgspec.convert(arrived, list[_Walk]))
-            spent += WALK_COST * left
+            spent, expected = spent + WALK_COST * left, left * left // max(before, left, 1)
             is_jumping = left and not walkers
             self._jump() if is_jumping else self._step()
             if word or (not last and (not left or (is_jumping and not self._pack))):
