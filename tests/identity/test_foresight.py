@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.identity import doubtful
 from tests.identity.network import drawn
 from tests.identity.scenes import HORIZON_S, Saved, listed
 from tests.support.scripted import START
@@ -25,3 +26,26 @@ def test_an_early_count_is_used_only_if_it_is_right(seed, are_clocks_known):
     assert shown(early) == shown(saved.count(*given, foresee=None))
     assert foreseen and early[0].clocks
     assert any(each.table is table for each in early for table in foreseen) == are_clocks_known
+
+
+def seen(user, relays, id_, ts=START + 100.0):
+    return [{"id": id_, "ts": ts, "room": "#a", "user": user, "text": "hi there", "relay": f"r{n}"} for n in relays]
+
+
+@pytest.mark.parametrize(("under_old_name", "parts"), [(range(2), 2), (range(12), 1)])
+def test_copies_from_another_seat_meet_those_that_a_seat_has_taken_early(under_old_name, parts, monkeypatch):
+    """Ann's seat waits for Di's rename. If many relays saw her old name too, it takes all rows again as one part."""
+    taken, settled = [], doubtful.Doubtful.settled
+
+    def noted(self, seat):
+        taken.extend([len(self._parts)] * ("ann" in seat.stack.numbers))
+        return settled(self, seat)
+
+    monkeypatch.setattr(doubtful.Doubtful, "settled", noted)
+    records = [*seen("ann", under_old_name, "1"), *seen("guest", range(12, 24), "1"), *seen("ann", range(24), "2")]
+    records += [{"user": new, "ts": START + 50.0, "same_as": old} for new, old in (("guest", "ann"), ("di", "bob"))]
+    saved, given = Saved(records + seen("di", range(24), "3")), (START, START + HORIZON_S, (), SEATS)
+    early = saved.count(*given)
+    assert taken == [parts]
+    assert shown(early) == shown(saved.count(*given, foresee=None))
+    assert [(id_, person) for id_, _, _, person in listed(early)] == [("1", "ann"), ("2", "ann"), ("3", "bob")]

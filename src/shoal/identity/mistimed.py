@@ -1,6 +1,7 @@
 """Finds the rows whose messages may change their time, and so their range, once a clock's error is taken off."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.identity.clocks import AGREE_S, KnownClocks
 from shoal.identity.copies import Messages, Rows, are_touched
@@ -16,11 +17,12 @@ def leaving(seat: SeatRows, rows: Rows) -> Rows:
     return rows[_are_corrected(seat.stack.sightings(rows), seat.known)]
 
 
-def arriving(seat: SeatRows) -> Rows:
-    """Of the rows from outside, those that may then lie in the range."""
+def arriving(seat: SeatRows, is_wanted: NDArray[np.bool_]) -> Rows:
+    """Of the wanted rows from outside, those that may then lie in the range."""
     outside, question = seat.outside, seat.question
     stamps = tuple(each.stamps_for(question.start, question.end) for each in seat.known.taken_off)
     rows = outside.perhaps_during(stamps)
+    rows = rows[is_wanted[rows]]
     first, (last, count, *_) = outside.ts(rows), outside.summary(rows)
     is_near = np.any([(last >= since) & (first < until) for since, until in stamps], axis=0)
     is_near &= outside.user[rows] != seat.stack.numbers.get("", -1)  # those have gone to their person's seat

@@ -97,6 +97,7 @@ class Outside:
         self._stack, self._nearby, self._question = stack, nearby, question
         self._parts: list[tuple[Stubs | Table, NDArray[np.intp] | None]] = [(Stubs.of([]), None)]
         self._bounds, self._reaches = [0, 0], list[tuple[float, float]]()
+        self._counts = [np.empty(0, np.int32)]
         self.user, self.id, self.is_moved = np.empty(0, np.int32), np.empty(0, np.uint64), np.empty(0, np.bool_)
         self.extend(parts, is_moved=False)
 
@@ -106,7 +107,8 @@ class Outside:
             question, first = self._question, part.ts.min(initial=np.inf)
             if not len(part.ts) or (question.start <= first and part.ts.max() < question.end):
                 continue
-            last = (lasts := part.summary().last).max()
+            lasts, counts, *_ = part.summary()
+            last = lasts.max()
             is_all_before = self._nearby.since <= first and last < min(question.start, self._nearby.until)
             rows = None if is_all_before else np.flatnonzero(self._nearby.holds(part.ts, lasts, question))
             if rows is None or len(rows):
@@ -115,6 +117,7 @@ class Outside:
                 ids.append(part.id[taken])
                 self._parts.append((part, rows))
                 self._reaches.append((first, last))
+                self._counts.append(counts[taken].copy())
                 self._bounds.append(self._bounds[-1] + len(ids[-1]))
         if ids[1:]:
             self.user, self.id = np.concatenate(user), np.concatenate(ids)
@@ -130,6 +133,10 @@ class Outside:
         reach = zip(self._reaches, pairwise(self._bounds[1:]), strict=True)
         near = [rows for (first, last), rows in reach if any(last >= since and first < until for since, until in spans)]
         return np.concatenate([np.arange(0), *starmap(np.arange, near)])
+
+    def counts(self) -> NDArray[np.int32]:
+        """Of each row's sightings."""
+        return np.concatenate(self._counts)
 
     def ts(self, rows: NDArray[np.intp]) -> NDArray[np.float64]:
         """Here and below, the rows must ascend."""

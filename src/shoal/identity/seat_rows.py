@@ -59,12 +59,13 @@ _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_Ar
 class Agreement(NamedTuple):
     """Something that the seats agree on once each has its people's rows, in the round that shows that they have.
 
-    A seat's part is asked for again if more rows come after all.
+    A seat's part is asked for again if more rows come after all. `begin` has the seat before any row has moved.
     """
 
     part_of: Callable[["SeatRows"], Any]
     merge: Callable[[list[Any]], Any]
     exchange: Exchange
+    begin: Callable[["SeatRows"], None] = lambda _: None
 
 
 class _Aliased(NamedTuple):
@@ -243,6 +244,7 @@ class SeatRows:
                 part[:] = [agreement.part_of(self)]
             return part[0]
 
+        agreement.begin(self)
         return walks.run(LastWord(say, agreement.merge, agreement.exchange))
 
     def _renumber(self, people: dict[int, str]) -> tuple[Rows, Rows, NDArray[np.bool_]]:
