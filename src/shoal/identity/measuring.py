@@ -24,7 +24,7 @@ from shoal.identity.older import EarlySighting
 from shoal.identity.verdicts import verdict_on
 from shoal.identity.votes import MOST_SLOT, AlikeVotes, VoteKind, VoteOutcome, Votes, VoteTally, outcome_of
 from shoal.records.marks import NO_RELAY
-from shoal.records.sightings import Sightings, names_by_mark, summed_by_mark
+from shoal.records.sightings import Sightings, names_by_mark
 
 RECOUNTS = 2
 MOST_SHARED = 5000  # close votes, which take every seat about as long to count as a round would
@@ -88,7 +88,7 @@ class FirstWord(NamedTuple):
 class SharedReadings(NamedTuple):
     """The columns of the tally of clear votes, the relays that were heard, and the close votes.
 
-    If they travel with the first word, every seat can count the votes again and again by itself.
+    If they travel with the first word, whoever has them all can count the votes again and again by itself.
     """
 
     settled: list[Array]
@@ -127,11 +127,10 @@ class ClockReadings:
     def _settled(self) -> VoteTally:
         return self._join()[0]
 
-    def add_many(self, mark: Array, slot: int, count: Array) -> None:
-        """How many sightings each relay has in messages on which over `MOST_PARTNERS` agree. Its counts add up."""
-        mark, count = summed_by_mark(mark, count * (mark != NO_RELAY))
-        mark, count = mark[count > 0], count[count > 0]
-        self._add(VoteTally.of(mark, slot, count), FirstWord(mark, np.full(len(mark), _EVERYONE)))
+    def add_many(self, mark: Array, slot: Array, count: Array) -> None:
+        """Relays' sightings in messages on which over `MOST_PARTNERS` agree. The counts of a relay and slot add up."""
+        marks = distinct((tally := VoteTally.of_sums(mark, slot, count)).marks)
+        self._add(tally, FirstWord(marks, np.full(len(marks), _EVERYONE)))
 
     def add_few(self, sightings: Sightings, slot: int | None = None, times: Array | None = None) -> None:
         """Of messages whose relays all agree. Each may stand for so many `times` as many, in that slot."""
@@ -189,15 +188,26 @@ class ClockReadings:
     def whole(self) -> SharedReadings:
         return SharedReadings(self._settled.columns, sorted(self.relays), AlikeVotes.joined(self._close))
 
-    def table(self, stored: Clocks, word: FirstWord, team: Team, shared: SharedReadings | None = None) -> Clocks:
+    def table(
+        self,
+        stored: Clocks,
+        word: FirstWord,
+        team: Team,
+        shared: SharedReadings | None = None,
+        voted: Clocks | None = None,
+    ) -> Clocks:
         """The stored table with the team's measurements, given its joined `first_word`. A collective operation.
 
         It needs no hop unless some relay is off, or the table lists one that could be compared. Given the team's
-        `shared` readings, it never does.
+        `shared` readings, or what was `voted` by those, it never does.
         """
-        table = self._voted(stored, word, team, shared)
+        table = self._voted(stored, word, team, shared) if voted is None else voted
         unsampled = set(np.setdiff1d(word.led, word.compared).tolist()) if self.measuring.adopts else set()
         return self._with_unsampled(table, unsampled, team) if unsampled else table
+
+    def voted(self, stored: Clocks, word: FirstWord, shared: SharedReadings) -> Clocks:
+        """All of the `table` that goes by votes, which is the same on any seat."""
+        return self._voted(stored, word, Team.solo(), shared)
 
     def _with_unsampled(self, table: Clocks, unsampled: set[int], team: Team) -> Clocks:
         """Among old records, the sample can miss a small relay. If it leads by another's steady error, it has that.

@@ -3,6 +3,7 @@
 A name is resolved at its message's time. If only wrong clocks saw the message, their error is taken off first.
 """
 
+import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from math import inf
@@ -58,12 +59,13 @@ _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_Ar
 class Agreement(NamedTuple):
     """Something that the seats agree on once each has its people's rows, in the round that shows that they have.
 
-    A seat's part is asked for again if more rows come after all.
+    A seat's part is asked for again if more rows come after all. `begin` has the seat before any row has moved.
     """
 
     part_of: Callable[["SeatRows"], Any]
     merge: Callable[[list[Any]], Any]
     exchange: Exchange
+    begin: Callable[["SeatRows"], None] = lambda _: None
 
 
 class _Aliased(NamedTuple):
@@ -136,6 +138,13 @@ class SeatRows:
         self.agreed = self._put_under_people(team, agreement)
         for person, name in self._claimed_as:
             self.other_names[person].add(name)
+
+    def copy(self) -> "SeatRows":
+        """For counting, which adds rows and names and takes rows out. This one stays as it is."""
+        other = copy.copy(self)
+        other.stack, other.inside, other.spells = self.stack.copy(), self.inside.copy(), copy.copy(self.spells)
+        other.other_names = defaultdict(set, {person: set(names) for person, names in self.other_names.items()})
+        return other
 
     def witnesses(self) -> Witnesses:
         return Witnesses(lambda: self.stamps)
@@ -235,6 +244,7 @@ class SeatRows:
                 part[:] = [agreement.part_of(self)]
             return part[0]
 
+        agreement.begin(self)
         return walks.run(LastWord(say, agreement.merge, agreement.exchange))
 
     def _renumber(self, people: dict[int, str]) -> tuple[Rows, Rows, NDArray[np.bool_]]:
