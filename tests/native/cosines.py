@@ -19,11 +19,13 @@ def check_cosines(rng):
     for each in turned, matrix:
         given += each.indptr.astype(np.int32), each.indices.astype(np.int32), each.data
     given += norm, np.empty(room, np.int32), np.empty(room, np.int32), np.empty(room)
-    count, cosine = cosines.above(0.3, *given), gram / norm[:, None] / norm
-    expected = [(a, b, cosine[a, b]) for a in asked for b in range(shape[1]) if a != b and cosine[a, b] > 0.3]
+    once = rng.random() < 0.5
+    count, cosine = cosines.above(0.3, once, *given), gram / norm[:, None] / norm
+    pairs = ((a, b) for a in asked for b in range(a if once else shape[1]) if a != b)
+    expected = [(*pair, cosine[pair]) for pair in pairs if cosine[pair] > 0.3]
     assert sorted(zip(*(each[:count] for each in given[-3:]), strict=True)) == expected
 
     at = rng.integers(len(given))
     given[at] = given[at][:-1].copy() if at > 7 or rng.random() < 0.5 else given[at] + int(rng.choice([-3, 3, 1 << 30]))
     with contextlib.suppress(ValueError):
-        cosines.above(0.3, *given)
+        cosines.above(0.3, once, *given)

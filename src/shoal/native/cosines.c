@@ -25,14 +25,14 @@ static Sparse sparse(const Py_buffer *b) {
 static inline bool has(Sparse matrix, size_t row) { return row < matrix.rows && matrix.starts[row + 1] <= matrix.entries; }
 
 /* How many pairs were found, or -1. A dot product adds its terms in the order of the rows. */
-static Py_ssize_t find_all(const Py_buffer *b, double least, Sum *sums, uint32_t *met) {
+static Py_ssize_t find_all(const Py_buffer *b, double least, bool only_earlier, Sum *sums, uint32_t *met) {
     Sparse by_column = sparse(b + BY_COLUMN), by_row = sparse(b + BY_ROW);
     const uint32_t *asked = b[ASKED].buf;
     const double *norm = b[NORM].buf;
     size_t columns = ITEMS(b[NORM], double), found = 0;
     size_t room = Py_MIN(Py_MIN(ITEMS(b[ONE], uint32_t), ITEMS(b[OTHER], uint32_t)), ITEMS(b[COSINE], double));
     for (size_t asker = 1; asker <= ITEMS(b[ASKED], uint32_t); asker++) {
-        size_t one = asked[asker - 1], count = 0;
+        size_t one = asked[asker - 1], count = 0, stop = only_earlier ? one : SIZE_MAX;
         if (one >= columns || !has(by_column, one)) return -1;
         for (size_t at = by_column.starts[one], end = by_column.starts[one + 1]; at < end; at++) {
             size_t row = by_column.indices[at], coming = by_column.indices[Py_MIN(at + AHEAD, end - 1)];
@@ -41,6 +41,7 @@ static Py_ssize_t find_all(const Py_buffer *b, double least, Sum *sums, uint32_t
             double value = by_column.values[at];
             for (size_t each = by_row.starts[row], last = by_row.starts[row + 1]; each < last; each++) {
                 size_t other = by_row.indices[each];
+                if (other >= stop) break;
                 if (other >= columns) return -1;
                 met[count] = other, count += sums[other].asker != asker;
                 sums[other] = (Sum){sums[other].dot + value * by_row.values[each], asker};
@@ -61,7 +62,8 @@ static Py_ssize_t find_all(const Py_buffer *b, double least, Sum *sums, uint32_t
 static PyObject *above(PyObject *module, PyObject *args) {
     Py_buffer b[BUFFERS];
     double least;
-    if (!PyArg_ParseTuple(args, "dy*y*y*y*y*y*y*y*w*w*w*", &least, b + ASKED, b + BY_COLUMN, b + BY_COLUMN + 1, b + BY_COLUMN + 2,
+    int only_earlier;
+    if (!PyArg_ParseTuple(args, "dpy*y*y*y*y*y*y*y*w*w*w*", &least, &only_earlier, b + ASKED, b + BY_COLUMN, b + BY_COLUMN + 1, b + BY_COLUMN + 2,
                           b + BY_ROW, b + BY_ROW + 1, b + BY_ROW + 2, b + NORM, b + ONE, b + OTHER, b + COSINE))
         return NULL;
     size_t columns = ITEMS(b[NORM], double);
@@ -70,7 +72,7 @@ static PyObject *above(PyObject *module, PyObject *args) {
     Py_ssize_t found = -1;
     if (sums && met) {
         PyThreadState *state = release_gil(b[BY_ROW + 2].len);
-        found = find_all(b, least, sums, met);
+        found = find_all(b, least, only_earlier, sums, met);
         take_gil(state);
     } else no_memory();
     PyMem_Free(sums), PyMem_Free(met);

@@ -40,14 +40,14 @@ def blocks_of(summary: Summary, bins: int) -> Array:
     by_variable = Matrix((core.data.copy(), block[core.indices], core.indptr.copy()), (core.shape[0], block[-1] + 1))
     by_variable.sum_duplicates()
     asked = np.arange(by_variable.shape[1])
-    for _ in range(ROUNDS):
+    for rounds_left in reversed(range(ROUNDS)):
         pairs = _close_pairs(by_variable, asked)
         if not len(pairs.one):
             break
         joined = _joined(pairs, np.bincount(block))
         block, asked = joined[block], distinct(joined[pairs.best > 0])
-        into = Matrix((np.ones(len(joined)), joined, np.arange(len(joined) + 1)))
-        by_variable = by_variable @ into
+        if rounds_left:
+            by_variable = by_variable @ Matrix((np.ones(len(joined)), joined, np.arange(len(joined) + 1)))
     return block
 
 
@@ -63,22 +63,24 @@ class _Pairs(NamedTuple):
 def _close_pairs(columns: Matrix, asked: Array) -> _Pairs:
     """Every close pair must have an `asked` column. Two that were close to none in the last round are still apart.
 
-    In a live event those are most of them, so only the first round is dear.
+    In a live event those are most of them, so only the first round is dear. It takes each pair just once.
     """
     transposed, found = columns.T.tocsr(), list[tuple[Array, Array, Array]]()
     norm = np.sqrt(np.bincount(columns.indices, columns.data**2, columns.shape[1]))
     lengths, asked = np.diff(columns.indptr), asked.astype(np.int32)
     products = np.diff(np.append(0, np.cumsum(lengths[transposed.indices], dtype=np.int64))[transposed.indptr])
     pairs, best = np.cumsum(np.minimum(products[asked], len(norm))), np.zeros(len(norm))
+    once = len(asked) == len(norm) and columns.has_sorted_indices
     matrix = *_arrays(transposed), *_arrays(columns), norm
     room: list[Array] = [np.empty(PAIRS_AT_ONCE + len(norm), kind) for kind in (np.int32, np.int32, np.float64)]
     for first, stop in pairwise([*np.flatnonzero(firsts(pairs // PAIRS_AT_ONCE)).tolist(), len(asked)]):
-        count = cosines.above(LEAST_COSINE, asked[first:stop], *matrix, room[0], room[1], room[2])
+        count = cosines.above(LEAST_COSINE, once, asked[first:stop], *matrix, room[0], room[1], room[2])
         one, other, cosine = (each[:count] for each in room)
         np.maximum.at(best, one, cosine)
         np.maximum.at(best, other, cosine)
         at = np.flatnonzero(cosine > NEARLY_BEST * best[one])
         found.append((one[at], other[at], cosine[at]))
+    found += [(other, one, cosine) for one, other, cosine in found] * once
     return _Pairs._make([*map(np.concatenate, zip(*found, strict=True)), best])
 
 

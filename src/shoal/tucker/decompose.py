@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from itertools import chain, pairwise
+from operator import itemgetter
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -19,6 +20,8 @@ T = TypeVar("T")
 
 BLOCK_COST = 30
 """A block takes as long to solve as this many more cells would."""
+TURNED_FROM = 6
+"""Turning the components of a large block takes as long as the square of its cells over this, or up to a whole share."""
 MOST_DENSE = 30_000
 """A block with so many subjects times cells is solved sooner than a sparse matrix is made."""
 
@@ -53,14 +56,20 @@ def decompose(
     def merge(parts: list[Summary]) -> Summary:
         return stacked(parts) if team.is_root or team.pools_rows else compressed(stacked(parts))
 
-    def solve(share: Sequence[Array]) -> list[tuple[int, float, T]]:
+    def solve(share: Sequence[Array]) -> tuple[Array, Array, list[T]]:
+        """As columns, since a live event has thousands of blocks and the codec is slow with tuples."""
         blocks = _solved(Summary(*share[1:]), share[0], bins, least_energy)
-        return [(int(one.cells[0]), float(np.float32(np.square(one.core).sum())), read(one)) for one in blocks]
+        energies = np.array([np.square(one.core).sum() for one in blocks], np.float32)
+        return np.array([one.cells[0] for one in blocks], np.int64), energies, list(map(read, blocks))
 
     own = uncompressed(tensor, np.ones(len(tensor.value)) if stands_for is None else stands_for)
     whole = team.collect(own, merge, is_exact=False)
     shares = [] if whole is None else _shares(whole, blocks_of(whole, bins), least_energy, team.helpers)
-    solved = sorted(chain.from_iterable(team.delegate(shares, solve)), key=lambda one: one[0])
+    each = (
+        zip(cells.tolist(), energies.tolist(), its, strict=True)
+        for cells, energies, its in team.delegate(shares, solve)
+    )
+    solved = sorted(chain.from_iterable(each), key=itemgetter(0))
     if whole is None:
         return None
     held = sum(energy for cell, energy, _ in solved if cell < fitted * bins)
@@ -75,7 +84,8 @@ def _shares(whole: Summary, block: Array, least_energy: float, count: int) -> li
     order = np.argsort(block, kind="stable")
     order = order[energy[block[order]] > least_energy]
     starts, sizes = runs(block[order])
-    work = np.cumsum(sizes + BLOCK_COST)
+    linear = sizes + BLOCK_COST
+    work = np.cumsum(np.maximum(linear, np.minimum(sizes**2 // TURNED_FROM, linear.sum() // count)))
     cuts = np.searchsorted(work, np.arange(count + 1) * (work.max(initial=0) / count), "right")
     cuts[-1] = len(sizes)
     edges = np.append(starts, len(order))
