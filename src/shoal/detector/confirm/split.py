@@ -168,11 +168,11 @@ def _with_words(profile: Profile, kept: Array, shared: Array) -> Profile:
 
 def _poles(has: Array) -> tuple[Array, Array]:
     """For members x features: the features at each end of the first principal axis."""
-    if has.shape[1] < 2 * FEWEST_FEATURES:
-        return np.zeros(has.shape[1], bool), np.zeros(has.shape[1], bool)
-    centred = has - has.mean(0)
-    axis = _first_axis(centred.T @ centred).round(6)
-    return axis < 0.4 * axis.min(), axis > 0.4 * axis.max()
+    axis, shares = np.zeros(has.shape[1]), has.mean(0)
+    if len(varying := np.flatnonzero((shares > 0) & (shares < 1))) >= 2 * FEWEST_FEATURES:
+        centred = has[:, varying] - shares[varying]
+        axis[varying] = _first_axis(centred.T @ centred).round(6)
+    return axis < 0.4 * axis.min(initial=0), axis > 0.4 * axis.max(initial=0)
 
 
 def _first_axis(scatter: Array) -> Array:
