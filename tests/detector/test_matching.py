@@ -1,10 +1,13 @@
 """What confirming costs is bounded by rules that do not depend on how users are split."""
 
+import itertools
+
 import numpy as np
 
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
-from shoal.detector.confirm import match, rounds, signature
+from shoal.detector.confirm import marks, match, rounds, signature
+from shoal.detector.confirm.counter import Counter
 from shoal.detector.confirm.signature import Signature, Signatures, no_leaning
 from shoal.detector.detect import detect
 from shoal.records.table import Table
@@ -52,6 +55,31 @@ def test_a_spent_budget_spares_a_group_with_rare_words_on_any_number_of_seats(mo
     assert list(+team.skipped) == ["candidates"]
     assert 0 < max(read) <= 0.02 * len(table)
     assert spread(table, 7)[0].groups == groups
+
+
+def test_crews_with_one_word_list_are_counted_within_a_bound_on_any_number_of_seats(monkeypatch):
+    chat = Chat(users=300, seed=0)
+    words, bots = chat.rare(45), chat.newcomers(12)
+    chat.lockstep(bots, chat.rare(6), chat.turns(5))
+    for _ in range(60):
+        own, crew = chat.pick(words, 5), chat.newcomers(9)
+        for second, person in itertools.product(chat.turns(4), crew):
+            chat.say(person, second + chat.random.uniform(0, 9), ["free", "nitro", *chat.pick(own, 4)], chat.any_room())
+    unbounded, sampled, count = central(table := chat.table()).groups, [], Counter.count
+
+    def counted(self, matches, signatures, **options):
+        sampled.append(signatures.sampled_shares[matches.candidate].sum())
+        return count(self, matches, signatures, **options)
+
+    monkeypatch.setattr(rounds, "FREE_ACTS", 30_000)
+    monkeypatch.setattr(marks, "ACTS_AT_ONCE", 1000)
+    monkeypatch.setattr(Counter, "count", counted)
+    groups = detect(table, PERIOD, team := Team.solo()).groups
+    assert max(sampled) <= 30_000 and team.skipped["candidates"]
+    assert sorted(bots) in [group.members for group in groups]
+    assert {name for each in groups for name in each.members} >= {name for each in unbounded for name in each.members}
+    monkeypatch.setattr(marks, "ACTS_AT_ONCE", 1 << 30)
+    assert spread(table, 2)[0].groups == groups
 
 
 def test_a_name_among_common_words_gives_the_same_group_on_any_number_of_seats(seed):

@@ -79,11 +79,14 @@ def best_first(verdicts: Sequence[Verdict]) -> list[Verdict]:
         shared = zip(whole.others[among].tolist(), whole.common[among].tolist(), strict=True)
         return [part for other, common in shared if (part := by_number.get(other)) and _is_part(whole, part, common)]
 
-    def order(one: Verdict) -> tuple[bool, bool, float]:
+    def rank(one: Verdict) -> tuple[bool, bool, float]:
         blend = any(_dilutes(one, part) for part in parts_among(one, one.common >= MINORITY * one.size))
         return one.pattern == "timing", one.divisible or blend, -(one.probability**DOUBT_POWER) * one.strength
 
-    ranked: dict[int, Verdict] = {}
+    ranks, ranked = {one.candidate: rank(one) for one in verdicts}, dict[int, Verdict]()
+
+    def order(one: Verdict) -> tuple[bool, bool, float]:
+        return ranks[one.candidate]
 
     def place(whole: Verdict) -> None:
         if whole.candidate in ranked:
@@ -107,14 +110,20 @@ def _dilutes(whole: Verdict, part: Verdict) -> bool:
 
     People who say as many of the same words in its place are no dilution: they draw on one pool.
     """
-    one_pool = is_in(whole.words, part.words).all() and whole.said[0].sum() >= (1 - ANCHOR_SLACK) * part.said[0].sum()
-    less_marked = part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK and not one_pool
+    less_marked = (
+        part.anchor >= CLEAR_ANCHOR and whole.anchor < part.anchor - ANCHOR_SLACK and not _one_pool(whole, part)
+    )
     out_of_step = (
         part.pattern == "lockstep"
         and whole.features[_IN_STEP] < SAME_GROUP * part.features[_IN_STEP]
         and whole.features[_SHARED_WORDS] < MOST * part.features[_SHARED_WORDS]
     )
     return bool(less_marked or out_of_step) and whole.repeats < SAME_HABITS * part.repeats
+
+
+def _one_pool(whole: Verdict, part: Verdict) -> bool:
+    as_many = whole.said[0].sum() >= (1 - ANCHOR_SLACK) * part.said[0].sum()
+    return bool(as_many and is_in(whole.words, part.words).all())
 
 
 def _has_own_script(whole: Verdict, part: Verdict) -> bool:

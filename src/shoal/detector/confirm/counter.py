@@ -28,8 +28,6 @@ from shoal.detector.index.bins import BIN_BITS
 from shoal.detector.index.tokens import MESSAGE_BITS, PASSING, WORD_BITS, Index, message_of, word_of
 from shoal.detector.screen.entries import Entries
 
-SAMPLED_MEMBERS = 100
-"""Words, rooms and traits are counted for one to two times this many, so a crowd costs no more than a group."""
 MOMENT_COUNTS = 5
 
 _DRAW_BITS = 24
@@ -49,8 +47,7 @@ class Counter:
 
         Manner and sites are read from one act of each member, or from all the acts of `read_shares` of the members.
         """
-        index = self._index
-        shares = 2.0 ** -np.floor(np.log2(np.maximum(1, signatures.size / SAMPLED_MEMBERS)))
+        index, shares = self._index, signatures.sampled_shares
         sampled = index.draw[index.user[matches.message]] < shares[matches.candidate]
         candidate, message = matches.candidate[sampled], matches.message[sampled]
         starts, lone = runs(candidate << 32 | index.user[message])[0], matches.lone[sampled]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.arrays import Array
-from shoal.arrays.runs import firsts, is_in, runs
+from shoal.arrays.runs import distinct, firsts, is_in, runs
 from shoal.detector.confirm.learn import FEWEST_PLAIN
 from shoal.detector.confirm.match import MatchedMessages
 from shoal.detector.confirm.profile import STOP_WORD
@@ -17,6 +17,9 @@ from shoal.detector.confirm.signature import Signatures
 from shoal.detector.confirm.tally import keys_of
 from shoal.detector.everyday import is_plain
 from shoal.detector.index.tokens import Index, is_address, message_of, word_of
+
+ACTS_AT_ONCE = 1 << 17
+"""Candidates are read in batches of about this many acts, which bounds the temporary arrays."""
 
 
 class Wording(NamedTuple):
@@ -56,7 +59,9 @@ def with_marks_only(index: Index, matches: MatchedMessages, signatures: Signatur
     """Less the people most of whose acts bear no mark. A copy of a long text is one."""
     is_marked = (signatures.marks[:, 0] == 0)[matches.candidate] | index.copied[matches.message]
     doubted = np.flatnonzero(~is_marked)
-    is_marked[doubted] = _have_marks(index, signatures, matches.candidate[doubted], matches.message[doubted])
+    of = matches.candidate[doubted]
+    for some in np.split(doubted, distinct(of.searchsorted(of[ACTS_AT_ONCE::ACTS_AT_ONCE]))):
+        is_marked[some] = _have_marks(index, signatures, matches.candidate[some], matches.message[some])
     starts, acts = runs(matches.candidate << 32 | index.user[matches.message])
     is_out = 2 * np.add.reduceat(is_marked, starts, dtype=np.int64) < acts
     others = matches.others + np.bincount(matches.candidate[starts[is_out]], minlength=len(matches.others))

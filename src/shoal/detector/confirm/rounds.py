@@ -3,16 +3,18 @@
 A round is one trip through the team, in which each of several seats adds up and learns a share of the candidates.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
 from shoal.arrays import Array
+from shoal.arrays.runs import runs
 from shoal.collectives.team import Team, add
 from shoal.detector.confirm import tally
 from shoal.detector.confirm.match import MatchedMessages
-from shoal.detector.confirm.signature import Signature, Signatures
+from shoal.detector.confirm.signature import READS_A_MESSAGE, Signature, Signatures
 from shoal.detector.confirm.tally import Tallies, Tally
 from shoal.detector.confirm.verdict import Verdict, as_columns, from_columns
 from shoal.detector.index.tokens import Index
@@ -21,6 +23,8 @@ from shoal.detector.propose import Seed
 ROUNDS, FEWER_ROUNDS, LARGE_NETWORK = 3, 2, 100_000
 """With so many users, each round waits for the slowest of many machines, and the third adds only 0.003 to member F1."""
 FEWEST_FOLLOWED = 2
+FREE_ACTS = 1_000_000
+"""A round counts so many sampled acts in the whole team, or READS_A_MESSAGE for each message if that is more."""
 
 R = TypeVar("R")
 Cleared = tuple[MatchedMessages, Signatures]
@@ -58,7 +62,7 @@ def matched(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
     signatures = Signatures.blank([seed.size for seed in seeds], len(model.index.bins))
     matches = MatchedMessages.of([seed.messages for seed in seeds])
     for rounds_left in reversed(range(FEWER_ROUNDS if model.index.totals.users >= LARGE_NETWORK else ROUNDS)):
-        signatures = _learned(model, matches, signatures, rounds_left, rider, team)
+        signatures = _countable(model, _learned(model, matches, signatures, rounds_left, rider, team), team)
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):
             break
@@ -92,6 +96,26 @@ def _learned(
     affordable = learned.affordable(model.index.totals.messages)
     team.skipped["candidates"] += len(learned.key) - len(affordable.key)
     return affordable
+
+
+def _countable(model: Model, signatures: Signatures, team: Team) -> Signatures:
+    """Less those with the most sampled acts, if there are too many in all. Only dear signatures take a round for this.
+
+    A sample goes by the members that a signature expects. One that has drifted to words which many crews share
+    matches all of those, and thousands may drift alike. See journal/bugs/crews-with-one-word-list.md.
+    """
+    messages, shares = model.index.totals.messages, signatures.sampled_shares
+    most, reads = max(FREE_ACTS, READS_A_MESSAGE * messages), signatures.cost.astype(np.float64) * messages
+    if math.fsum(reads * shares) <= most:
+        return signatures
+    dear, own = np.flatnonzero(reads), np.zeros(len(reads), np.int64)
+    for batch in np.split(dear, runs(np.cumsum(reads[dear]) // most)[0][1:]):
+        own[batch] = np.bincount(model.match(signatures.take(batch)).candidate, minlength=len(batch))
+    sampled = team.agree(own, add) * shares
+    order = np.argsort(sampled, kind="stable")
+    fits = np.cumsum(sampled[order]) <= most
+    team.skipped["candidates"] += int(np.count_nonzero(~fits))
+    return signatures.take(np.sort(order[fits]))
 
 
 def added_up(

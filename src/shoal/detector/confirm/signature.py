@@ -20,6 +20,8 @@ FLOOD = 1000
 READS_A_MESSAGE, FREE_READS = 2, 50_000_000
 """A round of matching reads so many leading words for each message, or so many in the whole team if that is more.
 Candidates grow with the network, and each would otherwise cost every seat the same."""
+SAMPLED_MEMBERS = 100
+"""Words, rooms and traits are counted for one to two times this many, so a crowd costs no more than a group."""
 
 
 class Marks(NamedTuple):
@@ -170,6 +172,11 @@ class Signatures(NamedTuple):
     @property
     def starts(self) -> Array:
         return np.asarray(np.cumsum(self.lengths) - self.lengths)
+
+    @property
+    def sampled_shares(self) -> Array:
+        """Of each candidate's members."""
+        return np.asarray(2.0 ** -np.floor(np.log2(np.maximum(1, self.size / SAMPLED_MEMBERS))))
 
     def with_raids(self, sizes: Sequence[float]) -> "Signatures":
         """With further candidates of these sizes, whose acts are known."""
