@@ -21,7 +21,7 @@ T = TypeVar("T")
 BLOCK_COST = 30
 """A block takes as long to solve as this many more cells would."""
 TURNED_FROM = 6
-"""Turning the components of a large block takes as long as the square of its cells over this, or up to a whole share."""
+"""Turning the components of a large block costs the square of its cells over this, up to a whole share."""
 MOST_DENSE = 30_000
 """A block with so many subjects times cells is solved sooner than a sparse matrix is made."""
 
