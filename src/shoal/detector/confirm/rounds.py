@@ -121,16 +121,21 @@ def _countable(model: Model, signatures: Signatures, team: Team) -> Signatures:
 def added_up(
     tallies: Tallies, signatures: Signatures, rider: Rider, team: Team, finish: Callable[[list[Tally], Array, Array], R]
 ) -> list[R]:
-    """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough."""
+    """`finish` of each share of the candidates. Each row of the rider has a share to itself, if there are enough.
+
+    Those shares lie far apart, so that the rows pass through different reducers.
+    """
 
     def merge(parts: list[_Part]) -> _Part:
         each, counts, routes = zip(*parts, strict=True)
         return Tallies.merged(each), add(list(counts)), np.concatenate(routes)
 
     def split(part: _Part, edges: Sequence[int], shares: int) -> list[_Part]:
-        for_candidates = max(1, shares - len(rider.counts))
-        bounds = np.minimum(edges, for_candidates) * len(signatures.key) // for_candidates
-        ridden = np.split(part[1], _rows_before(edges, shares, len(rider.counts))[1:-1])
+        rows = len(rider.counts)
+        rows_before = np.searchsorted((np.arange(1, rows + 1) * shares - 1) // max(rows, 1), edges)
+        free, free_before = (shares - rows, edges - rows_before) if shares > rows else (shares, np.array(edges))
+        bounds = free_before * len(signatures.key) // free
+        ridden = np.split(part[1], rows_before[1:-1] - rows_before[0])
         routes = [part[2] if edge == 0 else part[2][:0] for edge in edges[:-1]]
         return list(zip(part[0].split(bounds), ridden, routes, strict=True))
 
@@ -138,9 +143,3 @@ def added_up(
         return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), *part[1:])
 
     return team.shared((tallies, rider.counts, rider.routes), merge, split, finished)
-
-
-def _rows_before(edges: Sequence[int], shares: int, rows: int) -> Array:
-    """How many of the rider's rows lie between the first edge and each. They go to the last shares."""
-    before = np.maximum(np.array(edges) - max(0, shares - rows), 0) * rows // max(1, min(shares, rows))
-    return np.asarray(before - before[0])
