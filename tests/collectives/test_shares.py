@@ -23,3 +23,10 @@ def test_several_seats_finish_a_sum_and_all_get_every_share_in_four_hops(size):
             assert whole == [number * size * (size + 1) // 2 for number in range(50)]
             assert len(set(finishers)) == len(finishers) >= min(size, 15)
             assert hops <= 4
+
+
+@pytest.mark.parametrize(("most", "finishers"), [(0, 7), (20, 14), (1000, 49)])
+def test_whole_columns_finish_as_far_as_they_are_wanted(most, finishers):
+    answers = run_team(49, lambda team: team.shared(np.arange(50), add, split, lambda part: part, most))
+    assert {len(each) for each in answers} == {finishers}
+    assert all(add(each).tolist() == list(range(0, 50 * 49, 49)) for each in answers)

@@ -199,18 +199,28 @@ class Team:
 
         return cast(R, through_heads(self._wire, self._branch, self.heads, part, merge, together))
 
-    def shared(self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R]) -> list[R]:
-        """Like `combine`, but the whole is `split` among several seats to finish. Everyone gets each one's answer."""
+    def shared(
+        self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R], most: int = MOST_SHARES
+    ) -> list[R]:
+        """Like `combine`, but the whole is `split` among several seats to finish. Everyone gets each one's answer.
+
+        Those seats are whole columns, and at `most` so many unless one column has more.
+        """
         if self.passenger and (ride := self.passenger.boarding(Shared)):
-            ours, theirs = zip(*Shared(part, merge, split, finish).beside(ride).alone(self), strict=True)
+            both = Shared(part, merge, split, finish).beside(ride)
+            ours, theirs = zip(*self._shared(both.part, both.merge, both.split, both.finish, most), strict=True)
             self.passenger.deliver(list(theirs))
             return list(ours)
-        return self._sharers.shared(part, merge, split, finish) if self.size > 1 else [finish(merge([part]))]
+        return self._shared(part, merge, split, finish, most)
 
-    @functools.cached_property
-    def _sharers(self) -> AllToAll:
-        width = max(MOST_SHARES // (len(self._star.rows) * self._wire.cores), 1)
-        return AllToAll(self._wire, self._star.narrowed(width))
+    def _shared(
+        self, part: T, merge: Callable[[list[T]], T], split: Split[T], finish: Callable[[T], R], most: int
+    ) -> list[R]:
+        if self.size == 1:
+            return [finish(merge([part]))]
+        width = max(min(most, MOST_SHARES) // (len(self._star.rows) * self._wire.cores), 1)
+        sharers = self._heads if width == 1 else AllToAll(self._wire, self._star.narrowed(width))
+        return sharers.shared(part, merge, split, finish)
 
     def keyed(self, keys: Keys, values: Array, answer: Answer, route_shift: int = 0) -> Array:
         """Add values up by key, and return the row that `answer(distinct sorted keys, totals)` gives each of ours.

@@ -23,6 +23,10 @@ from shoal.detector.propose import Seed
 ROUNDS, FEWER_ROUNDS, LARGE_NETWORK = 3, 2, 100_000
 """With so many users, each round waits for the slowest of many machines, and the third adds only 0.003 to member F1."""
 FEWEST_FOLLOWED = 2
+CANDIDATES_A_SHARE = 20
+"""Fewer are learned sooner than every seat could send and open the payloads of further shares."""
+SHARES_A_RIDER_ROW = 20
+"""About a column of reducers, which then has that row's bytes to itself."""
 FREE_ACTS = 1_000_000
 """A round counts so many sampled acts in the whole team, or READS_A_MESSAGE for each message if that is more."""
 
@@ -142,4 +146,5 @@ def added_up(
     def finished(part: _Part) -> R:
         return finish(tally.each(part[0], signatures, FEWEST_FOLLOWED), *part[1:])
 
-    return team.shared((tallies, rider.counts, rider.routes), merge, split, finished)
+    most = len(signatures.key) // CANDIDATES_A_SHARE + len(rider.counts) * SHARES_A_RIDER_ROW
+    return team.shared((tallies, rider.counts, rider.routes), merge, split, finished, most)
