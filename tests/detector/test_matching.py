@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 
+from shoal.arrays.runs import counts_of
 from shoal.collectives.team import Team
 from shoal.collectives.threads import run_team
 from shoal.detector.confirm import marks, match, rounds, signature
@@ -80,6 +81,34 @@ def test_crews_with_one_word_list_are_counted_within_a_bound_on_any_number_of_se
     assert {name for each in groups for name in each.members} >= {name for each in unbounded for name in each.members}
     monkeypatch.setattr(marks, "ACTS_AT_ONCE", 1 << 30)
     assert spread(table, 2)[0].groups == groups
+
+
+def test_a_candidate_that_outgrows_its_signature_beside_a_great_flood_is_sampled_by_its_members(monkeypatch):
+    chat = Chat(users=1500, seed=0)
+    raiders, script = chat.newcomers(1200), chat.rare(5)
+    for person in raiders * 2:
+        chat.say(person, chat.random.uniform(300, 360), script + chat.filler(2), "#hall")
+    sampled, count, learned = [], Counter.count, rounds._learned
+
+    def counted(self, matches, signatures, **options):
+        tallies = count(self, matches, signatures, **options)
+        sampled.extend([] if "read_shares" in options else counts_of(tallies.traits[:, 0])[1])
+        return tallies
+
+    def with_a_slice(*given):
+        """As if five of the raiders had given a signature of their own."""
+        signatures = learned(*given)
+        both = signatures.take(np.append(np.arange(len(signatures.key)), signatures.size.argmax()))
+        return both._replace(size=np.append(signatures.size, np.int32(5)))
+
+    monkeypatch.setattr(signature, "GREAT_FLOOD", 1000)
+    monkeypatch.setattr(signature, "MOST_SAMPLED", 500)
+    monkeypatch.setattr(rounds, "_learned", with_a_slice)
+    monkeypatch.setattr(Counter, "count", counted)
+    groups = central(table := chat.table()).groups
+    assert [group.members for group in groups] == [sorted(raiders)]
+    assert 100 < max(sampled) <= 500
+    assert spread(table, 3)[0].groups == groups
 
 
 def test_a_name_among_common_words_gives_the_same_group_on_any_number_of_seats(seed):

@@ -8,7 +8,8 @@ import numpy as np
 
 from shoal.arrays import Array
 from shoal.arrays.runs import distinct, runs
-from shoal.collectives.team import Team
+from shoal.collectives.keyed_sum import AllReduce
+from shoal.collectives.team import Team, add
 from shoal.detector.confirm.bystanders import AddedWords, near_acts, without_bystanders, without_quoters
 from shoal.detector.confirm.choose import accepted_among, campaigns_of, distinct_groups, found
 from shoal.detector.confirm.counter import Counter
@@ -119,12 +120,13 @@ class Campaigns:
 
     def cleared(self, posts: Posts, signatures: Signatures, team: Team) -> Cleared:
         """The candidates to judge: these without their bystanders, and after them the raids that they are lines of."""
-        lines = Lines(self.index, signatures, posts.of_lines)
-        matches, self.added = without_quoters(self.index, posts.marked, signatures, posts.near, team, lines.sums)
+        lines, members = Lines(self.index, signatures, posts.of_lines), AllReduce(posts.marked.members(self.index), add)
+        sums = lines.sums, members
+        matches, self.added = without_quoters(self.index, posts.marked, signatures, posts.near, team, *sums)
         self.final, self.raids = signatures, lines.raids() if self.raids is None else self.raids
         count, raiders = len(signatures.key), lines.acts_of(self.raids, matches, self.added.originals)
         every = MatchedMessages.joined([(np.arange(count), matches), (count + np.arange(len(self.raids)), raiders)])
-        return every, signatures.with_raids([raid.size for raid in self.raids])
+        return every, signatures.resized(members.whole).with_raids([raid.size for raid in self.raids])
 
     def _free(self, worded: MatchedMessages, keeps_time: Array) -> Array:
         """The users whose moments no script explains."""

@@ -41,7 +41,7 @@ class AddedWords(NamedTuple):
 
 
 def without_quoters(
-    index: Index, matches: MatchedMessages, signatures: Signatures, near: Array, team: Team, rider: KeyedRequest
+    index: Index, matches: MatchedMessages, signatures: Signatures, near: Array, team: Team, *riders: KeyedRequest
 ) -> tuple[MatchedMessages, AddedWords]:
     """A collective operation, on the candidates that have a link or a script for anybody to quote.
 
@@ -53,7 +53,7 @@ def without_quoters(
     acts = matches.candidate << 32 | matches.message
     read = np.sort(np.append(acts[is_quotable[matches.candidate]], near))
     candidate, message = np.divmod(read, 1 << 32)
-    found = quoters(posts := _posts(index, len(is_quotable), candidate, message), team, rider)
+    found = quoters(posts := _posts(index, len(is_quotable), candidate, message), team, *riders)
     is_quotation = is_in(matches.message, message[found.is_quotation[posts.actor]])
     [outsiders] = posts.of_actors(found.is_out & ~found.is_quotation & posts.has_any(is_in(read, acts)))
     matches = matches._replace(others=matches.others + outsiders)

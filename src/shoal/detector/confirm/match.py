@@ -73,6 +73,11 @@ class MatchedMessages(NamedTuple):
         candidate, message, lone, nats = (column[~is_out] for column in self[:4])
         return MatchedMessages(candidate, message, lone, nats, self.evidence - lost, *self[5:])
 
+    def members(self, index: Index) -> Array:
+        """How many each candidate has."""
+        is_first = firsts(self.candidate) | firsts(index.user[self.message])
+        return np.bincount(self.candidate[is_first], minlength=len(self.evidence))
+
     def acts_of(self, candidate: int) -> Array:
         return self.message[self._rows_of(candidate)]
 

@@ -70,6 +70,8 @@ def matched(model: Model, seeds: list[Seed], team: Team, rider: Rider = NO_RIDER
         matches, rider = model.match(signatures), NO_RIDER
         if not len(signatures.key):
             break
+        if rounds_left and signatures.have_a_great_flood:  # the last matching's members are added up with the quoters
+            signatures = signatures.resized(team.agree(matches.members(model.index), add))
     return matches, signatures
 
 

@@ -22,6 +22,8 @@ READS_A_MESSAGE, FREE_READS = 2, 50_000_000
 Candidates grow with the network, and each would otherwise cost every seat the same."""
 SAMPLED_MEMBERS = 100
 """Words, rooms and traits are counted for one to two times this many, so a crowd costs no more than a group."""
+GREAT_FLOOD, MOST_SAMPLED = 20_000, 2_000
+"""Beside a candidate with the first number of members, it is worth a round to keep samples within the second."""
 
 
 class Marks(NamedTuple):
@@ -177,6 +179,18 @@ class Signatures(NamedTuple):
     def sampled_shares(self) -> Array:
         """Of each candidate's members."""
         return np.asarray(2.0 ** -np.floor(np.log2(np.maximum(1, self.size / SAMPLED_MEMBERS))))
+
+    @property
+    def have_a_great_flood(self) -> bool:
+        return bool(self.size.max(initial=0) >= GREAT_FLOOD)
+
+    def resized(self, members: Array) -> "Signatures":
+        """A few of a great flood's accounts can give a signature that all of them match. It is sampled by that number.
+
+        Otherwise one seat would get a row for each.
+        """
+        has_outgrown = (members * self.sampled_shares > MOST_SAMPLED) & self.have_a_great_flood
+        return self._replace(size=np.where(has_outgrown, members, self.size).astype(np.int32))
 
     def with_raids(self, sizes: Sequence[float]) -> "Signatures":
         """With further candidates of these sizes, whose acts are known."""
