@@ -26,7 +26,10 @@ from shoal.detector.timing.shape import shown_pattern
 
 
 class _Part(NamedTuple):
-    """What some seats can name of one candidate. Only a rejection has `reasons`, from where it was judged."""
+    """What some seats can name of one candidate. Only a rejection has `reasons`, from where it was judged.
+
+    Each merge sorts the `members`, so that the root has only a few runs of a great raid's to join.
+    """
 
     members: list[str]
     words: Spellings
@@ -50,7 +53,8 @@ def describe(
     counts, parts = np.split(whole[0], np.cumsum([len(one) for one in counts], dtype=int)), whole[1]
     named = ((at, one, parts[at]) for at, one in enumerate(found) if at in parts)
     groups = {at: _group(index, one, part, counts[at]) for at, one, part in named if _is_enough(one, part)}
-    campaigns = [set(group.members) for group in groups.values() if group.probability is not None]
+    judged = [group for group in groups.values() if group.probability is not None]
+    campaigns = [set(group.members) for group in judged] if len(judged) < len(groups) else []
     kept = [at for at, group in groups.items() if group.probability is not None or not _is_one_of(group, campaigns)]
     kept.sort(key=lambda at: (-groups[at].score, groups[at].members))
     rejections = [_rejection(one, parts[at]) for at, one in enumerate(rejected, len(found)) if at in parts]
@@ -117,7 +121,7 @@ def _merged(seats: list[_Parts]) -> _Parts:
     def joined(parts: list[_Part]) -> _Part:
         members, words, rooms, reasons = zip(*parts, strict=True)
         named = {shown: text for some in rooms for shown, text in some.items()}
-        return _Part(list(chain(*members)), merged_spellings(words), named, max(reasons))
+        return _Part(sorted(chain(*members)), merged_spellings(words), named, max(reasons))
 
     each = defaultdict[int, list[_Part]](list)
     for at, part in chain.from_iterable(parts.items() for _, parts in seats):
@@ -129,7 +133,7 @@ def _group(index: Index, found: Found, part: _Part, counts: Array) -> Group:
     acts_by_bin, said = np.split(counts, [len(index.bins)])
     rates, timeline = rates_of(said.reshape(2, -1), shown_spellings(part.words)), _timeline(index, acts_by_bin)
     return Group(
-        members=sorted(part.members),
+        members=part.members,
         keywords=[rate.keyword for rate in rates],
         rooms=[text for _, text in sorted(part.rooms.items())],
         score=found.verdict.score,

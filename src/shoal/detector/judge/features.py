@@ -23,6 +23,8 @@ FEWEST_FOR_SLOPE = 12
 USUAL_SPEAKERS, USUAL_MESSAGES = 30, 120
 """Added to a room's counts, since a few speakers do not show what is usual in it."""
 
+_BYTE = 255
+
 
 class Sign(IntEnum):
     """Which way a larger value may move the judge, all else being equal."""
@@ -53,6 +55,10 @@ class Case:
         return bits(self.profile.tally.traits[:, 1:], len(self.profile.index.bins) * TICKS_PER_BIN)
 
     @cached_property
+    def by_tick(self) -> Array:
+        return _in_each_column(self.ticks)
+
+    @cached_property
     def room_weights(self) -> Array:
         acts = self.profile.tally.rooms.acts
         return np.asarray(acts / acts.sum())
@@ -68,6 +74,15 @@ class Case:
         speakers = np.maximum(rooms.speakers - self.of_sample(self.profile.size) * rooms.members, 0)
         messages = np.maximum(rooms.size - (rooms.acts + rooms.chat) * self.scale, speakers)
         return float(self.room_weights @ ((messages + USUAL_MESSAGES) / (speakers + USUAL_SPEAKERS)))
+
+
+def _in_each_column(flags: Array) -> Array:
+    """Bytes add up ten times as fast as wider numbers, which a great raid's hundred million flags need."""
+    if len(flags) < _BYTE:
+        return np.asarray(flags.sum(0))
+    whole = len(flags) // _BYTE * _BYTE
+    in_blocks = flags[:whole].view(np.uint8).reshape(-1, _BYTE, flags.shape[1]).sum(1, dtype=np.uint8)
+    return np.asarray(in_blocks.sum(0, dtype=np.int64) + flags[whole:].sum(0))
 
 
 def _unevenness(case: Case) -> float:
@@ -165,12 +180,12 @@ def _turnout(case: Case) -> float:
 
 
 def _moments(case: Case) -> float:
-    together = (case.ticks[:, 1:] | case.ticks[:, :-1]).mean(0) >= IN_MOMENT
+    together = _in_each_column(case.ticks[:, 1:] | case.ticks[:, :-1]) / len(case.ticks) >= IN_MOMENT
     return float(together[runs(together)[0]].sum())
 
 
 def _same_seconds(case: Case) -> float:
-    by_tick, shares = case.ticks.sum(0), np.repeat(case.profile.index.bins.shares, TICKS_PER_BIN) / TICKS_PER_BIN
+    by_tick, shares = case.by_tick, np.repeat(case.profile.index.bins.shares, TICKS_PER_BIN) / TICKS_PER_BIN
     acts = int(by_tick.sum())
     return float((by_tick * (by_tick - 1) / np.maximum(shares, 0.1 / len(shares))).sum() / max(acts * (acts - 1), 1))
 
@@ -250,7 +265,7 @@ FEATURES = (
     Feature("turnout", Sign.CAMPAIGN, _turnout),
     Feature("moments", Sign.CAMPAIGN, _moments),
     Feature("same_seconds", Sign.CAMPAIGN, _same_seconds),
-    Feature("bunched", Sign.EITHER, lambda c: c.profile.tally.sums.sampled_acts / c.ticks.sum()),
+    Feature("bunched", Sign.EITHER, lambda c: c.profile.tally.sums.sampled_acts / c.by_tick.sum()),
     Feature("arrival", Sign.EITHER, _arrival),
     Feature("duration", Sign.EITHER, _duration),
     # How far beyond chance
