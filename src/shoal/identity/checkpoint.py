@@ -5,7 +5,7 @@ events if any name is among them, and a page of reports only to work an episode 
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import cached_property
 from itertools import compress, islice
 from typing import NamedTuple
@@ -197,6 +197,15 @@ class Checkpoint:
         spans_growth: bool = False,
     ) -> None:
         self.label, self._read, self.stop, self._spans_growth = label, read, stop, spans_growth
+
+    def __getstate__(self) -> dict[str, object]:
+        """A copy, since another thread may read more of it meanwhile."""
+        return vars(self).copy()
+
+    @property
+    def origin(self) -> Hashable:
+        """Equal for two that give the same, from one opening of one file."""
+        return self.label, self._read, self.stop, self._spans_growth
 
     @cached_property
     def _front(self) -> tuple[CheckpointHeader, int]:

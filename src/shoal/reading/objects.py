@@ -85,6 +85,11 @@ class WantedKeys:
         wanted[places] = self.keys.take(self.keys.searchsorted(likely := keys[places]), mode="clip") == likely
         return wanted
 
+    def has_any_in_order(self, keys: Numbers) -> bool:
+        """Of keys that ascend. It takes time only for those of the smaller side."""
+        few, many = (keys, self.keys) if len(keys) < len(self.keys) else (self.keys, keys)
+        return bool(len(few) and np.count_nonzero(many.take(many.searchsorted(few), mode="clip") == few))
+
 
 class SavedMessages:
     """One object's. Its rows are those that it holds as records, and then those that it holds as columns.
@@ -93,7 +98,7 @@ class SavedMessages:
     """
 
     def __init__(self, stored: bytes) -> None:
-        self.stored = stored
+        self.stored, self._was_asked = stored, False
 
     def __reduce__(self) -> tuple[Callable[[bytes], "SavedMessages"], tuple[bytes]]:
         return SavedMessages, (self.stored,)
@@ -110,6 +115,17 @@ class SavedMessages:
     def keys(self) -> Numbers:
         columns = self._opened.columns
         return np.append(keys_of(self._plain.id, self._plain.room), keys_in(columns) if columns else Hits().keys)
+
+    @cached_property
+    def _keys_in_order(self) -> Numbers:
+        return np.sort(self.keys)
+
+    def under(self, wanted: WantedKeys) -> Mask | None:
+        """The rows that have any of the keys, or None. Sorting its own pays only once it is asked a second time."""
+        was_asked, self._was_asked = self._was_asked, True
+        if was_asked and not wanted.has_any_in_order(self._keys_in_order):
+            return None
+        return rows if (rows := wanted.has(self.keys)).any() else None
 
     @cached_property
     def _names(self) -> Numbers:
@@ -153,8 +169,8 @@ class SavedMessages:
         every = Presences.of([blobs.starting_with(self._opened.blob, PRESENCE_PREFIX)])
         return b"".join(every.records(np.flatnonzero(np.isin(every.room, stable_hashes(rooms)))))
 
-    def hits(self, rows: Mask) -> Hits:
-        return Hits(self.keys[rows], self._names[rows]) if rows.any() else Hits()
+    def hits(self, rows: Mask | None) -> Hits:
+        return Hits(self.keys[rows], self._names[rows]) if rows is not None and rows.any() else Hits()
 
     def records(self, rows: Mask) -> bytes:
         """With the object's stamps, if any of those records may need them."""

@@ -6,7 +6,7 @@ their possible copies. Those are what the counting rules need. Late records in o
 
 import asyncio
 import math
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
@@ -18,6 +18,7 @@ import numpy as np
 from shoal.identity.name_table import NameTable
 from shoal.identity.twins import TwinLinks, far_spans
 from shoal.native import blobs
+from shoal.reading.kept import KeptInMemory
 from shoal.reading.lanes import Lanes
 from shoal.reading.objects import Hits, SavedMessages, Sought, WantedKeys
 from shoal.reading.steps import MOST_IN_THREAD, StepRunner, Steps
@@ -29,7 +30,7 @@ from shoal.refresh.work.cores import own_cores
 from shoal.refresh.work.reading import Reading
 from shoal.refresh.work.scope import Scope
 from shoal.runtime.memory import memory_limit
-from shoal.runtime.tasks import few_at_a_time, in_thread_if_large
+from shoal.runtime.tasks import MOST_INLINE_BYTES, few_at_a_time
 from shoal.windows.keeper import Keeper
 from shoal.windows.rows import by_slot
 from shoal.windows.seal.contents import Contents, digest_of, stored, unpacked_size
@@ -44,8 +45,11 @@ STEP_RECORDS = 400_000  # in the objects that are read at once, which is an hour
 USUAL_RECORD_BYTES = 256
 STEP_BYTES = min(memory_limit() // 32, 256 << 20)  # of records that are read or counted at once
 MOST_UNPACKED_BYTES = min(memory_limit() // 48, 256 << 20)  # of the objects that a node keeps unpacked
+MOST_UNPACKED = 1024  # objects. A window has one for each time that it has late records of
 UNPACKED_WORK = 8  # times less to scan, once it has been unpacked
 MOST_LOOKED_UP = 2048  # keys in one run's segments. With more, too many of its objects would match by chance
+TAKEN_IN_S = 3600  # the newest windows of so long are kept at hand, as far as there is room
+SMALL_BYTES = 64 << 10  # that an object may have beyond its messages' usual size, and still be taken in
 IN_USE_FOR_S = 3600.0  # after a read, in which the findings and the row index are kept up for the next
 
 
@@ -104,7 +108,8 @@ class Scanner:
         self.keeper, self.reader, self.segments = keeper, refresher.reader, refresher.segments
         self.lanes = Lanes(keeper.name, keeper.calendar, keeper.network)
         self._runner = StepRunner(keeper.load, refresher.pool, own_cores(keeper.name, keeper.calendar.urls))
-        self._sums, self.unpacked = dict[int, dict[str, RunSum]](), OrderedDict[str, tuple[SavedMessages, int]]()
+        self._sums = dict[int, dict[str, RunSum]]()
+        self.unpacked = KeptInMemory[SavedMessages](MOST_UNPACKED_BYTES, MOST_UNPACKED)
         self.searched_at = -math.inf  # by the loop's clock, for anybody's call
 
     @property
@@ -133,12 +138,6 @@ class Scanner:
         await (windows := LaneWindows(self.keeper, lane, scope, self._sums.setdefault(lane, {}))).find(awaits_seals)
         return LaneScan(self, snapshot, lane, windows)
 
-    def keep_unpacked(self, digest: str, messages: SavedMessages, nbytes: int) -> None:
-        self.unpacked[digest] = messages, nbytes
-        self.unpacked.move_to_end(digest)
-        while sum(size for _, size in self.unpacked.values()) > MOST_UNPACKED_BYTES or len(self.unpacked) > 256:
-            self.unpacked.popitem(last=False)
-
 
 class LaneScan:
     """Whatever it cannot read is added to `windows.missing`."""
@@ -147,7 +146,7 @@ class LaneScan:
         self.snapshot, self.lane, self.windows, self.steps = snapshot, lane, windows, scanner.steps()
         self._scanner, self.settings = scanner, scanner.keeper.calendar.settings
         self.open, self.late = list[Source](), Reading[None, None]()
-        self._in_open = dict[str, SavedMessages]()
+        self._in_open, self._may_unpack = dict[str, SavedMessages](), MOST_IN_THREAD
 
     async def read_open(self) -> None:
         """Adds the late records that wait in open windows, as if each slot's were an object."""
@@ -155,7 +154,8 @@ class LaneScan:
         await self._scanner.reader.add_open(late := self.late, self.lane, self.snapshot.scope)
         self.windows.missing.update(self.settings.slot(e.start) for e in late.windows if e.state == "missing")
         work = partial(_as_objects, late.late, self.lane, self.settings.window_s)
-        for source, blob in await in_thread_if_large(sum(len(each.blob) for each in late.late), work):
+        is_small = sum(len(each.blob) for each in late.late) <= MOST_INLINE_BYTES
+        for source, blob in work() if is_small else await self.steps.run(work, 0):
             self.open.append(source)
             self._in_open[source.objects[0].digest] = SavedMessages(blob)
 
@@ -248,21 +248,56 @@ class LaneScan:
     def _is_at_hand(self, source: Source) -> bool:
         return (digest := source.objects[0].digest) in self._in_open or digest in self._scanner.unpacked
 
-    def _worth_probing(self, sources: list[Source]) -> set[Source]:
+    def _at_hand(self, source: Source) -> tuple[SavedMessages, int] | None:
+        digest = source.objects[0].digest
+        return (self._in_open[digest], 0) if digest in self._in_open else self._scanner.unpacked.get(digest)
+
+    def _keep(self, source: Source, messages: SavedMessages, nbytes: int) -> None:
+        if self.snapshot.erasure_step == self._scanner.keeper.calendar.page.erasure_step:
+            self._scanner.unpacked.keep(source.objects[0].digest, messages, nbytes)
+
+    async def take_in(self, sources: Iterable[Source]) -> None:
+        """Has some more of the newest at hand from now on, if they are on this node's disk and there is room.
+
+        Nearly every read goes through the last horizon, and an object at hand is ruled out sooner than by its segment.
+        """
+        scanner, wanted, records = self._scanner, dict[str, Source](), 0
+        newest = self.windows.slots.stop - TAKEN_IN_S // self.settings.window_s
+        others = (each for each in sources if each.slot >= newest and each.records and not self._is_at_hand(each))
+        for each in sorted(others, key=lambda each: -each.slot):
+            more, digest = records + each.records, each.objects[0].digest
+            if more > self._may_unpack or not scanner.unpacked.has_room(more * USUAL_RECORD_BYTES, len(wanted) + 1):
+                break
+            if scanner.keeper.objects.has(digest):
+                wanted[digest], records = each, more
+        self._may_unpack -= records
+        async for found in scanner.keeper.objects.fetch_many(list(wanted), (), None):
+            sizes = await self.steps.run(partial(_sizes, list(found.values())), 0)
+            for (digest, blob), size in zip(found.items(), sizes, strict=True):
+                if size <= 2 * USUAL_RECORD_BYTES * wanted[digest].records + SMALL_BYTES:
+                    self._keep(wanted[digest], SavedMessages(blob), size)
+
+    async def _worth_probing(self, sources: list[Source]) -> set[Source]:
         """Those that are not at hand, unless they are so few that they had better be."""
-        others = {each for each in sources if not self._is_at_hand(each)}
-        return others if self._work(others) > MOST_IN_THREAD // 2 or len(others) > RUN_SLOTS else set()
+
+        def too_many() -> set[Source]:
+            others = {each for each in sources if not self._is_at_hand(each)}
+            return others if _records_in(others) > MOST_IN_THREAD // 2 or len(others) > RUN_SLOTS else set()
+
+        if others := too_many():
+            await self.take_in(others)
+        return others and too_many()
 
     async def _with_terms(self, sources: list[Source], terms: list[Terms]) -> list[Source]:
         """Less those that the segments rule out."""
-        if not (terms and (unsure := self._worth_probing(sources))):
+        if not (terms and (unsure := await self._worth_probing(sources))):
             return sources
         return [*(each for each in sources if each not in unsure), *await self._probed(unsure, terms)]
 
     async def _holding(self, keys: list[KeysAt], sources: list[Source]) -> list[Source]:
         """The same for keys, each of which is looked up only near its own time."""
         by_run, unsure = defaultdict[range, list[KeysAt]](list), defaultdict[range, set[Source]](set)
-        for source in (probed := self._worth_probing(sources)):
+        for source in (probed := await self._worth_probing(sources)):
             unsure[run_of(source.slot)].add(source)
         for each in keys if probed else ():
             for run in {run for slots in self._around(each) for run in _runs_in(slots)}:
@@ -281,10 +316,6 @@ class LaneScan:
         digests = {each.digest async for some in having for each in some}
         return [each for each in sources if each.objects[0].digest in digests]
 
-    def _work(self, sources: Iterable[Source]) -> int:
-        """An object that does not say how many records it has may be large."""
-        return sum((each.records or STEP_RECORDS) // UNPACKED_WORK ** self._is_at_hand(each) for each in sources)
-
     async def read(
         self,
         sources: list[Source],
@@ -293,14 +324,13 @@ class LaneScan:
     ) -> None:
         """Has each object scanned once, a step's worth at a time, and gives `keep` what each step has found."""
         scanner, once = self._scanner, list({each.objects[0].digest: each for each in sources}.values())
-        is_short = self._work(once) <= MOST_IN_THREAD
+        at_hand = {each: found[0] for each in once if (found := self._at_hand(each))}
+        others = [each for each in once if each not in at_hand]
+        is_short = _records_in(others) <= MOST_IN_THREAD
 
         async def read(some: list[Source]) -> None:
             unread, found = {each.objects[0].digest: each for each in some}, dict[Source, tuple[SavedMessages, int]]()
-            for digest in [digest for digest, each in unread.items() if self._is_at_hand(each)]:
-                own = self._in_open.get(digest)
-                found[unread.pop(digest)] = (own, 0) if own else scanner.unpacked[digest]
-            async with self.steps.turn(self._work(some)):
+            async with self.steps.turn(_records_in(some)):
                 async for more in scanner.keeper.objects.fetch_many(
                     list(unread), some[0].objects[0].holders, self.lane
                 ):
@@ -317,14 +347,16 @@ class LaneScan:
                 while found and nbytes < STEP_BYTES:
                     source, (messages, size) = found.popitem()
                     step[source], nbytes = (messages, size), nbytes + size
-                fetched = sum(size for each, (_, size) in step.items() if not self._is_at_hand(each))
-                work = max(self._work(step), fetched // USUAL_RECORD_BYTES)
+                work = max(_records_in(step), nbytes // USUAL_RECORD_BYTES)
                 keep(list(step), await self.steps.run(partial(scan, _UsedOnce(e for e, _ in step.values())), work))
                 for source, (messages, size) in step.items() if is_short and work <= MOST_IN_THREAD else ():
-                    if size and self.snapshot.erasure_step == scanner.keeper.calendar.page.erasure_step:
-                        scanner.keep_unpacked(source.objects[0].digest, messages, size)
+                    self._keep(source, messages, size)
 
-        await few_at_a_time(read, _in_steps(once), self.steps.cores)
+        for some in _few_at_once(list(at_hand)):
+            work = _records_in(some) // UNPACKED_WORK
+            keep(some, await self.steps.run_in_turn(partial(scan, _UsedOnce(map(at_hand.pop, some))), work))
+        if others:
+            await few_at_a_time(read, _in_steps(others), self.steps.cores)
 
 
 class _TooMuch(Exception):
@@ -365,14 +397,28 @@ def _in_steps(sources: list[Source]) -> Iterator[list[Source]]:
         return sorted(source.objects[0].holders)
 
     for _, alike in groupby(sorted(sources, key=lambda each: (holders(each), each.first)), holders):
-        step, records = list[Source](), 0
-        for source in alike:
-            if records >= STEP_RECORDS:
-                yield step
-                step, records = [], 0
-            step.append(source)
-            records += source.records or STEP_RECORDS
+        yield from _few_at_once(alike)
+
+
+def _few_at_once(sources: Iterable[Source]) -> Iterator[list[Source]]:
+    step, records = list[Source](), 0
+    for source in sources:
+        if records >= STEP_RECORDS:
+            yield step
+            step, records = [], 0
+        step.append(source)
+        records += source.records or STEP_RECORDS
+    if step:
         yield step
+
+
+def _records_in(sources: Iterable[Source]) -> int:
+    """An object that does not say how many it has may be large."""
+    return sum(each.records or STEP_RECORDS for each in sources)
+
+
+def _sizes(objects: list[bytes]) -> list[int]:
+    return list(map(unpacked_size, objects))
 
 
 def _matching(sought: Sought, objects: Iterable[SavedMessages]) -> list[Hits]:
@@ -381,9 +427,9 @@ def _matching(sought: Sought, objects: Iterable[SavedMessages]) -> list[Hits]:
 
 def _under(keys: Numbers, objects: Iterable[SavedMessages]) -> list[Hits]:
     wanted = WantedKeys(keys)
-    return [each.hits(wanted.has(each.keys)) for each in objects]
+    return [each.hits(each.under(wanted)) for each in objects]
 
 
 def _records(keys: Numbers, objects: Iterable[SavedMessages]) -> bytes:
     wanted = WantedKeys(keys)
-    return b"".join(each.records(wanted.has(each.keys)) for each in objects)
+    return b"".join(each.records(rows) for each in objects if (rows := each.under(wanted)) is not None)

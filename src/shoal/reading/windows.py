@@ -22,6 +22,7 @@ from shoal.windows.settings import Settings, Window
 from shoal.windows.store.lost import LOST
 
 SEALED_AT_ONCE = 16
+MOST_LISTED = 256  # windows whose objects a read remembers, since it asks for them several times
 BLOCK_SLOTS = 256  # unopened ones, whose digest is worked out once
 
 
@@ -114,7 +115,7 @@ class LaneWindows:
         self.stretches = scope.stretches(settings)
         self.slots = range(min(each.start for each in self.stretches), settings.slot(scope.read_through))
         self.missing, self._manifests, self._seals = set[int](), list[Manifest](), list[Seal]()
-        self._of_other_lanes = set[Window]()
+        self._of_other_lanes, self._sources = set[Window](), dict[Seal, list[Source]]()
 
     def lack(self, windows: Iterable[Window]) -> None:
         """Another lane's may have had this one's aliases before a growth. That lane may well have read it."""
@@ -166,12 +167,19 @@ class LaneWindows:
 
     async def sources(self, spans: Sequence[range], saved_from: int = 0) -> list[Source]:
         """One for each object that may have records of these slots, in the windows from the slot `saved_from` on."""
-        seals, settings, is_wanted = list(self._seals), self._keeper.calendar.settings, _overlapping(spans)
+        seals, is_wanted = list(self._seals), _overlapping(spans)
         for manifest in (each for each in self._manifests if each.stop > saved_from):
             seals += await self._unfolded(manifest) if is_wanted(manifest.oldest, manifest.stop) else ()
         seals = [each for each in seals if saved_from <= each.slot < self.slots.stop and each.slot not in self.missing]
         seals = [each for each in seals if each.late or is_wanted(each.slot, each.slot + 1)]
-        return within((source for seal in seals for source in sources_in(seal, self.slots, settings)), spans)
+        return [source for seal in seals for source in self._in(seal) if is_wanted(source.first, source.last + 1)]
+
+    def _in(self, seal: Seal) -> list[Source]:
+        if (found := self._sources.get(seal)) is None:
+            found = sources_in(seal, self.slots, self._keeper.calendar.settings)
+            if len(self._sources) < MOST_LISTED:
+                self._sources[seal] = found
+        return found
 
     async def covered(self, runs: Sequence[SlotRun]) -> Covered:
         sums = [await self._sum(range(run.first, run.stop)) for run in runs]

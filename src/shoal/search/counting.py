@@ -1,9 +1,10 @@
 """Turns the records under some keys into a tally, by the rules that count every result's messages. No I/O."""
 
 import math
+import weakref
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import cached_property
 from itertools import compress
 from typing import NamedTuple
@@ -89,7 +90,8 @@ class RangeNames:
         )
 
     def __getstate__(self) -> dict[str, object]:
-        return {name: value for name, value in vars(self).items() if name != "history"} | {"_resolved": None}
+        """The thread that reads may add to it meanwhile."""
+        return {name: value for name, value in vars(self).copy().items() if name != "history"} | {"_resolved": None}
 
     def bearing_on(self, names: Sequence[str]) -> NameTable:
         """The aliases of these names and of all that they lead to. One that names no relay may go by any other."""
@@ -176,6 +178,19 @@ class RangeNames:
         said = zip(spoken[rows].tolist(), said_at(rows), strict=True)
         doubts[rows] = [1 + bisect_right(times[number], ts) for number, ts in said]
         return doubts
+
+
+class LaneNames:
+    """One lane's. Searches that have the same aliases and scope share what has been worked out from those."""
+
+    def __init__(self) -> None:
+        self._resolved, self._last = ResolvedNames(), weakref.WeakValueDictionary[Hashable, RangeNames]()
+
+    def of(self, table: NameTable, scope: Scope, settings: Settings) -> RangeNames:
+        last = self._last.get(key := (scope, frozenset(each.origin for each in table.checkpoints)))
+        if last is None or last.table.aliases != table.aliases or last.settings != settings:
+            last = self._last[key] = RangeNames(table, scope, settings, (), self._resolved)
+        return last
 
 
 class AlreadySummed(NamedTuple):

@@ -100,8 +100,11 @@ class Layout(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def row(self) -> np.dtype[np.void]:
-        number = f"<u{self.number_bytes}"
-        return np.dtype([("key", "<u8"), ("ts", "<f8"), ("speaker", number), ("room", number)])
+        return _row_type(self.number_bytes)
+
+    @property
+    def pages(self) -> range:
+        return range(_PAGES, self.first_bucket)
 
     @property
     def first_bucket(self) -> int:
@@ -109,6 +112,19 @@ class Layout(msgspec.Struct, frozen=True, array_like=True):
 
     def bucket_of(self, terms: Numbers) -> Numbers:
         return (terms >> np.uint64(32)) * np.uint64(self.buckets) >> np.uint64(32)
+
+    def by_bucket(self, terms: Numbers) -> dict[int, Numbers]:
+        """The distinct terms in order, by the number of their section."""
+        if len(terms) == 1:
+            return {self.first_bucket + self.bucket_of(terms).item(): terms}
+        buckets, starts = np.unique(self.first_bucket + self.bucket_of(terms := np.unique(terms)), return_index=True)
+        return dict(zip(buckets.tolist(), np.split(terms, starts[1:]), strict=False))
+
+
+@cache
+def _row_type(number_bytes: int) -> np.dtype[np.void]:
+    number = f"<u{number_bytes}"
+    return np.dtype([("key", "<u8"), ("ts", "<f8"), ("speaker", number), ("room", number)])
 
 
 _Column = tuple[bytes, bytes]
@@ -152,15 +168,17 @@ class IndexBlock:
     """Reads one block's sections."""
 
     def __init__(self, layout: Layout, read: ReadSections) -> None:
-        self._layout, self._read = layout, read
+        self._layout, self._read_sections = self.source = layout, read
+
+    def _read(self, numbers: Sequence[int]) -> Sequence[bytes]:
+        return self._read_sections(numbers)
 
     def postings(self, lookup: Lookup) -> list[list[Postings]]:
         """For each clause, those of its terms that the block has. It is empty if some clause has none."""
         found = list[list[Postings]]()
         for terms in lookup.clauses:
-            terms = np.unique(terms)
-            buckets, starts = np.unique(self._layout.first_bucket + self._layout.bucket_of(terms), return_index=True)
-            both = zip(self._read(buckets.tolist()), np.split(terms, starts[1:]), strict=False)
+            buckets = self._layout.by_bucket(terms)
+            both = zip(self._read(list(buckets)), buckets.values(), strict=True)
             found.append([each for section, some in both for each in _postings_in(section, some)])
             if not found[-1]:
                 return []
@@ -181,6 +199,9 @@ class IndexBlock:
         wanted, *others = sorted(either, key=len)
         for other in others:
             wanted = wanted[matches(other, wanted)[1]]
+        return self._rows_at(wanted)
+
+    def _rows_at(self, wanted: Rows) -> NDArray[np.void]:
         pages = wanted // PAGE_ROWS
         is_first = firsts(pages)
         places: Rows = (np.cumsum(is_first) - 1) * PAGE_ROWS + wanted % PAGE_ROWS

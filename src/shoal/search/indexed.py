@@ -64,8 +64,7 @@ class IndexRows(NamedTuple):
             return np.fromiter(map(known.__getitem__, strings), np.int32, len(strings)).take(places)
 
         for (block, start, end, is_settled, _), rows in (each for each in parts if len(each[1])):
-            speakers, speaker = np.unique(rows["speaker"], return_inverse=True)
-            own_rooms, room = np.unique(rows["room"], return_inverse=True)
+            (speakers, speaker), (own_rooms, room) = _few_of(rows["speaker"]), _few_of(rows["room"])
             name = numbered(names, block.names(speakers.tolist()), speaker)
             nick = numbered(nicks, block.nicks(speakers.tolist()), speaker) if with_nicks else name
             room = numbered(rooms, block.rooms(own_rooms.tolist()), room)
@@ -92,6 +91,11 @@ class IndexRows(NamedTuple):
         starts, _ = runs(slots := slots[order])
         parts = zip(slots[starts].tolist(), np.split(keys[order], starts[1:]), strict=False)
         return [KeysAt(slot, slot, some.tobytes()) for slot, some in parts]
+
+
+def _few_of(numbers: Array) -> tuple[Array, Array]:
+    """At least the distinct numbers, and the place of each number among those. A few are not worth sorting."""
+    return (numbers, np.arange(len(numbers))) if len(numbers) <= 16 else np.unique(numbers, return_inverse=True)
 
 
 def with_postings(blocks: list[BlockMatches], lookup: Lookup) -> list[BlockMatches]:

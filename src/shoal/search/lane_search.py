@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from shoal.identity.name_table import NameTable, ResolvedNames
+from shoal.identity.name_table import NameTable
 from shoal.native import blobs
 from shoal.reading.clocks import OpenSample
 from shoal.reading.objects import Hits, Sought, WantedKeys
@@ -26,10 +26,11 @@ from shoal.records.reported import ReportedAlias
 from shoal.refresh.work.scope import Scope
 from shoal.refresh.work.stretches import STRETCH_RECORDS, RangeSurvey, stretches_of
 from shoal.search import indexed
-from shoal.search.counting import AlreadySummed, RangeNames, TallyAsked, tally_of
+from shoal.search.counting import AlreadySummed, LaneNames, RangeNames, TallyAsked, tally_of
 from shoal.search.index import ODD, Lookup
 from shoal.search.indexed import BlockMatches, IndexRows
 from shoal.search.indexing import Block, BlockGone, RowIndex, own_slots
+from shoal.search.kept_blocks import KeptBlocks
 from shoal.search.shared_keys import Suspects, named_keys
 from shoal.search.tally import MatchTally
 from shoal.windows.seal.sources import Source
@@ -72,9 +73,9 @@ class _Matches(NamedTuple):
 class LaneSearch:
     """`take_room` is told how many matches it is about to hold, and may raise."""
 
-    def __init__(self, plan: SearchPlan, scan: LaneScan, index: RowIndex) -> None:
+    def __init__(self, plan: SearchPlan, scan: LaneScan, index: RowIndex, kept: KeptBlocks) -> None:
         self._plan, self.scan, self._index, self._settings = plan, scan, index, scan.settings
-        self._asked = replace(plan.asked, pages=plan.lane_pages)
+        self._kept, self._asked = kept, replace(plan.asked, pages=plan.lane_pages)
         self._names = RangeNames(NameTable(plan.aliases or ()), plan.scope, self._settings, plan.speeches)
         self._blocks, self._unseen, self._fresh = list[BlockMatches](), list[Source](), list[Source]()
         names, first = plan.sought.names, scan.windows.slots.start
@@ -85,12 +86,12 @@ class LaneSearch:
         self.open_sample: OpenSample | None = None  # once it has tallied, if a match has a copy in an open window
         self.take_room: Callable[[int], None] = lambda _: None
 
-    async def begin(self, resolved: ResolvedNames) -> None:
+    async def begin(self, names: LaneNames) -> None:
         """A search for some people reads nothing in the lanes that have none of their names."""
         if self._may_match:
             await self.scan.read_open()
             if self._plan.aliases is None:
-                self._names = RangeNames(await self.scan.aliases(), self._plan.scope, self._settings, (), resolved)
+                self._names = names.of(await self.scan.aliases(), self._plan.scope, self._settings)
             await self._choose_blocks()
 
     @property
@@ -115,16 +116,14 @@ class LaneSearch:
         newer, unseen = await scan.windows.sources(scan.windows.stretches, saved_from), dict[Source, None]()
         late = within(scan.open, scan.windows.stretches)
         self._blocks = []
-        for block in blocks:
+        for block, reader in zip(blocks, self._kept.readers(blocks), strict=True):
             own = [
                 e
                 for e in (*late, *(e for e in newer if e.slot >= block.through))
                 if any(map(e.overlaps, block.header.slots))
             ]
             unseen |= dict.fromkeys(own)
-            self._blocks.append(
-                BlockMatches(block.reader(), block.run.start * window_s, block.run.stop * window_s, not own)
-            )
+            self._blocks.append(BlockMatches(reader, block.run.start * window_s, block.run.stop * window_s, not own))
         bare = [gap for slots in scan.windows.stretches for gap in _gaps(slots, blocks)]
         inside = ((max(gap.start * window_s, scope.start), min(gap.stop * window_s, scope.end)) for gap in bare)
         parts = (replace(scope, start=start, end=end) for start, end in inside if start < end)

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 
 from shoal.arrays.runs import blocks, distinct
-from shoal.identity.name_table import ResolvedNames
 from shoal.reading.clocks import OpenSample
 from shoal.reading.lanes import Gathered, LaneWork, OwnTrouble
 from shoal.reading.objects import WantedKeys
@@ -22,7 +21,9 @@ from shoal.runtime.children import open_file_limit
 from shoal.runtime.memory import memory_limit
 from shoal.runtime.network import RetryLater
 from shoal.runtime.tasks import in_thread_if_large
+from shoal.search.counting import LaneNames
 from shoal.search.indexing import RowIndex
+from shoal.search.kept_blocks import KeptBlocks
 from shoal.search.lane_search import LaneSearch, SearchPlan
 from shoal.search.shared_keys import Suspects, keys_among, shared_among
 from shoal.search.tally import MatchTally
@@ -87,7 +88,7 @@ class Searchers:
     def __init__(self, scanner: Scanner, index: RowIndex) -> None:
         self._scanner, self._index, self._lanes = scanner, index, scanner.lanes
         self._kept, self._held = dict[tuple[int, int], LaneSearch](), dict[int, int]()
-        self._resolved = dict[int, ResolvedNames]()
+        self._names, self._blocks = dict[int, LaneNames](), KeptBlocks()
         self._at_work = asyncio.Semaphore(LANES_AT_ONCE)
         self._searching = self._lanes.serve(LaneWork(SearchPlan, LanesSearched, self._search_lane, _merged))
         self._suspecting = self._lanes.serve(
@@ -99,7 +100,8 @@ class Searchers:
     def forget(self) -> None:
         """For an erasure, since a search holds names and texts."""
         self._kept.clear()
-        self._resolved.clear()
+        self._names.clear()
+        self._blocks = KeptBlocks()  # a search that is under way keeps the old one
 
     async def search(self, plan: SearchPlan) -> Gathered[LanesSearched]:
         """If no node can read a lane, its windows are missing."""
@@ -188,8 +190,10 @@ class Searchers:
 
         async with self._at_work:
             if (search := self._kept.get(key := (plan.id, lane))) is None:
-                search = LaneSearch(plan, await self._scanner.scan(plan.snapshot, lane), self._index)
-                await search.begin(self._resolved.setdefault(lane, ResolvedNames()))
+                is_current = plan.snapshot.erasure_step >= self._scanner.keeper.calendar.page.erasure_step
+                blocks = self._blocks if is_current else KeptBlocks()
+                search = LaneSearch(plan, await self._scanner.scan(plan.snapshot, lane), self._index, blocks)
+                await search.begin(self._names.setdefault(lane, LaneNames()))
                 self._kept = dict([*self._kept.items(), (key, search)][-MOST_KEPT:])
                 asyncio.get_running_loop().call_later(KEPT_FOR_S, lambda: self._kept.pop(key, None))
             search.take_room = take_room
