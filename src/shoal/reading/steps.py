@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from time import thread_time
 from typing import TypeVar
 
 from shoal.reading.lanes import OwnTrouble
@@ -20,15 +22,36 @@ MOST_IN_THREAD = 120_000
 MOST_UNHELD = 2_000_000  # of one read, after which it stands still during a refresh
 COUNTED_RECORD = 8  # times the work of scanning it
 GIVE_WAY_S = 0.05
+SHARE_IN_REFRESH, BURST_S = 0.2, 0.5  # of a core, for all small steps, once they have had so much CPU in a row
 
 
 class StepRunner:
-    """A node's. Small steps share one thread, so the event loop has at least half of the time."""
+    """A node's. Small steps share one thread, so the event loop has at least half of the time.
+
+    That thread has the node's own priority. So during a refresh it has only a share of a core, however many read.
+    """
 
     def __init__(self, load: NodeLoad, pool: Pool, cores: int) -> None:
         self.load, self.pool, self.cores = load, pool, cores
-        self.thread, self.room = ThreadPoolExecutor(1, "reading"), asyncio.Semaphore(cores)
+        self._thread, self.room = ThreadPoolExecutor(1, "reading"), asyncio.Semaphore(cores)
         self.given_way_s = 0.0  # by all reads, since those that wait for a place wait for the refresh too
+        self._paid_at = -math.inf  # when its share will have covered the steps so far
+
+    async def in_thread(self, step: Callable[[], T]) -> T:
+        loop = asyncio.get_running_loop()
+
+        def timed() -> T:
+            began = thread_time()
+            try:
+                return step()
+            finally:
+                if self.load.is_refreshing:
+                    self._paid_at = max(self._paid_at, began_at) + (thread_time() - began) / SHARE_IN_REFRESH
+
+        while self.load.is_refreshing and loop.time() < self._paid_at - BURST_S / SHARE_IN_REFRESH:
+            await asyncio.sleep(GIVE_WAY_S)
+        began_at = loop.time()
+        return await loop.run_in_executor(self._thread, timed)
 
 
 class Steps:
@@ -54,7 +77,7 @@ class Steps:
 
     async def run(self, step: Callable[[], T], work: int) -> T:
         if work <= MOST_IN_THREAD:
-            return await asyncio.get_running_loop().run_in_executor(self._runner.thread, step)
+            return await self._runner.in_thread(step)
         try:
             return await self._runner.pool.run(step, NICENESS["query"])
         except OwnTrouble:

@@ -18,6 +18,7 @@ import msgspec
 
 from shoal.casework.verdicts import log as decision_log
 from shoal.collectives import star
+from shoal.reading import steps
 from shoal.refresh.long import room
 from shoal.refresh.work import region, seat
 from shoal.runtime import memory
@@ -87,6 +88,7 @@ class World(world.World):
             patch.multiple(time, time=self.wall, time_ns=lambda: int(1e9 * self.wall()) + next(ticks)),
             patch.multiple(time, monotonic=running, perf_counter=running, clock_gettime=running),
             patch.multiple(secrets, token_bytes=lambda count=32: chance.randbytes(count or 32)),
+            patch.object(steps, "thread_time", float),
             patch.object(secrets, "randbits", chance.getrandbits),
             patch.object(pathlib.Path, "glob", lambda path, pattern: iter(sorted(glob(path, pattern)))),
             patch.object(os, "fsync", lambda _: None),
