@@ -28,7 +28,7 @@ from shoal.windows.load import NodeLoad
 
 T = TypeVar("T")
 
-KEEPER_PATIENCE_S = 2.0
+KEEPER_PATIENCE_S, FEW_LANES = 2.0, 32  # it is longer in proportion with more lanes, whose slowest the pass waits for
 SETTLING_S = 4.0  # after a slot has closed, in which a read does not wait for its findings unless it must
 PROMPT_S, LOOK_EVERY_S = 0.5, 0.05  # the first is how long a prompt read waits for findings beside a refresh
 
@@ -133,8 +133,10 @@ class Snapshots:
         return [name for name in page.best_first(crew) if not self._keeper.network.is_down(name)]
 
     async def _from_keeper(self, call: Call[T]) -> T:
+        """Each node that is asked makes a pass of its own, which would only slow down one that is just slow."""
         nodes = dict.fromkeys((*self._keepers(), self._keeper.name))
-        return await first_answer((partial(self._keeper.network.call, name, call) for name in nodes), KEEPER_PATIENCE_S)
+        patience_s = KEEPER_PATIENCE_S * max(self._calendar.settings.lanes / FEW_LANES, 1)
+        return await first_answer((partial(self._keeper.network.call, name, call) for name in nodes), patience_s)
 
     async def _give_links(self, call: GiveLinks) -> FoundLinks:
         await self._calendar.require(lambda page: page.closed >= call.closed, "the slot is not closed")
