@@ -10,6 +10,7 @@ Late records in open windows keep changing, so no such pass waits for them. A se
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from functools import partial
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -202,7 +203,7 @@ def _key(source: Source, every: int) -> tuple[str, int]:
 
 def _sampled(every: int, objects: Iterable[SavedMessages]) -> list[tuple[bytes, list[str]]]:
     return [
-        (each.records(each.keys % np.uint64(every) == 0), [heard.relay for heard in each.heard]) for each in objects
+        (each.records(each.keys % np.uint64(every) == 0), list(chain(*each.relays_at.values()))) for each in objects
     ]
 
 

@@ -4,6 +4,8 @@ Counting needs every record under a match's key, even one that does not match: a
 before the word, or in the middle of a longer one.
 """
 
+import sys
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -28,6 +30,8 @@ from shoal.windows.segments.terms import Numbers, Terms, keys_in, keys_of
 SIFTED_FROM = 0.25  # of an object's rows. Fewer are read sooner than all can be sifted
 
 Mask = NDArray[np.bool_]
+
+_decode_heard = msgspec.msgpack.Decoder(Heard).decode
 
 
 class Sought(msgspec.Struct, frozen=True, array_like=True):
@@ -161,9 +165,12 @@ class SavedMessages:
         return found
 
     @cached_property
-    def heard(self) -> list[Heard]:
-        heard = blobs.split(blobs.starting_with(self._opened.blob, HEARD_PREFIX))
-        return [msgspec.msgpack.decode(each, type=Heard) for each in heard]
+    def relays_at(self) -> dict[float, set[str]]:
+        """Those that it has heard, by the start of each slot."""
+        relays = defaultdict[float, set[str]](set)
+        for each in map(_decode_heard, blobs.split(blobs.starting_with(self._opened.blob, HEARD_PREFIX))):
+            relays[each.ts].add(sys.intern(each.relay))
+        return dict(relays)
 
     def presences_in(self, rooms: Sequence[str]) -> bytes:
         every = Presences.of([blobs.starting_with(self._opened.blob, PRESENCE_PREFIX)])

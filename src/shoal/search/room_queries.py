@@ -5,7 +5,8 @@ of the rooms once, and one process counts and analyses them as a central run doe
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Set
 from functools import partial
 
 import msgspec
@@ -51,12 +52,34 @@ from shoal.windows.seal.sources import Source
 from shoal.windows.settings import Settings
 
 MOST_BYTES = min(memory_limit() // 128, 100_000 * USUAL_RECORD_BYTES)  # of the records in and around the range
-UNEVEN = 8  # times its even share of those, which one lane may have
+UNEVEN, USUAL = 8, 1.5  # times its even share of those, which one lane may have, and which each further one adds
+
+_InRooms = tuple[bytes, bytes, Mapping[float, Set[str]]]
 
 
 class GiveRooms(msgspec.Struct, array_like=True):
     snapshot: Snapshot
     rooms: tuple[str, ...]
+
+
+class RelaysHeard(msgspec.Struct, array_like=True):
+    """Which relays were heard in each slot. Most are heard in all, so a slot may list those that it `lacks` instead."""
+
+    relays: set[str] = set()
+    having: dict[float, set[str]] = {}
+    lacks: dict[float, set[str]] = {}
+
+    @classmethod
+    def of(cls, parts: Iterable[Mapping[float, Set[str]]]) -> "RelaysHeard":
+        heard = defaultdict[float, set[str]](set)
+        for ts, some in (each for part in parts for each in part.items()):
+            heard[ts] |= some
+        relays = set[str]().union(*heard.values())
+        having = {ts: some for ts, some in heard.items() if 2 * len(some) <= len(relays)}
+        return cls(relays, having, {ts: relays - some for ts, some in heard.items() if ts not in having})
+
+    def by_slot(self) -> dict[float, set[str]]:
+        return self.having | {ts: self.relays - some for ts, some in self.lacks.items()}
 
 
 class RoomRecords(msgspec.Struct, array_like=True):
@@ -69,11 +92,12 @@ class RoomRecords(msgspec.Struct, array_like=True):
     own: list[bytes] = []
     nearby: list[bytes] = []
     aliased: set[str] = set()
-    heard: set[Heard] = set()
+    heard: RelaysHeard = msgspec.field(default_factory=RelaysHeard)
     windows: list[CoveredWindow] = []
     unnamed_aliases: int = 0
     presences: list[bytes] = []
     open_sample: OpenSample | None = None  # of the lanes that have any of them in an open window
+    lanes: int = 1
 
     @property
     def nbytes(self) -> int:
@@ -86,7 +110,7 @@ class RoomQueries:
     def __init__(self, name: str, refresher: Refresher, casework: Casework) -> None:
         self._name, self._refresher, self._casework, self._scanner = name, refresher, casework, casework.scanner
         self._calendar = casework.scanner.keeper.calendar
-        self._giving = self._scanner.lanes.serve(LaneWork(GiveRooms, RoomRecords, self._of_lane, _merged))
+        self._giving = self._scanner.lanes.serve(LaneWork(GiveRooms, RoomRecords, self._of_lane, self._merged))
         self._answers = LastAnswers[bytes]()
 
     def forget(self) -> None:
@@ -145,32 +169,45 @@ class RoomQueries:
         scan, scope = await self._scanner.scan(asked.snapshot, lane), asked.snapshot.scope
         await scan.read_open()
         own, found = scan.settings.slots(scope.start, scope.end), RoomRecords(is_whole=True)
-        most_bytes, late = MOST_BYTES * UNEVEN // max(scan.settings.lanes, UNEVEN), list[Source]()
+        most_bytes, late, heard = self._most_bytes(1), list[Source](), list[Mapping[float, Set[str]]]()
 
-        def keep(some: list[Source], parts: list[tuple[bytes, bytes, list[Heard]]]) -> None:
-            for source, (records, presences, heard) in zip(some, parts, strict=True):
+        def keep(some: list[Source], parts: list[_InRooms]) -> None:
+            for source, (records, presences, relays) in zip(some, parts, strict=True):
                 is_own = source.overlaps(own) or source in scan.open
-                found.heard.update(heard * is_own)
+                heard.extend([relays] * is_own)
                 late.extend([source] * (source in scan.open and bool(records)))
                 if found.nbytes <= most_bytes:
                     (found.own if is_own else found.nearby).append(records)
                     found.presences += [presences] * (is_own and bool(presences))
 
-        await scan.read(await scan.sources(scan.windows.stretches), partial(_in_rooms, asked.rooms), keep)
+        await scan.take_in(sources := await scan.sources(scan.windows.stretches))
+        await scan.read(sources, partial(_in_rooms, asked.rooms), keep)
+        if found.nbytes > most_bytes:
+            return RoomRecords()
         table = await scan.aliases()
-        found.open_sample = await OpenSample.of(scan) if late and found.nbytes <= most_bytes else None
-        if scan.windows.lacked or found.nbytes > most_bytes:
+        found.open_sample = await OpenSample.of(scan) if late else None
+        if scan.windows.lacked:
             return RoomRecords()
         sealed = await self._refresher.reader.lane(
             lane, replace(scope, open=OpenSlots()), _unread, _unread, with_history=False
         )
         found.windows = [*sealed.windows, *scan.late.windows]
-        found.heard.update(each for late in scan.late.late for each in late.heard)
+        heard += ({each.ts: {each.relay}} for late in scan.late.late for each in late.heard)
+        found.heard = RelaysHeard.of(heard)
         found.unnamed_aliases = unnamed_aliases([*sealed.aliases, *scan.late.aliases], scope.start, scope.end)
         records = b"".join((*found.own, *found.nearby, *found.presences))
         found.aliased = await scan.steps.run_in_turn(partial(_aliased, records, table))
         is_whole = not sealed.alias_gaps and all(each.state != "missing" for each in found.windows)
         return found if is_whole else RoomRecords()
+
+    def _most_bytes(self, lanes: int) -> float:
+        """Of so many lanes. So the nodes on the way pass on little of what would in the end be too much."""
+        return MOST_BYTES * min((UNEVEN + USUAL * (lanes - 1)) / self._calendar.settings.lanes, 1)
+
+    def _merged(self, _: GiveRooms, parts: list[RoomRecords]) -> RoomRecords:
+        nbytes, lanes = sum(each.nbytes for each in parts), sum(each.lanes for each in parts)
+        is_whole = all(each.is_whole for each in parts) and nbytes <= self._most_bytes(lanes)
+        return _joined(parts) if is_whole else RoomRecords()
 
 
 async def _unread(_: Source) -> None:
@@ -181,27 +218,26 @@ def _in_order(window: CoveredWindow) -> tuple[int, int]:
     return window.start, window.lane
 
 
-def _in_rooms(rooms: tuple[str, ...], objects: Iterable[SavedMessages]) -> list[tuple[bytes, bytes, list[Heard]]]:
-    return [(first_in_each_second(e.records(e.in_rooms(rooms))), e.presences_in(rooms), e.heard) for e in objects]
+def _in_rooms(rooms: tuple[str, ...], objects: Iterable[SavedMessages]) -> list[_InRooms]:
+    return [(first_in_each_second(e.records(e.in_rooms(rooms))), e.presences_in(rooms), e.relays_at) for e in objects]
 
 
 def _aliased(blob: bytes, table: NameTable) -> set[str]:
     return table.names_with(np.unique(rows_of(blob)["name_hash"]))
 
 
-def _merged(_: GiveRooms, parts: list[RoomRecords]) -> RoomRecords:
-    if not all(each.is_whole for each in parts) or sum(each.nbytes for each in parts) > MOST_BYTES:
-        return RoomRecords()
+def _joined(parts: list[RoomRecords]) -> RoomRecords:
     return RoomRecords(
         True,
         [blob for each in parts for blob in each.own if blob],
         [blob for each in parts for blob in each.nearby if blob],
         {name for each in parts for name in each.aliased},
-        {heard for each in parts for heard in each.heard},
+        RelaysHeard.of(each.heard.by_slot() for each in parts),
         [window for each in parts for window in each.windows],
         sum(each.unnamed_aliases for each in parts),
         [blob for each in parts for blob in each.presences],
         OpenSample.joined([each.open_sample for each in parts if each.open_sample]),
+        sum(each.lanes for each in parts),
     )
 
 
@@ -224,7 +260,7 @@ def _analysed(
     holdings = Holdings(
         [erased.from_table(table)],
         names.table,
-        list(records.heard),
+        [Heard(relay, ts) for ts, relays in records.heard.by_slot().items() for relay in relays],
         stamps_beside(table),
         around,
         records.windows,
